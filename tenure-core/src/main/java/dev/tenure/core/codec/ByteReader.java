@@ -1,0 +1,123 @@
+package dev.tenure.core.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link ByteWriter} wrote. Truncated or invalid input throws {@link
+ * MalformedDataException}, and no length in the input can allocate more than the input's size.
+ */
+public final class ByteReader {
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] buffer) { this(buffer, 0, buffer.length); }
+
+  public ByteReader(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.position = Objects.checkFromIndexSize(offset, length, buffer.length);
+    this.limit = offset + length;
+  }
+
+  public int getPosition() { return position; }
+
+  public int getRemaining() { return limit - position; }
+
+  public boolean hasRemaining() { return position < limit; }
+
+  /** Returns the next byte as a value from 0 to 255. */
+  public int readByte() { return buffer[skipBytes(1)] & 0xFF; }
+
+  public boolean readBoolean() { return readByte() != 0; }
+
+  public <E extends Enum<E>> E readEnum(E[] constants) {
+    int ordinal = readByte();
+    if (ordinal >= constants.length) {
+      throw new MalformedDataException("unknown " + constants[0].getDeclaringClass().getSimpleName() + " " + ordinal);
+    }
+    return constants[ordinal];
+  }
+
+  public int readInt() { return (int) ByteWriter.INT.get(buffer, skipBytes(Integer.BYTES)); }
+
+  public long readLong() { return (long) ByteWriter.LONG.get(buffer, skipBytes(Long.BYTES)); }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("variable-width integer is longer than 10 bytes");
+  }
+
+  /** Reads a non-negative {@code int}. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("expected a non-negative int, got " + value);
+    }
+    return (int) value;
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads the number of elements that follow, each of which takes at least one byte. */
+  public int readCount() {
+    int count = readVarInt();
+    requireBytes(count);
+    return count;
+  }
+
+  public byte[] readBytes() { return readRaw(readVarInt()); }
+
+  public byte @Nullable [] readNullableBytes() {
+    int prefix = readVarInt();
+    return prefix == 0 ? null : readRaw(prefix - 1);
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(buffer, skipBytes(length), length, StandardCharsets.UTF_8);
+  }
+
+  public byte[] readRaw(int length) {
+    int start = skipBytes(length);
+    return Arrays.copyOfRange(buffer, start, start + length);
+  }
+
+  public <T> List<T> readList(Function<ByteReader, T> decoder) {
+    int count = readCount();
+    List<T> elements = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      elements.add(decoder.apply(this));
+    }
+    return elements;
+  }
+
+  /** Advances by {@code length} bytes and returns the previous position. */
+  public int skipBytes(int length) {
+    requireBytes(length);
+    int start = position;
+    position += length;
+    return start;
+  }
+
+  private void requireBytes(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new MalformedDataException("expected " + length + " more bytes, but " + getRemaining() + " remain");
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package dev.tenure.core.environment;
+
+import dev.tenure.core.codec.ByteWriter;
+
+/** Something that can be sent. Each {@link Channel} has its own type tags and decoder. */
+@FunctionalInterface
+public interface Message {
+  void writeTo(ByteWriter writer);
+}

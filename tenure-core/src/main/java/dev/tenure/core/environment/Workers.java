@@ -1,0 +1,10 @@
+package dev.tenure.core.environment;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Threads for work that must not delay the event loop. */
+public interface Workers {
+  /** Runs {@code task}, which must not throw, on a worker, and then {@code callback} on the loop. */
+  <T> void submit(Supplier<T> task, Consumer<T> callback);
+}

@@ -1,0 +1,19 @@
+package dev.tenure.core.replication;
+
+
+/** One node's member of a Raft group, as its {@link StateMachine} sees it. Event loop only. */
+public interface Replica {
+  /**
+   * Appends a non-empty {@code entry}, which the caller must not modify afterwards. Allowed exactly
+   * between {@link StateMachine#onLeadershipAcquired} and {@link StateMachine#onLeadershipLost}.
+   * Never calls the state machine before it returns.
+   */
+  void appendEntry(byte[] entry);
+
+  /**
+   * Runs {@code callback} once every entry appended before this call has been applied, and a
+   * majority has confirmed this leader's term after this call. It is dropped if leadership ends
+   * first, and never runs before this method returns.
+   */
+  void confirmLeadership(Runnable callback);
+}

@@ -1,0 +1,10 @@
+package dev.tenure.core.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot in progress, read on the event loop one chunk at a time. It may be abandoned. */
+@FunctionalInterface
+public interface SnapshotCursor {
+  /** Returns the next chunk, normally about 64 KiB, or null after the last. */
+  byte @Nullable [] readChunk();
+}

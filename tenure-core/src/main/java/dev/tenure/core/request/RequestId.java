@@ -1,0 +1,45 @@
+package dev.tenure.core.request;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/**
+ * The identity of a request, which takes effect at most once.
+ *
+ * @param shard where the outcome is stored and every copy is sent: the presumed home of the routing
+ *     context or, for a caller's idempotency key, a hash of the key
+ * @param session random for a client, or a hash of the idempotency key
+ * @param sequence increases within a session; 0 for an idempotency key
+ * @param epoch the shard's outcome epoch, as the client learned it at most {@link #MAX_EPOCH_AGE_NS}
+ *     before it first sent the request. It dates the request for expiry, and does not identify it
+ */
+public record RequestId(int shard, UUID session, long sequence, long epoch) {
+  public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
+
+  public static RequestId readFrom(ByteReader reader) {
+    return new RequestId(reader.readVarInt(), new UUID(reader.readLong(), reader.readLong()), reader.readVarLong(), reader.readVarLong());
+  }
+
+  /** Parses the result of {@link #toString}. */
+  public static RequestId parse(String text) {
+    try {
+      return readFrom(new ByteReader(HexFormat.of().parseHex(text)));
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("'" + text + "' is not a request id", e);
+    }
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarInt(shard).writeLong(session.getMostSignificantBits()).writeLong(session.getLeastSignificantBits()).writeVarLong(sequence).writeVarLong(epoch);
+  }
+
+  @Override
+  public String toString() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return HexFormat.of().formatHex(writer.toByteArray());
+  }
+}

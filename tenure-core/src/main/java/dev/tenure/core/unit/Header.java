@@ -1,0 +1,36 @@
+package dev.tenure.core.unit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+
+/**
+ * The value of a context's {@link UnitKeys#HEADER} unit on one shard. The headers at the contexts'
+ * hash shards form the directory: a context exists exactly if it has a header there.
+ */
+public sealed interface Header {
+  /**
+   * The context lives on this shard.
+   *
+   * @param classId the id of its concrete class
+   * @param level its position in the ownership order, at least 1
+   * @param incarnation distinguishes it from a deleted context with the same key
+   */
+  record Resident(int classId, long level, long incarnation) implements Header {}
+
+  /** The context lives on {@code homeShard}. Only its hash shard stores this. */
+  record Forward(int homeShard) implements Header {}
+
+  static Header decode(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    return reader.readBoolean() ? new Forward(reader.readVarInt()) : new Resident(reader.readInt(), reader.readVarLong(), reader.readLong());
+  }
+
+  default byte[] encode() {
+    ByteWriter writer = new ByteWriter(24);
+    switch (this) {
+      case Resident resident -> writer.writeBoolean(false).writeInt(resident.classId()).writeVarLong(resident.level()).writeLong(resident.incarnation());
+      case Forward forward -> writer.writeBoolean(true).writeVarInt(forward.homeShard());
+    }
+    return writer.toByteArray();
+  }
+}

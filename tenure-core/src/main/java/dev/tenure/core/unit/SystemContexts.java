@@ -1,0 +1,28 @@
+package dev.tenure.core.unit;
+
+
+/** The runtime's own tables. Every shard has its own instance of each, with no header and level 0. */
+public final class SystemContexts {
+  /** Grants that this shard has logged as a participant, by attempt. */
+  public static final ContextKey PREPARES = new ContextKey(1, "");
+
+  /** Commit decisions that some participant has yet to apply, by attempt. */
+  public static final ContextKey DECISIONS = new ContextKey(2, "");
+
+  /** Outcomes of requests, by session and sequence number. */
+  public static final ContextKey OUTCOMES = new ContextKey(3, "");
+
+  /** Copies of other shards' units to which this shard has standing access. */
+  public static final ContextKey STANDING_COPIES = new ContextKey(4, "");
+
+  /** Pending follow-up events. A key starts with the due wall-clock time in ms, as 8 bytes. */
+  public static final ContextKey OUTBOX = new ContextKey(5, "");
+
+  /** Follow-up events that the application rejected. */
+  public static final ContextKey DEAD_LETTERS = new ContextKey(6, "");
+
+  /** The deployed application. */
+  public static final ContextKey APPLICATION = new ContextKey(7, "");
+
+  private SystemContexts() {}
+}

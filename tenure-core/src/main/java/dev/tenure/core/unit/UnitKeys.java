@@ -1,0 +1,86 @@
+package dev.tenure.core.unit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The keys of a context's units. Keys sort as unsigned bytes, and the first byte is the kind.
+ *
+ * <p>Everything below {@link #ENTRIES} is the context's summary, which one fetch brings. Arrays that
+ * hold keys or values are never modified, here or anywhere else.
+ */
+@SuppressWarnings("MutablePublicArray")
+public final class UnitKeys {
+  /** The lower bound of all keys. */
+  public static final byte[] MIN = {};
+
+  /** The {@link Header}. It sorts first, so access to a context starts with its level. */
+  public static final byte[] HEADER = {0};
+
+  /** Never stored. An exclusively admitted event holds this unit of its dominator. */
+  public static final byte[] ADMISSION = {1};
+
+  /** The prefix of the units that dominator maintenance keeps. */
+  public static final byte[] DOMINANCE = {2};
+
+  /** The prefix of fields and of the sizes of collections. */
+  public static final byte[] FIELDS = {3};
+
+  /** The prefix of ownership edges, which the member stores. */
+  public static final byte[] OWNERS = {4};
+
+  /** The prefix of the entries of all collections. */
+  public static final byte[] ENTRIES = {5};
+
+  /** The exclusive upper bound of the keys of an application context that a run may read. */
+  public static final byte[] END = {6};
+
+  /** The prefix of the lists of shards that have standing access to a unit. */
+  public static final byte[] HOLDERS = {7};
+
+  /** The length of {@link #createEntryPrefix}'s result. */
+  public static final int ENTRY_PREFIX_LENGTH = 5;
+
+  private UnitKeys() {}
+
+  /** Returns the key of a field's value or, for a collection, of its size. */
+  public static byte[] createFieldKey(int fieldId) { return new ByteWriter(5).writeRaw(FIELDS).writeInt(fieldId).getBuffer(); }
+
+  /** Returns the prefix of the keys of one collection's entries. */
+  public static byte[] createEntryPrefix(int fieldId) { return new ByteWriter(ENTRY_PREFIX_LENGTH).writeRaw(ENTRIES).writeInt(fieldId).getBuffer(); }
+
+  public static byte[] createOwnerKey(ContextKey owner) {
+    ByteWriter writer = new ByteWriter(32).writeRaw(OWNERS);
+    owner.writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  public static ContextKey parseOwnerKey(byte[] key) { return ContextKey.readFrom(new ByteReader(key, 1, key.length - 1)); }
+
+  public static byte[] concatenate(byte[] prefix, byte[] suffix) {
+    byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+    return key;
+  }
+
+  /** Returns the least key that is greater than {@code key}. */
+  public static byte[] getSuccessor(byte[] key) { return Arrays.copyOf(key, key.length + 1); }
+
+  /** Returns the least key that is greater than every key that starts with {@code prefix}. */
+  public static byte[] getPrefixEnd(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
+    return end;
+  }
+
+  public static boolean hasPrefix(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  public static int compare(byte[] left, byte[] right) { return Arrays.compareUnsigned(left, right); }
+}
