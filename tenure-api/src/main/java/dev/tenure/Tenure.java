@@ -1,0 +1,123 @@
+package dev.tenure;
+
+import dev.tenure.spi.CurrentEvent;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * The services that an event's code gets from the runtime.
+ *
+ * <p>An event can run more than once before it commits, so it takes time and randomness from here,
+ * and has no effect outside its contexts other than follow-up events. Every method throws {@link
+ * IllegalStateException} outside an event.
+ */
+public final class Tenure {
+  private Tenure() {}
+
+  /**
+   * Returns the context of class {@code type} with {@code id}, if it exists. Using it throws {@link
+   * OwnershipException} unless the event's target owns it, directly or indirectly.
+   */
+  public static <T> Optional<T> findContext(Class<T> type, String id) {
+    return findContext(Ref.<Object>of(type, id)).filter(type::isInstance).map(type::cast);
+  }
+
+  /** Returns the context that {@code ref} names, if it exists. */
+  public static <T> Optional<T> findContext(Ref<T> ref) {
+    return CurrentEvent.getRuntime().findContext(ref);
+  }
+
+  /** Returns a non-owning reference to {@code context}. */
+  public static <T> Ref<T> getRef(T context) {
+    return CurrentEvent.getRuntime().getRef(context);
+  }
+
+  /** Deletes {@code context} and its state. Its members lose an owner and continue to exist. */
+  public static void deleteContext(Object context) {
+    CurrentEvent.getRuntime().deleteContext(context);
+  }
+
+  /** Returns the wall-clock time of the current event, which is constant while its code runs. */
+  public static Instant getTime() {
+    return CurrentEvent.getRuntime().getTime();
+  }
+
+  /** Returns the current event's random generator. It is not cryptographically secure. */
+  public static RandomGenerator getRandom() {
+    return CurrentEvent.getRuntime().getRandom();
+  }
+
+  /**
+   * Sends a follow-up event that calls {@code method} on {@code target}, which need not be owned.
+   * It is saved with the current event and takes effect exactly once, after that event commits.
+   */
+  public static <T> void sendEvent(Ref<T> target, MethodReference.Procedure0<T> method) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {});
+  }
+
+  /** Sends a follow-up event to a method with one parameter. */
+  public static <T, A> void sendEvent(Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first});
+  }
+
+  /** Sends a follow-up event to a method with two parameters. */
+  public static <T, A, B> void sendEvent(Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second});
+  }
+
+  /** Sends a follow-up event to a method with three parameters. */
+  public static <T, A, B, C> void sendEvent(Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third});
+  }
+
+  /** Sends a follow-up event to a method with four parameters. */
+  public static <T, A, B, C, D> void sendEvent(Ref<T> target, MethodReference.Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth});
+  }
+
+  /** Sends a follow-up event to a method with five parameters. */
+  public static <T, A, B, C, D, E> void sendEvent(Ref<T> target, MethodReference.Procedure5<T, A, B, C, D, E> method, A first, B second, C third, D fourth, E fifth) {
+    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth, fifth});
+  }
+
+  /**
+   * Sends a follow-up event that starts no earlier than {@code delay} after {@link #getTime}.
+   *
+   * @return a handle for {@link #cancelTimer}, which can be stored in a field
+   */
+  public static <T> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure0<T> method) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {});
+  }
+
+  /** Schedules a follow-up event for a method with one parameter. */
+  public static <T, A> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first});
+  }
+
+  /** Schedules a follow-up event for a method with two parameters. */
+  public static <T, A, B> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second});
+  }
+
+  /** Schedules a follow-up event for a method with three parameters. */
+  public static <T, A, B, C> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third});
+  }
+
+  /** Schedules a follow-up event for a method with four parameters. */
+  public static <T, A, B, C, D> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth});
+  }
+
+  /** Schedules a follow-up event for a method with five parameters. */
+  public static <T, A, B, C, D, E> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure5<T, A, B, C, D, E> method, A first, B second, C third, D fourth, E fifth) {
+    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth, fifth});
+  }
+
+  /** Cancels {@code timer}. Returns false if it has already fired or been cancelled. */
+  public static boolean cancelTimer(Timer timer) {
+    return CurrentEvent.getRuntime().cancelTimer(timer);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tenure.spi;
+
+import dev.tenure.MethodReference;
+import dev.tenure.Ref;
+import dev.tenure.Timer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** The implementation of {@link dev.tenure.Tenure} for one run of an event. Not for applications. */
+public interface EventRuntime {
+  /** Returns the context that {@code ref} names, if it exists. */
+  <T> Optional<T> findContext(Ref<T> ref);
+
+  /** Returns the reference to {@code context}. */
+  <T> Ref<T> getRef(T context);
+
+  /** Deletes {@code context} when the event commits. */
+  void deleteContext(Object context);
+
+  /** Returns the wall-clock time of this run. */
+  Instant getTime();
+
+  /** Returns the random generator of this run. */
+  RandomGenerator getRandom();
+
+  /** Saves a follow-up event with this one. Elements of {@code arguments} may be null. */
+  Timer scheduleEvent(Duration delay, Ref<?> target, MethodReference method, Object[] arguments);
+
+  /** Cancels {@code timer}, and returns whether it was pending. */
+  boolean cancelTimer(Timer timer);
+}
