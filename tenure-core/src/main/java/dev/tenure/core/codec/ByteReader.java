@@ -17,7 +17,9 @@ public final class ByteReader {
   private final int limit;
   private int position;
 
-  public ByteReader(byte[] buffer) { this(buffer, 0, buffer.length); }
+  public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
 
   public ByteReader(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
@@ -25,28 +27,43 @@ public final class ByteReader {
     this.limit = offset + length;
   }
 
-  public int getPosition() { return position; }
+  public int getPosition() {
+    return position;
+  }
 
-  public int getRemaining() { return limit - position; }
+  public int getRemaining() {
+    return limit - position;
+  }
 
-  public boolean hasRemaining() { return position < limit; }
+  public boolean hasRemaining() {
+    return position < limit;
+  }
 
   /** Returns the next byte as a value from 0 to 255. */
-  public int readByte() { return buffer[skipBytes(1)] & 0xFF; }
+  public int readByte() {
+    return buffer[skipBytes(1)] & 0xFF;
+  }
 
-  public boolean readBoolean() { return readByte() != 0; }
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
 
   public <E extends Enum<E>> E readEnum(E[] constants) {
     int ordinal = readByte();
     if (ordinal >= constants.length) {
-      throw new MalformedDataException("unknown " + constants[0].getDeclaringClass().getSimpleName() + " " + ordinal);
+      throw new MalformedDataException(
+          "unknown " + constants[0].getDeclaringClass().getSimpleName() + " " + ordinal);
     }
     return constants[ordinal];
   }
 
-  public int readInt() { return (int) ByteWriter.INT.get(buffer, skipBytes(Integer.BYTES)); }
+  public int readInt() {
+    return (int) ByteWriter.INT.get(buffer, skipBytes(Integer.BYTES));
+  }
 
-  public long readLong() { return (long) ByteWriter.LONG.get(buffer, skipBytes(Long.BYTES)); }
+  public long readLong() {
+    return (long) ByteWriter.LONG.get(buffer, skipBytes(Long.BYTES));
+  }
 
   public long readVarLong() {
     long value = 0;
@@ -81,7 +98,9 @@ public final class ByteReader {
     return count;
   }
 
-  public byte[] readBytes() { return readRaw(readVarInt()); }
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
 
   public byte @Nullable [] readNullableBytes() {
     int prefix = readVarInt();
@@ -117,7 +136,8 @@ public final class ByteReader {
 
   private void requireBytes(int length) {
     if (length < 0 || length > limit - position) {
-      throw new MalformedDataException("expected " + length + " more bytes, but " + getRemaining() + " remain");
+      throw new MalformedDataException(
+          "expected " + length + " more bytes, but " + getRemaining() + " remain");
     }
   }
 }

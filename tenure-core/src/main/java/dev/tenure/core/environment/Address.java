@@ -18,9 +18,13 @@ public record Address(String host, int port) implements Comparable<Address> {
     return new Address(text.substring(0, separator), Integer.parseInt(port));
   }
 
-  public static Address readFrom(ByteReader reader) { return new Address(reader.readString(), reader.readVarInt()); }
+  public static Address readFrom(ByteReader reader) {
+    return new Address(reader.readString(), reader.readVarInt());
+  }
 
-  public void writeTo(ByteWriter writer) { writer.writeString(host).writeVarInt(port); }
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(host).writeVarInt(port);
+  }
 
   @Override
   public int compareTo(Address other) {
@@ -29,5 +33,7 @@ public record Address(String host, int port) implements Comparable<Address> {
   }
 
   @Override
-  public String toString() { return host + ":" + port; }
+  public String toString() {
+    return host + ":" + port;
+  }
 }

@@ -1,6 +1,5 @@
 package dev.tenure.core.environment;
 
-
 /** The protocol that a message belongs to. The transport authorizes senders per channel. */
 public enum Channel {
   /** Raft and liveness, between nodes. */

@@ -14,19 +14,29 @@ public final class Counters {
   public static final class Counter {
     private long value;
 
-    public void increment() { value++; }
+    public void increment() {
+      value++;
+    }
 
-    public void add(long amount) { value += amount; }
+    public void add(long amount) {
+      value += amount;
+    }
 
-    public long getValue() { return value; }
+    public long getValue() {
+      return value;
+    }
   }
 
   private final Map<String, Counter> counters = new HashMap<>();
 
   /** Returns the counter with {@code name}, which has the form {@code area.snake_case}. */
-  public Counter getCounter(String name) { return counters.computeIfAbsent(name, _ -> new Counter()); }
+  public Counter getCounter(String name) {
+    return counters.computeIfAbsent(name, _ -> new Counter());
+  }
 
-  public void increment(String name) { getCounter(name).increment(); }
+  public void increment(String name) {
+    getCounter(name).increment();
+  }
 
   public SortedMap<String, Long> getValues() {
     SortedMap<String, Long> values = new TreeMap<>();

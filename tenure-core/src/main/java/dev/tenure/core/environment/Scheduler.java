@@ -1,6 +1,5 @@
 package dev.tenure.core.environment;
 
-
 /** The event loop and clocks of one process. Only {@link #execute} may be called off the loop. */
 public interface Scheduler {
   /** A scheduled task. Cancelling it after it has run has no effect. */

@@ -1,6 +1,5 @@
 package dev.tenure.core.environment;
 
-
 /** How long a message may wait to share a write with later messages to the same peer. */
 public enum Urgency {
   /** On an event's path: flushed at the end of this loop iteration. */

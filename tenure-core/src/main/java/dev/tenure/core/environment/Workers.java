@@ -5,6 +5,8 @@ import java.util.function.Supplier;
 
 /** Threads for work that must not delay the event loop. */
 public interface Workers {
-  /** Runs {@code task}, which must not throw, on a worker, and then {@code callback} on the loop. */
+  /**
+   * Runs {@code task}, which must not throw, on a worker, and then {@code callback} on the loop.
+   */
   <T> void submit(Supplier<T> task, Consumer<T> callback);
 }

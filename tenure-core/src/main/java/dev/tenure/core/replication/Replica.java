@@ -1,6 +1,5 @@
 package dev.tenure.core.replication;
 
-
 /** One node's member of a Raft group, as its {@link StateMachine} sees it. Event loop only. */
 public interface Replica {
   /**

@@ -1,11 +1,10 @@
 package dev.tenure.core.replication;
 
-
 /** The replicated state of one Raft group. Every method is called on the event loop. */
 public interface StateMachine {
   /**
-   * Applies a committed entry, in log order. While this replica leads, these are exactly the entries
-   * that it appended in this term. Raft's own entries are never passed.
+   * Applies a committed entry, in log order. While this replica leads, these are exactly the
+   * entries that it appended in this term. Raft's own entries are never passed.
    */
   void applyEntry(byte[] entry);
 
@@ -13,14 +12,14 @@ public interface StateMachine {
   void onLeadershipAcquired(Replica replica, long term);
 
   /**
-   * This replica no longer leads: it was deposed, lost its majority or is handing over. Entries that
-   * it appended may still commit, and then arrive at {@link #applyEntry} as on any follower.
+   * This replica no longer leads: it was deposed, lost its majority or is handing over. Entries
+   * that it appended may still commit, and then arrive at {@link #applyEntry} as on any follower.
    */
   void onLeadershipLost();
 
   /**
-   * Starts a snapshot at the last applied entry. It may be fuzzy: a chunk may include the effects of
-   * entries committed later, provided that replaying those entries gives the exact state.
+   * Starts a snapshot at the last applied entry. It may be fuzzy: a chunk may include the effects
+   * of entries committed later, provided that replaying those entries gives the exact state.
    */
   SnapshotCursor openSnapshot();
 

@@ -8,14 +8,24 @@ import dev.tenure.core.environment.Message;
  * The only message from a node to a client on the client channel.
  *
  * @param copy the copy of the request that this answers
- * @param isLogged whether the outcome is durable. One that is not is final only if the client has no
- *     other copy that may be alive; otherwise the client ignores it and waits for its retry's answer
+ * @param isLogged whether the outcome is durable. One that is not is final only if the client has
+ *     no other copy that may be alive; otherwise the client ignores it and waits for its retry's
+ *     answer
  * @param epoch the shard's current outcome epoch; 0 with NOT_LEADER
  * @param shardCount how many shards the event touched; 0 if the outcome was read from the log
  * @param homeShard where the routing context lives if that is not {@code id.shard()}, else -1
  * @param body the encoded result or exception, or a reason in UTF-8
  */
-public record Reply(Status status, RequestId id, int copy, boolean isLogged, long epoch, int shardCount, int homeShard, byte[] body) implements Message {
+public record Reply(
+    Status status,
+    RequestId id,
+    int copy,
+    boolean isLogged,
+    long epoch,
+    int shardCount,
+    int homeShard,
+    byte[] body)
+    implements Message {
   private static final Status[] STATUSES = Status.values();
 
   /** What became of the request. Stored outcomes depend on the order of the constants. */
@@ -32,12 +42,26 @@ public record Reply(Status status, RequestId id, int copy, boolean isLogged, lon
   }
 
   public static Reply readFrom(ByteReader reader) {
-    return new Reply(reader.readEnum(STATUSES), RequestId.readFrom(reader), reader.readVarInt(), reader.readBoolean(), reader.readVarLong(), reader.readVarInt(), reader.readVarInt() - 1, reader.readBytes());
+    return new Reply(
+        reader.readEnum(STATUSES),
+        RequestId.readFrom(reader),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarInt() - 1,
+        reader.readBytes());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     id.writeTo(writer.writeEnum(status));
-    writer.writeVarInt(copy).writeBoolean(isLogged).writeVarLong(epoch).writeVarInt(shardCount).writeVarInt(homeShard + 1).writeBytes(body);
+    writer
+        .writeVarInt(copy)
+        .writeBoolean(isLogged)
+        .writeVarLong(epoch)
+        .writeVarInt(shardCount)
+        .writeVarInt(homeShard + 1)
+        .writeBytes(body);
   }
 }

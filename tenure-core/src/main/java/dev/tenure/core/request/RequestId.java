@@ -13,14 +13,19 @@ import java.util.UUID;
  *     context or, for a caller's idempotency key, a hash of the key
  * @param session random for a client, or a hash of the idempotency key
  * @param sequence increases within a session; 0 for an idempotency key
- * @param epoch the shard's outcome epoch, as the client learned it at most {@link #MAX_EPOCH_AGE_NS}
- *     before it first sent the request. It dates the request for expiry, and does not identify it
+ * @param epoch the shard's outcome epoch, as the client learned it at most {@link
+ *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
+ *     does not identify it
  */
 public record RequestId(int shard, UUID session, long sequence, long epoch) {
   public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
 
   public static RequestId readFrom(ByteReader reader) {
-    return new RequestId(reader.readVarInt(), new UUID(reader.readLong(), reader.readLong()), reader.readVarLong(), reader.readVarLong());
+    return new RequestId(
+        reader.readVarInt(),
+        new UUID(reader.readLong(), reader.readLong()),
+        reader.readVarLong(),
+        reader.readVarLong());
   }
 
   /** Parses the result of {@link #toString}. */
@@ -33,7 +38,12 @@ public record RequestId(int shard, UUID session, long sequence, long epoch) {
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarInt(shard).writeLong(session.getMostSignificantBits()).writeLong(session.getLeastSignificantBits()).writeVarLong(sequence).writeVarLong(epoch);
+    writer
+        .writeVarInt(shard)
+        .writeLong(session.getMostSignificantBits())
+        .writeLong(session.getLeastSignificantBits())
+        .writeVarLong(sequence)
+        .writeVarLong(epoch);
   }
 
   @Override

@@ -9,11 +9,13 @@ public interface ShardRouter {
   Address getLeader(int shard);
 
   /**
-   * Reports that the presumed leader of {@code shard} is silent or denies leading it. The router asks
-   * the shard's replicas, at a bounded rate however often this is called.
+   * Reports that the presumed leader of {@code shard} is silent or denies leading it. The router
+   * asks the shard's replicas, at a bounded rate however often this is called.
    */
   void suspectLeader(int shard);
 
-  /** Calls {@code listener} with a shard whenever its presumed leader or that leader's term changes. */
+  /**
+   * Calls {@code listener} with a shard whenever its presumed leader or that leader's term changes.
+   */
   void addLeaderListener(IntConsumer listener);
 }

@@ -1,6 +1,5 @@
 package dev.tenure.core.run;
 
-
 /**
  * The input of one run, apart from the state.
  *
@@ -11,7 +10,13 @@ package dev.tenure.core.run;
  * @param stepBudget how many steps the run may take
  * @param isOnEventLoop whether the run must end before any call of unbounded duration
  */
-public record EventInput(Origin origin, byte[] payload, long timeMs, long randomSeed, long stepBudget, boolean isOnEventLoop) {
+public record EventInput(
+    Origin origin,
+    byte[] payload,
+    long timeMs,
+    long randomSeed,
+    long stepBudget,
+    boolean isOnEventLoop) {
   /** Who asked for the event. */
   public enum Origin {
     /** A client, which may only call public methods and constructors of contexts. */

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state that one run plans on: local shards, and cached copies of remote ones.
  *
- * <p>It may be stale or inconsistent, and two reads of one unit may differ, so a run reads each unit
- * once. Reading takes no access. One thread uses a view, on the event loop or on a worker. Methods
- * throw {@link CacheMissException} unless they say otherwise; a run may catch several to have them
- * fetched together.
+ * <p>It may be stale or inconsistent, and two reads of one unit may differ, so a run reads each
+ * unit once. Reading takes no access. One thread uses a view, on the event loop or on a worker.
+ * Methods throw {@link CacheMissException} unless they say otherwise; a run may catch several to
+ * have them fetched together.
  */
 public interface StateView {
   int getShardCount();
@@ -23,9 +23,9 @@ public interface StateView {
   boolean isPlacedByOwnership();
 
   /**
-   * Returns the home shard of {@code context}, or its hash shard if it does not exist. Validating the
-   * header there validates the answer, so a forward takes no claim. If the header that is then read
-   * is a forward, or is absent anywhere but at the hash shard, the run returns {@link
+   * Returns the home shard of {@code context}, or its hash shard if it does not exist. Validating
+   * the header there validates the answer, so a forward takes no claim. If the header that is then
+   * read is a forward, or is absent anywhere but at the hash shard, the run returns {@link
    * RunResult.Incomplete#CACHE_MISS}.
    */
   int locateContext(ContextKey context);
@@ -34,13 +34,15 @@ public interface StateView {
   byte @Nullable [] readUnit(int shard, ContextKey context, byte[] key);
 
   /** Like {@link #readUnit}, but returns {@code assumed} instead of missing. */
-  byte @Nullable [] readUnitOrAssume(int shard, ContextKey context, byte[] key, byte @Nullable [] assumed);
+  byte @Nullable [] readUnitOrAssume(
+      int shard, ContextKey context, byte[] key, byte @Nullable [] assumed);
 
   /**
-   * Returns the first {@code limit} units with keys in {@code [from, to)}, in ascending order, or the
-   * last in descending order. Fewer than {@code limit} means that the range has no more.
+   * Returns the first {@code limit} units with keys in {@code [from, to)}, in ascending order, or
+   * the last in descending order. Fewer than {@code limit} means that the range has no more.
    */
-  List<Unit> scanUnits(int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit);
+  List<Unit> scanUnits(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit);
 
   /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
   void prefetchContext(ContextKey context);

@@ -1,6 +1,5 @@
 package dev.tenure.core.unit;
 
-
 /** How a unit is held. */
 public enum AccessMode {
   /** Compatible with other shared access. */

@@ -1,7 +1,9 @@
 package dev.tenure.core.unit;
 
-
-/** What one run needs of one unit, or of one key range, which starts at {@code key} and has no effect. */
+/**
+ * What one run needs of one unit, or of one key range, which starts at {@code key} and has no
+ * effect.
+ */
 public record Claim(byte[] key, Guard guard, Effect effect) {
   public AccessMode getMode() {
     if (effect instanceof Effect.Put || effect == Effect.Simple.REMOVE) {
@@ -10,5 +12,7 @@ public record Claim(byte[] key, Guard guard, Effect effect) {
     return guard instanceof Guard.Interval ? AccessMode.ESCROW : AccessMode.SHARED;
   }
 
-  public boolean hasEffect() { return effect != Effect.Simple.KEEP; }
+  public boolean hasEffect() {
+    return effect != Effect.Simple.KEEP;
+  }
 }

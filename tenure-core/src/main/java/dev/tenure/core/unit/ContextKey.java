@@ -18,7 +18,9 @@ public final class ContextKey implements Comparable<ContextKey> {
   private final byte[] id;
   private final int placementHash;
 
-  public ContextKey(int classId, String id) { this(classId, id.getBytes(StandardCharsets.UTF_8)); }
+  public ContextKey(int classId, String id) {
+    this(classId, id.getBytes(StandardCharsets.UTF_8));
+  }
 
   private ContextKey(int classId, byte[] id) {
     this.classId = classId;
@@ -35,19 +37,30 @@ public final class ContextKey implements Comparable<ContextKey> {
     return (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 33);
   }
 
-  public static ContextKey readFrom(ByteReader reader) { return new ContextKey(reader.readInt(), reader.readBytes()); }
+  public static ContextKey readFrom(ByteReader reader) {
+    return new ContextKey(reader.readInt(), reader.readBytes());
+  }
 
-  public void writeTo(ByteWriter writer) { writer.writeInt(classId).writeBytes(id); }
+  public void writeTo(ByteWriter writer) {
+    writer.writeInt(classId).writeBytes(id);
+  }
 
-  public int getClassId() { return classId; }
+  public int getClassId() {
+    return classId;
+  }
 
-  public String getId() { return new String(id, StandardCharsets.UTF_8); }
+  public String getId() {
+    return new String(id, StandardCharsets.UTF_8);
+  }
 
-  public boolean isSystem() { return classId >= 0 && classId <= MAX_SYSTEM_CLASS_ID; }
+  public boolean isSystem() {
+    return classId >= 0 && classId <= MAX_SYSTEM_CLASS_ID;
+  }
 
   /** Returns the shard that holds this context's directory entry. */
   public int getHashShard(int shardCount) {
-    // The high bits choose the shard, so that the low bits still spread within a shard's hash table.
+    // The high bits choose the shard, so that the low bits still spread within a shard's hash
+    // table.
     return (int) (((long) placementHash * shardCount) >>> 31);
   }
 
@@ -59,12 +72,19 @@ public final class ContextKey implements Comparable<ContextKey> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof ContextKey key && placementHash == key.placementHash && classId == key.classId && Arrays.equals(id, key.id);
+    return other instanceof ContextKey key
+        && placementHash == key.placementHash
+        && classId == key.classId
+        && Arrays.equals(id, key.id);
   }
 
   @Override
-  public int hashCode() { return placementHash; }
+  public int hashCode() {
+    return placementHash;
+  }
 
   @Override
-  public String toString() { return Integer.toHexString(classId) + "/" + getId(); }
+  public String toString() {
+    return Integer.toHexString(classId) + "/" + getId();
+  }
 }

@@ -14,7 +14,9 @@ public final class CounterCodec {
 
   private CounterCodec() {}
 
-  public static byte[] encode(long value) { return new ByteWriter(11).writeByte(TAG).writeSignedVarLong(value).toByteArray(); }
+  public static byte[] encode(long value) {
+    return new ByteWriter(11).writeByte(TAG).writeSignedVarLong(value).toByteArray();
+  }
 
   public static long decode(byte @Nullable [] value) {
     return value == null ? 0 : new ByteReader(value, 1, value.length - 1).readSignedVarLong();

@@ -9,7 +9,9 @@ import java.util.List;
 public final class Digests {
   private Digests() {}
 
-  public static byte[] digestValue(byte[] value) { return createDigest().digest(value); }
+  public static byte[] digestValue(byte[] value) {
+    return createDigest().digest(value);
+  }
 
   /** Returns the digest of {@code units}, which are in ascending key order. */
   public static byte[] digestUnits(List<Unit> units) {

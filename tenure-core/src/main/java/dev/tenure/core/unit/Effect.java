@@ -8,7 +8,10 @@ public sealed interface Effect {
   Effect DELETE = Simple.REMOVE;
 
   /** The effects that have no operand. */
-  enum Simple implements Effect { KEEP, REMOVE }
+  enum Simple implements Effect {
+    KEEP,
+    REMOVE
+  }
 
   /** Assigns {@code value}. */
   record Put(byte[] value) implements Effect {}

@@ -14,7 +14,11 @@ public sealed interface Guard {
   int MAX_INLINE_BYTES = 96;
 
   /** The run depends at most on whether the unit is stored. */
-  enum Presence implements Guard { UNKNOWN, MISSING, STORED }
+  enum Presence implements Guard {
+    UNKNOWN,
+    MISSING,
+    STORED
+  }
 
   /** The unit has exactly {@code value}. */
   record Exact(byte[] value) implements Guard {}
@@ -33,11 +37,15 @@ public sealed interface Guard {
     if (value == null) {
       return ABSENT;
     }
-    return value.length <= MAX_INLINE_BYTES ? new Exact(value) : new Digest(Digests.digestValue(value));
+    return value.length <= MAX_INLINE_BYTES
+        ? new Exact(value)
+        : new Digest(Digests.digestValue(value));
   }
 
   /** Returns the guard of a range read that saw {@code units}, ascending, before its own writes. */
-  static Guard ofRange(byte[] end, List<Unit> units) { return new Range(end, Digests.digestUnits(units)); }
+  static Guard ofRange(byte[] end, List<Unit> units) {
+    return new Range(end, Digests.digestUnits(units));
+  }
 
   /** Returns whether {@code guard}, which is not a range, holds for a unit with {@code value}. */
   static boolean holdsFor(Guard guard, byte @Nullable [] value) {

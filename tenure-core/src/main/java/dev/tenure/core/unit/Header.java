@@ -22,13 +22,20 @@ public sealed interface Header {
 
   static Header decode(byte[] value) {
     ByteReader reader = new ByteReader(value);
-    return reader.readBoolean() ? new Forward(reader.readVarInt()) : new Resident(reader.readInt(), reader.readVarLong(), reader.readLong());
+    return reader.readBoolean()
+        ? new Forward(reader.readVarInt())
+        : new Resident(reader.readInt(), reader.readVarLong(), reader.readLong());
   }
 
   default byte[] encode() {
     ByteWriter writer = new ByteWriter(24);
     switch (this) {
-      case Resident resident -> writer.writeBoolean(false).writeInt(resident.classId()).writeVarLong(resident.level()).writeLong(resident.incarnation());
+      case Resident resident ->
+          writer
+              .writeBoolean(false)
+              .writeInt(resident.classId())
+              .writeVarLong(resident.level())
+              .writeLong(resident.incarnation());
       case Forward forward -> writer.writeBoolean(true).writeVarInt(forward.homeShard());
     }
     return writer.toByteArray();

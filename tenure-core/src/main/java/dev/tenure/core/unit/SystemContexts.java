@@ -1,7 +1,8 @@
 package dev.tenure.core.unit;
 
-
-/** The runtime's own tables. Every shard has its own instance of each, with no header and level 0. */
+/**
+ * The runtime's own tables. Every shard has its own instance of each, with no header and level 0.
+ */
 public final class SystemContexts {
   /** Grants that this shard has logged as a participant, by attempt. */
   public static final ContextKey PREPARES = new ContextKey(1, "");

@@ -7,8 +7,8 @@ import java.util.Arrays;
 /**
  * The keys of a context's units. Keys sort as unsigned bytes, and the first byte is the kind.
  *
- * <p>Everything below {@link #ENTRIES} is the context's summary, which one fetch brings. Arrays that
- * hold keys or values are never modified, here or anywhere else.
+ * <p>Everything below {@link #ENTRIES} is the context's summary, which one fetch brings. Arrays
+ * that hold keys or values are never modified, here or anywhere else.
  */
 @SuppressWarnings("MutablePublicArray")
 public final class UnitKeys {
@@ -45,10 +45,14 @@ public final class UnitKeys {
   private UnitKeys() {}
 
   /** Returns the key of a field's value or, for a collection, of its size. */
-  public static byte[] createFieldKey(int fieldId) { return new ByteWriter(5).writeRaw(FIELDS).writeInt(fieldId).getBuffer(); }
+  public static byte[] createFieldKey(int fieldId) {
+    return new ByteWriter(5).writeRaw(FIELDS).writeInt(fieldId).getBuffer();
+  }
 
   /** Returns the prefix of the keys of one collection's entries. */
-  public static byte[] createEntryPrefix(int fieldId) { return new ByteWriter(ENTRY_PREFIX_LENGTH).writeRaw(ENTRIES).writeInt(fieldId).getBuffer(); }
+  public static byte[] createEntryPrefix(int fieldId) {
+    return new ByteWriter(ENTRY_PREFIX_LENGTH).writeRaw(ENTRIES).writeInt(fieldId).getBuffer();
+  }
 
   public static byte[] createOwnerKey(ContextKey owner) {
     ByteWriter writer = new ByteWriter(32).writeRaw(OWNERS);
@@ -56,7 +60,9 @@ public final class UnitKeys {
     return writer.toByteArray();
   }
 
-  public static ContextKey parseOwnerKey(byte[] key) { return ContextKey.readFrom(new ByteReader(key, 1, key.length - 1)); }
+  public static ContextKey parseOwnerKey(byte[] key) {
+    return ContextKey.readFrom(new ByteReader(key, 1, key.length - 1));
+  }
 
   public static byte[] concatenate(byte[] prefix, byte[] suffix) {
     byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
@@ -65,7 +71,9 @@ public final class UnitKeys {
   }
 
   /** Returns the least key that is greater than {@code key}. */
-  public static byte[] getSuccessor(byte[] key) { return Arrays.copyOf(key, key.length + 1); }
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 
   /** Returns the least key that is greater than every key that starts with {@code prefix}. */
   public static byte[] getPrefixEnd(byte[] prefix) {
@@ -79,8 +87,11 @@ public final class UnitKeys {
   }
 
   public static boolean hasPrefix(byte[] key, byte[] prefix) {
-    return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  public static int compare(byte[] left, byte[] right) { return Arrays.compareUnsigned(left, right); }
+  public static int compare(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, right);
+  }
 }
