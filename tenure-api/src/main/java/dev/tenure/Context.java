@@ -11,7 +11,8 @@ import java.lang.annotation.Target;
  * Marks a class whose instances are contexts: durable, replicated objects with an {@link Id}.
  *
  * <p>A context owns every context that it holds in a field, directly or inside a collection or
- * value. Subclasses are context classes too, and share one id space with the topmost annotated class.
+ * value. Subclasses are context classes too, and share one id space with the topmost annotated
+ * class.
  */
 @Documented
 @Inherited

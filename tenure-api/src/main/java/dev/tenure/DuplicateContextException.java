@@ -1,6 +1,5 @@
 package dev.tenure;
 
-
 /** An event created a context with an id that is already in use in the same class hierarchy. */
 public final class DuplicateContextException extends RuntimeException {
   private static final long serialVersionUID = 1L;

@@ -17,7 +17,9 @@ public final class Ref<T> {
             throw new IllegalArgumentException(type.getName() + " is not a @Context class");
           }
           Class<?> superclass = type.getSuperclass();
-          return superclass != null && superclass.isAnnotationPresent(Context.class) ? get(superclass) : type;
+          return superclass != null && superclass.isAnnotationPresent(Context.class)
+              ? get(superclass)
+              : type;
         }
       };
 

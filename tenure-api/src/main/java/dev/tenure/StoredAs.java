@@ -11,6 +11,8 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.FIELD})
 public @interface StoredAs {
-  /** The original name. For a class it is the binary name, such as {@code com.example.Outer$Inner}. */
+  /**
+   * The original name. For a class it is the binary name, such as {@code com.example.Outer$Inner}.
+   */
   String value();
 }

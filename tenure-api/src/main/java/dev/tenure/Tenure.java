@@ -58,28 +58,49 @@ public final class Tenure {
   }
 
   /** Sends a follow-up event to a method with one parameter. */
-  public static <T, A> void sendEvent(Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
+  public static <T, A> void sendEvent(
+      Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
     CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first});
   }
 
   /** Sends a follow-up event to a method with two parameters. */
-  public static <T, A, B> void sendEvent(Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second});
+  public static <T, A, B> void sendEvent(
+      Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
+    CurrentEvent.getRuntime()
+        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second});
   }
 
   /** Sends a follow-up event to a method with three parameters. */
-  public static <T, A, B, C> void sendEvent(Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third});
+  public static <T, A, B, C> void sendEvent(
+      Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
+    CurrentEvent.getRuntime()
+        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third});
   }
 
   /** Sends a follow-up event to a method with four parameters. */
-  public static <T, A, B, C, D> void sendEvent(Ref<T> target, MethodReference.Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth});
+  public static <T, A, B, C, D> void sendEvent(
+      Ref<T> target,
+      MethodReference.Procedure4<T, A, B, C, D> method,
+      A first,
+      B second,
+      C third,
+      D fourth) {
+    CurrentEvent.getRuntime()
+        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth});
   }
 
   /** Sends a follow-up event to a method with five parameters. */
-  public static <T, A, B, C, D, E> void sendEvent(Ref<T> target, MethodReference.Procedure5<T, A, B, C, D, E> method, A first, B second, C third, D fourth, E fifth) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth, fifth});
+  public static <T, A, B, C, D, E> void sendEvent(
+      Ref<T> target,
+      MethodReference.Procedure5<T, A, B, C, D, E> method,
+      A first,
+      B second,
+      C third,
+      D fourth,
+      E fifth) {
+    CurrentEvent.getRuntime()
+        .scheduleEvent(
+            Duration.ZERO, target, method, new Object[] {first, second, third, fourth, fifth});
   }
 
   /**
@@ -87,33 +108,65 @@ public final class Tenure {
    *
    * @return a handle for {@link #cancelTimer}, which can be stored in a field
    */
-  public static <T> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure0<T> method) {
+  public static <T> Timer scheduleEvent(
+      Duration delay, Ref<T> target, MethodReference.Procedure0<T> method) {
     return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {});
   }
 
   /** Schedules a follow-up event for a method with one parameter. */
-  public static <T, A> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
+  public static <T, A> Timer scheduleEvent(
+      Duration delay, Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
     return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first});
   }
 
   /** Schedules a follow-up event for a method with two parameters. */
-  public static <T, A, B> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
-    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second});
+  public static <T, A, B> Timer scheduleEvent(
+      Duration delay,
+      Ref<T> target,
+      MethodReference.Procedure2<T, A, B> method,
+      A first,
+      B second) {
+    return CurrentEvent.getRuntime()
+        .scheduleEvent(delay, target, method, new Object[] {first, second});
   }
 
   /** Schedules a follow-up event for a method with three parameters. */
-  public static <T, A, B, C> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
-    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third});
+  public static <T, A, B, C> Timer scheduleEvent(
+      Duration delay,
+      Ref<T> target,
+      MethodReference.Procedure3<T, A, B, C> method,
+      A first,
+      B second,
+      C third) {
+    return CurrentEvent.getRuntime()
+        .scheduleEvent(delay, target, method, new Object[] {first, second, third});
   }
 
   /** Schedules a follow-up event for a method with four parameters. */
-  public static <T, A, B, C, D> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
-    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth});
+  public static <T, A, B, C, D> Timer scheduleEvent(
+      Duration delay,
+      Ref<T> target,
+      MethodReference.Procedure4<T, A, B, C, D> method,
+      A first,
+      B second,
+      C third,
+      D fourth) {
+    return CurrentEvent.getRuntime()
+        .scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth});
   }
 
   /** Schedules a follow-up event for a method with five parameters. */
-  public static <T, A, B, C, D, E> Timer scheduleEvent(Duration delay, Ref<T> target, MethodReference.Procedure5<T, A, B, C, D, E> method, A first, B second, C third, D fourth, E fifth) {
-    return CurrentEvent.getRuntime().scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth, fifth});
+  public static <T, A, B, C, D, E> Timer scheduleEvent(
+      Duration delay,
+      Ref<T> target,
+      MethodReference.Procedure5<T, A, B, C, D, E> method,
+      A first,
+      B second,
+      C third,
+      D fourth,
+      E fifth) {
+    return CurrentEvent.getRuntime()
+        .scheduleEvent(delay, target, method, new Object[] {first, second, third, fourth, fifth});
   }
 
   /** Cancels {@code timer}. Returns false if it has already fired or been cancelled. */

@@ -1,6 +1,5 @@
 package dev.tenure.spi;
 
-
 /** Associates a thread with the event that it is running. Not for applications. */
 public final class CurrentEvent {
   private static final ThreadLocal<EventRuntime> RUNTIME = new ThreadLocal<>();

@@ -8,7 +8,9 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/** The implementation of {@link dev.tenure.Tenure} for one run of an event. Not for applications. */
+/**
+ * The implementation of {@link dev.tenure.Tenure} for one run of an event. Not for applications.
+ */
 public interface EventRuntime {
   /** Returns the context that {@code ref} names, if it exists. */
   <T> Optional<T> findContext(Ref<T> ref);
