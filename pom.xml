@@ -28,8 +28,8 @@
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED</test.jvm.options>
-    <!-- Messages are records that carry byte arrays, and codecs write enum ordinals. -->
-    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+    <!-- Messages are records that carry byte arrays, codecs write enum ordinals, and Ref has a phantom type. -->
+    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:UnusedTypeParameter:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>
