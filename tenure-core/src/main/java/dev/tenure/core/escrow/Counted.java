@@ -1,0 +1,10 @@
+package dev.tenure.core.escrow;
+
+/**
+ * A tracked collection, or a view of one, whose size is a counter. Rewritten calls of {@code
+ * size()} and {@code isEmpty()} use the counter; the collection's own methods, which library code
+ * calls, use {@link Counter#readExact}.
+ */
+public interface Counted {
+  Counter getSizeCounter();
+}

@@ -1,0 +1,150 @@
+package dev.tenure.core.hook;
+
+import dev.tenure.core.escrow.TagChannel;
+import dev.tenure.core.run.CacheMissException;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one run to the current thread, and holds its step budget and its abort flag.
+ *
+ * <p>A <em>step</em> is a method entry, a loop iteration or an equivalent amount of library work.
+ * An abort is sticky: the first reason is kept, every later step throws again, and no {@code catch}
+ * or {@code finally} block of the application runs after it. One thread uses a scope.
+ */
+public final class RunScope implements AutoCloseable {
+  private static final RunHandler NO_EVENT =
+      object -> {
+        throw new IllegalStateException(
+            "context " + object.getClass().getName() + " can only be created inside an event");
+      };
+
+  /** Outside a run, such as when the runtime constructs a value, code has an unlimited budget. */
+  private static final ThreadLocal<RunScope> CURRENT =
+      ThreadLocal.withInitial(() -> new RunScope(NO_EVENT, Long.MAX_VALUE, false, null));
+
+  private final RunHandler handler;
+  private final long stepBudget;
+  private final boolean isOnEventLoop;
+  private final @Nullable RunScope enclosingScope;
+  private final TagChannel tagChannel = new TagChannel();
+  private long remainingSteps;
+  private @Nullable AbortReason abortReason;
+  private String abortMessage = "";
+  private @Nullable IdentityHashMap<Object, Integer> identityHashes;
+
+  private RunScope(
+      RunHandler handler,
+      long stepBudget,
+      boolean isOnEventLoop,
+      @Nullable RunScope enclosingScope) {
+    this.handler = handler;
+    this.stepBudget = stepBudget;
+    this.isOnEventLoop = isOnEventLoop;
+    this.enclosingScope = enclosingScope;
+    this.remainingSteps = stepBudget;
+  }
+
+  /** Starts a run on the current thread, which must {@link #close} it. */
+  public static RunScope open(RunHandler handler, long stepBudget, boolean isOnEventLoop) {
+    RunScope scope = new RunScope(handler, stepBudget, isOnEventLoop, CURRENT.get());
+    CURRENT.set(scope);
+    return scope;
+  }
+
+  /** Bounds application code that belongs to no event, such as a static initializer. */
+  public static RunScope openWithoutEvent(long stepBudget) {
+    return open(NO_EVENT, stepBudget, false);
+  }
+
+  public static RunScope getCurrent() {
+    return CURRENT.get();
+  }
+
+  public RunHandler getHandler() {
+    return handler;
+  }
+
+  /** Returns why the run was aborted, or null. It overrides whatever the code returned or threw. */
+  public @Nullable AbortReason getAbortReason() {
+    return abortReason;
+  }
+
+  public String getAbortMessage() {
+    return abortMessage;
+  }
+
+  /**
+   * Marks the run as aborted, unless it already is, and returns the error for the caller to throw.
+   */
+  public RunAbortedError abort(AbortReason reason, String message) {
+    // The outermost scope outlives every run on its thread, so it must stay usable.
+    if (abortReason == null && enclosingScope != null) {
+      abortReason = reason;
+      abortMessage = message;
+      remainingSteps = -1;
+    }
+    return new RunAbortedError();
+  }
+
+  /** Aborts the run if {@code thrown} is a cache miss or an exhausted stack or heap. */
+  public void noteThrown(Throwable thrown) {
+    if (thrown instanceof CacheMissException) {
+      var _ = abort(AbortReason.CACHE_MISS, "");
+    } else if (thrown instanceof StackOverflowError) {
+      var _ = abortAtLimit("the event overflowed its stack");
+    } else if (thrown instanceof OutOfMemoryError) {
+      var _ = abortAtLimit("the event ran out of memory");
+    }
+  }
+
+  /** Takes {@code stepCount} steps from the budget, and aborts the run if that exhausts it. */
+  public void countSteps(int stepCount) {
+    remainingSteps -= stepCount;
+    if (remainingSteps < 0) {
+      throw abortAtStepLimit();
+    }
+  }
+
+  /** Aborts the run if it is on the event loop. Precedes work of unbounded duration. */
+  public void requireWorker() {
+    if (isOnEventLoop) {
+      throw abort(AbortReason.NEEDS_WORKER, "");
+    }
+  }
+
+  /** Ends the run. The guards and effects of its counters are final only after this. */
+  @Override
+  public void close() {
+    tagChannel.settleResultTag();
+    CURRENT.set(Objects.requireNonNull(enclosingScope));
+  }
+
+  TagChannel getTagChannel() {
+    return tagChannel;
+  }
+
+  /** Returns a substitute for the identity hash code that is the same in every run of the event. */
+  int getIdentityHash(Object object) {
+    if (enclosingScope == null) {
+      return 0;
+    }
+    if (identityHashes == null) {
+      identityHashes = new IdentityHashMap<>();
+    }
+    int nextHash = identityHashes.size() + 1;
+    return identityHashes.computeIfAbsent(object, _ -> nextHash);
+  }
+
+  private RunAbortedError abortAtStepLimit() {
+    return abortAtLimit(
+        "the event exceeded its limit of "
+            + stepBudget
+            + " steps (loop iterations and method calls)");
+  }
+
+  private RunAbortedError abortAtLimit(String message) {
+    return abort(isOnEventLoop ? AbortReason.NEEDS_WORKER : AbortReason.LIMIT_EXCEEDED, message);
+  }
+}
