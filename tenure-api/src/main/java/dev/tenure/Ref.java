@@ -8,6 +8,7 @@ import java.util.Objects;
  *
  * @param <T> the type of the context
  */
+@SuppressWarnings("UnusedTypeParameter") // T types the calls that are made through the reference.
 public final class Ref<T> {
   private static final ClassValue<Class<?>> ROOT_CLASSES =
       new ClassValue<>() {
