@@ -1,0 +1,122 @@
+package dev.tenure.testkit.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks strict serializability on any application, by searching for an order of the committed and
+ * rejected operations that respects real time and in which a {@link SerialModel} gives every
+ * recorded outcome. Refused operations are left out, so any visible effect of one is a violation.
+ *
+ * <p>The search is depth-first and never revisits a pair of ordered set and state. Its worst case
+ * is exponential in the number of concurrent operations, so it suits about a dozen clients.
+ */
+public final class SerialModelChecker<S, C> {
+  private static final int MAX_PREFIX_COUNT = 2_000_000;
+
+  private final SerialModel<S, C> model;
+
+  /** In order of resolution, which is nearly the serial order and so is tried first. */
+  private final List<Operation<C>> operations;
+
+  /** The indexes of the operations that have been ordered, and the state after them. */
+  private record Prefix<S>(BitSet ordered, S state) {}
+
+  private record Frame<S>(Prefix<S> prefix, Iterator<Integer> candidates) {}
+
+  private SerialModelChecker(SerialModel<S, C> model, List<Operation<C>> history) {
+    this.model = model;
+    this.operations =
+        history.stream()
+            .filter(Operation::isExecuted)
+            .sorted(Comparator.comparingLong(Operation::resolvedNs))
+            .toList();
+  }
+
+  /**
+   * Throws a {@link Violation} unless {@code model} can explain {@code history} from {@code
+   * initialState}.
+   */
+  public static <S, C> void checkHistory(
+      List<Operation<C>> history, SerialModel<S, C> model, S initialState) {
+    new SerialModelChecker<>(model, history).searchOrder(new Prefix<>(new BitSet(), initialState));
+  }
+
+  private void searchOrder(Prefix<S> empty) {
+    Set<Prefix<S>> visited = new HashSet<>();
+    ArrayDeque<Frame<S>> stack = new ArrayDeque<>();
+    stack.push(new Frame<>(empty, findCandidates(empty).iterator()));
+    Prefix<S> longest = empty;
+    while (longest.ordered().cardinality() < operations.size()) {
+      Frame<S> frame = stack.peek();
+      if (frame == null) {
+        throw describeFailure("no serial order exists", longest);
+      } else if (visited.size() > MAX_PREFIX_COUNT) {
+        throw describeFailure(
+            "no serial order was found within " + MAX_PREFIX_COUNT + " search states", longest);
+      } else if (!frame.candidates().hasNext()) {
+        stack.pop();
+        continue;
+      }
+      Prefix<S> next = extendPrefix(frame.prefix(), frame.candidates().next());
+      if (next != null && visited.add(next)) {
+        stack.push(new Frame<>(next, findCandidates(next).iterator()));
+        longest = next.ordered().cardinality() > longest.ordered().cardinality() ? next : longest;
+      }
+    }
+  }
+
+  /** Returns the unordered operations that no other unordered operation precedes in real time. */
+  private List<Integer> findCandidates(Prefix<S> prefix) {
+    List<Integer> candidates = new ArrayList<>();
+    int first = prefix.ordered().nextClearBit(0);
+    for (int index = first;
+        index < operations.size();
+        index = prefix.ordered().nextClearBit(index + 1)) {
+      if (operations.get(index).sentNs() <= operations.get(first).resolvedNs()) {
+        candidates.add(index);
+      }
+    }
+    return candidates;
+  }
+
+  private @Nullable Prefix<S> extendPrefix(Prefix<S> prefix, int index) {
+    Operation<C> operation = operations.get(index);
+    SerialModel.Transition<S> transition = model.applyCommand(prefix.state(), operation.command());
+    if (transition.status() != operation.status()
+        || !Objects.equals(transition.result(), operation.result())) {
+      return null;
+    }
+    BitSet ordered = (BitSet) prefix.ordered().clone();
+    ordered.set(index);
+    return new Prefix<>(ordered, transition.state());
+  }
+
+  private Violation describeFailure(String summary, Prefix<S> longest) {
+    List<String> mismatches = new ArrayList<>();
+    for (int index : findCandidates(longest)) {
+      SerialModel.Transition<S> expected =
+          model.applyCommand(longest.state(), operations.get(index).command());
+      mismatches.add(
+          operations.get(index) + ", expected " + expected.status() + " " + expected.result());
+    }
+    return new Violation(
+        "strict serializability",
+        summary
+            + "; the longest valid prefix has "
+            + longest.ordered().cardinality()
+            + " of "
+            + operations.size()
+            + " operations and ends in "
+            + longest.state(),
+        mismatches);
+  }
+}

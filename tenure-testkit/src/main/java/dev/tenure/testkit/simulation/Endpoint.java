@@ -1,0 +1,112 @@
+package dev.tenure.testkit.simulation;
+
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** One process's side of a {@link SimulatedNetwork}, with a send buffer for each destination. */
+final class Endpoint implements Network {
+  private static final long MAX_SOON_DELAY_NS = 3_000_000;
+  private static final long MAX_BACKGROUND_DELAY_NS = 100_000_000;
+
+  private final SimulatedNetwork network;
+  private final SimulatedProcess process;
+  private final Address address;
+  private final RandomGenerator random;
+  private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
+  private final Map<Address, SendBuffer> buffers = new HashMap<>();
+
+  Endpoint(
+      SimulatedNetwork network, SimulatedProcess process, Address address, RandomGenerator random) {
+    this.network = network;
+    this.process = process;
+    this.address = address;
+    this.random = random;
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return address;
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    if (handlers.putIfAbsent(channel, handler) != null) {
+      throw new IllegalStateException(
+          "channel " + channel + " of " + address + " already has a handler");
+    }
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    ByteWriter writer = new ByteWriter();
+    message.writeTo(writer);
+    if (writer.getSize() > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "message of "
+              + writer.getSize()
+              + " bytes on "
+              + channel
+              + " exceeds "
+              + MAX_MESSAGE_BYTES);
+    }
+    Packet packet = new Packet(address, destination, channel, writer.toByteArray());
+    buffers.computeIfAbsent(destination, _ -> new SendBuffer()).addPacket(packet, urgency);
+  }
+
+  /**
+   * Queues {@code packet} on the loop. The network corrupts nothing, so a decoding error fails the
+   * simulation.
+   */
+  void receivePacket(Packet packet) {
+    process.execute(() -> {
+      Handler handler = handlers.get(packet.channel());
+      if (handler != null) {
+        handler.handleMessage(packet.sender(), packet.openPayload());
+      }
+    });
+  }
+
+  /** Packets that leave together, when the most urgent of them is due. */
+  private final class SendBuffer {
+    private List<Packet> packets = new ArrayList<>();
+    private long flushDueNs = Long.MAX_VALUE;
+
+    void addPacket(Packet packet, Urgency urgency) {
+      packets.add(packet);
+      long delayNs =
+          switch (urgency) {
+            case IMMEDIATE -> 0;
+            case SOON -> random.nextLong(MAX_SOON_DELAY_NS);
+            case BACKGROUND -> random.nextLong(MAX_BACKGROUND_DELAY_NS);
+          };
+      if (process.getNowNs() + delayNs >= flushDueNs) {
+        return;
+      }
+      flushDueNs = process.getNowNs() + delayNs;
+      if (delayNs == 0) {
+        process.runAtFlush(this::flushPackets);
+      } else {
+        process.schedule(delayNs, () -> process.runAtFlush(this::flushPackets));
+      }
+    }
+
+    private void flushPackets() {
+      if (process.getNowNs() >= flushDueNs) {
+        List<Packet> flushed = packets;
+        packets = new ArrayList<>();
+        flushDueNs = Long.MAX_VALUE;
+        network.transmitPackets(flushed);
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tenure.testkit.simulation;
+
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Workers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The event loop, clocks and workers of one process, from its start to its crash.
+ *
+ * <p>The loop wakes a short random time after its first input arrives, so that several inputs can
+ * share an iteration, as they do on a real loop. A paused process queues its input. A crashed one
+ * discards it; a restart is a new instance.
+ */
+public final class SimulatedProcess implements Scheduler, Workers {
+  /** The wall-clock time at which every simulation starts. */
+  public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  private static final long MIN_WAKE_UP_NS = 1_000;
+  private static final long MAX_WAKE_UP_NS = 100_000;
+  private static final long MAX_WORKER_DELAY_NS = 2_000_000;
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> input = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+  private final long monotonicOffsetNs;
+  private long wallClockOffsetMs;
+  private boolean isIterationScheduled;
+  private boolean isPaused;
+  private boolean isCrashed;
+
+  public SimulatedProcess(Simulation simulation) {
+    this.simulation = simulation;
+    this.random = simulation.splitRandom();
+    this.monotonicOffsetNs = random.nextLong(1L << 50);
+  }
+
+  @Override
+  public long getNowNs() {
+    return simulation.getNowNs() + monotonicOffsetNs;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return START_TIME.toEpochMilli() + simulation.getNowNs() / 1_000_000 + wallClockOffsetMs;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!isCrashed) {
+      input.add(task);
+      wakeUp();
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNs, Runnable task) {
+    return new ScheduledTask(delayNs, task);
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    beforeFlush.add(task);
+    wakeUp();
+  }
+
+  /** Runs {@code task} atomically, at a random time between this call and its callback. */
+  @Override
+  public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+    schedule(
+        random.nextLong(MAX_WORKER_DELAY_NS),
+        () -> {
+          T result = task.get();
+          schedule(random.nextLong(MAX_WORKER_DELAY_NS), () -> callback.accept(result));
+        });
+  }
+
+  /** Sets how far the wall clock is ahead of true time. The monotonic clock is not affected. */
+  public void setWallClockOffset(Duration offset) {
+    wallClockOffsetMs = offset.toMillis();
+  }
+
+  /** Stops the process as SIGSTOP does. Its clocks keep running. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    wakeUp();
+  }
+
+  /** Ends the process as SIGKILL does. Messages that it has not flushed are lost. */
+  public void crash() {
+    isCrashed = true;
+    input.clear();
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  public boolean isCrashed() {
+    return isCrashed;
+  }
+
+  /**
+   * Runs {@code flush} at the very end of the current iteration, or of the next if none is running.
+   */
+  void runAtFlush(Runnable flush) {
+    flushes.add(flush);
+    wakeUp();
+  }
+
+  private void wakeUp() {
+    if (!isIterationScheduled && !isPaused && !isCrashed) {
+      isIterationScheduled = true;
+      simulation.schedule(random.nextLong(MIN_WAKE_UP_NS, MAX_WAKE_UP_NS), this::runIteration);
+    }
+  }
+
+  private void runIteration() {
+    // Tasks that this input submits wait for the next iteration, so that time always advances.
+    runTasks(input, input.size());
+    runTasks(beforeFlush, Integer.MAX_VALUE);
+    runTasks(flushes, Integer.MAX_VALUE);
+    isIterationScheduled = false;
+    if (!input.isEmpty()) {
+      wakeUp();
+    }
+  }
+
+  private void runTasks(ArrayDeque<Runnable> tasks, int maxCount) {
+    for (int count = 0; count < maxCount && !tasks.isEmpty() && !isPaused && !isCrashed; count++) {
+      tasks.remove().run();
+    }
+  }
+
+  /** A timer, which can still be cancelled while it is due and waits in the input queue. */
+  private final class ScheduledTask implements Cancellable {
+    private final Cancellable expiry;
+    private boolean isCancelled;
+
+    ScheduledTask(long delayNs, Runnable task) {
+      expiry = simulation.schedule(delayNs, () -> execute(() -> runUnlessCancelled(task)));
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      expiry.cancel();
+    }
+
+    private void runUnlessCancelled(Runnable task) {
+      if (!isCancelled) {
+        task.run();
+      }
+    }
+  }
+}
