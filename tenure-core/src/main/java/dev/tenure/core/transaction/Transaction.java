@@ -1,0 +1,245 @@
+package dev.tenure.core.transaction;
+
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The buffer of one run: everything that it has read from a {@link StateView} and would write. It
+ * changes nothing outside itself, and ends by yielding a {@link Footprint}.
+ *
+ * <p>It also holds the run's budgets and its <i>abort</i>. An abort is sticky: application code can
+ * catch the {@link RunAbortedException}, but the next step throws again, and the first abort
+ * decides the run's result. One thread uses a transaction.
+ */
+public final class Transaction {
+  /** The most contexts, units and key ranges that one event may access. */
+  public static final int MAX_UNITS = 500_000;
+
+  /** The most bytes of keys and written values that one event may buffer. */
+  public static final int MAX_BYTES = 32 << 20;
+
+  private final StateView view;
+  private final long stepBudget;
+  private final Map<ContextKey, ContextUnits> homeUnits = new HashMap<>();
+  private final Map<Location, ContextUnits> otherUnits = new HashMap<>();
+  private final List<ContextUnits> openedUnits = new ArrayList<>();
+  private final List<ContextKey> prefetchHints = new ArrayList<>();
+  private @Nullable BiConsumer<ContextKey, byte[]> exactReadListener;
+  private @Nullable Abort abort;
+  private long remainingSteps;
+  private int unitCount;
+  private long byteCount;
+
+  private record Location(int shard, ContextKey context) {}
+
+  /** Creates a transaction with no step budget. */
+  public Transaction(StateView view) {
+    this(view, Long.MAX_VALUE);
+  }
+
+  public Transaction(StateView view, long stepBudget) {
+    this.view = view;
+    this.stepBudget = stepBudget;
+    this.remainingSteps = stepBudget;
+  }
+
+  public StateView getView() {
+    return view;
+  }
+
+  /**
+   * Returns the units of {@code context} at its home shard, or at its hash shard if it does not
+   * exist. This alone claims nothing.
+   */
+  public ContextUnits openContext(ContextKey context) {
+    ContextUnits units = homeUnits.get(context);
+    if (units == null) {
+      units = loadContext(context);
+      homeUnits.put(context, units);
+      registerUnits(units);
+    }
+    return units;
+  }
+
+  /** Returns the units of {@code context} if this run has opened or created it. */
+  public @Nullable ContextUnits findOpenContext(ContextKey context) {
+    return homeUnits.get(context);
+  }
+
+  /** Returns the instance of a system context at {@code shard}. */
+  public ContextUnits openSystemContext(int shard, ContextKey context) {
+    return openAwayFromHome(shard, context, null);
+  }
+
+  /**
+   * Returns the units of the stored context {@code home} at {@code shard}, which is not its home.
+   * The header there follows from the directory's invariant, and so needs no fetch.
+   */
+  public ContextUnits openAtOtherShard(ContextUnits home, int shard) {
+    boolean isHashShard = shard == home.getKey().getHashShard(view.getShardCount());
+    return openAwayFromHome(
+        shard, home.getKey(), isHashShard ? new Header.Forward(home.getShard()).encode() : null);
+  }
+
+  /** Starts a new context. It joins the footprint when {@link #bindKey} gives it a key. */
+  public ContextUnits createContext(Header.Resident header) {
+    return new ContextUnits(this, header);
+  }
+
+  /**
+   * Gives the new context {@code created} its key and places it on its hash shard. An id that is
+   * not cached is assumed to be free.
+   *
+   * @return false if a context has that key, or had it earlier in this run
+   */
+  public boolean bindKey(ContextUnits created, ContextKey key) {
+    int hashShard = key.getHashShard(view.getShardCount());
+    if (homeUnits.containsKey(key)
+        || view.readUnitOrAssume(hashShard, key, UnitKeys.HEADER, null) != null) {
+      ContextUnits existing = openContext(key);
+      if (existing.isNew() || existing.hasStoredHeader()) {
+        existing.claimHeader();
+        return false;
+      }
+    }
+    created.bindKey(key, hashShard);
+    homeUnits.put(key, created);
+    registerUnits(created);
+    return true;
+  }
+
+  /**
+   * Notes that the run is likely to use {@code context}, so that a miss fetches it in the same
+   * batch.
+   */
+  public void prefetchContext(ContextKey context) {
+    if (prefetchHints.size() < MAX_UNITS) {
+      prefetchHints.add(context);
+    }
+  }
+
+  public List<ContextKey> getPrefetchHints() {
+    return prefetchHints;
+  }
+
+  /**
+   * Has {@code listener} called with the context and unit key of each counter that becomes exact.
+   */
+  public void setExactReadListener(BiConsumer<ContextKey, byte[]> listener) {
+    exactReadListener = listener;
+  }
+
+  /** Charges {@code stepCount} steps, and throws if the budget is used up or the run is aborted. */
+  public void countSteps(long stepCount) {
+    remainingSteps -= stepCount;
+    if (remainingSteps < 0) {
+      throw abortRun(abort != null ? abort : new Abort.StepsExhausted(stepBudget));
+    }
+  }
+
+  /** Aborts the run, unless it is aborted already, and returns the exception to throw. */
+  public RunAbortedException abortRun(Abort cause) {
+    if (abort == null) {
+      abort = cause;
+    }
+    remainingSteps = -1;
+    return new RunAbortedException();
+  }
+
+  public @Nullable Abort getAbort() {
+    return abort;
+  }
+
+  /** Returns the run's guards and, if {@code hasEffects}, its writes. */
+  public Footprint buildFootprint(boolean hasEffects) {
+    List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
+    for (ContextUnits units : openedUnits) {
+      if (!isReplacedByNewContext(units)) {
+        units.collectClaims(contexts, hasEffects);
+      }
+    }
+    return new Footprint(contexts);
+  }
+
+  void countUnit(int keyLength) {
+    if (++unitCount > MAX_UNITS) {
+      throw abortRun(
+          new Abort.LimitExceeded(
+              "the event accesses more than "
+                  + MAX_UNITS
+                  + " contexts, fields and collection entries; split it into several events"));
+    }
+    countBytes(keyLength);
+    countSteps(1);
+  }
+
+  void countBytes(int addedBytes) {
+    byteCount += addedBytes;
+    if (byteCount > MAX_BYTES) {
+      throw abortRun(
+          new Abort.LimitExceeded(
+              "the event writes more than " + MAX_BYTES + " bytes; split it into several events"));
+    }
+  }
+
+  void reportExactRead(ContextKey context, byte[] unitKey) {
+    if (exactReadListener != null) {
+      exactReadListener.accept(context, unitKey);
+    }
+  }
+
+  /**
+   * Returns whether the run found no context in {@code units} and then created it, with the same
+   * guard.
+   */
+  private boolean isReplacedByNewContext(ContextUnits units) {
+    if (units.isNew() || units.hasStoredHeader()) {
+      return false;
+    }
+    ContextUnits current = homeUnits.get(units.getKey());
+    return current != null && current.isNew();
+  }
+
+  private ContextUnits openAwayFromHome(int shard, ContextKey context, byte @Nullable [] header) {
+    Location location = new Location(shard, context);
+    ContextUnits units = otherUnits.get(location);
+    if (units == null) {
+      units = new ContextUnits(this, shard, context, header);
+      otherUnits.put(location, units);
+      registerUnits(units);
+    }
+    return units;
+  }
+
+  private void registerUnits(ContextUnits units) {
+    openedUnits.add(units);
+    countUnit(0);
+  }
+
+  private ContextUnits loadContext(ContextKey context) {
+    try {
+      int shard = view.locateContext(context);
+      byte[] header = view.readUnit(shard, context, UnitKeys.HEADER);
+      ContextUnits units = new ContextUnits(this, shard, context, header);
+      if (units.isResident()
+          || (header == null && shard == context.getHashShard(view.getShardCount()))) {
+        return units;
+      }
+    } catch (CacheMissException e) {
+      throw abortRun(Abort.CACHE_MISS);
+    }
+    // The context moved between the two reads.
+    throw abortRun(Abort.CACHE_MISS);
+  }
+}
