@@ -1,0 +1,96 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All Raft replicas of one node, on one shared log. Event loop only.
+ *
+ * <p>Requests are idempotent and best effort: one that does not apply (the group is not hosted, or
+ * not led, here) is ignored. Callers compare {@link #getStatus} with their goal and repeat.
+ */
+public interface ReplicationHost {
+  /** Supplies state machines and observes the groups. */
+  interface Listener {
+    /** Returns an empty state machine for a replica that is being recovered, created or joined. */
+    StateMachine createStateMachine(int group);
+
+    /**
+     * The leader, term, role or members of {@code group} changed. Runs as a task of its own, so it
+     * may call the host.
+     */
+    void onGroupChanged(int group);
+  }
+
+  /** Returns a host that does nothing until {@link #start}. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static ReplicationHost create(
+      Environment environment, Disk disk, ReplicationOptions options, Listener listener) {
+    throw new UnsupportedOperationException("the Raft implementation has not landed yet");
+  }
+
+  /**
+   * Recovers the groups on the disk, blocking until it has read them, and registers the handler of
+   * the replication channel.
+   *
+   * @throws java.io.UncheckedIOException if the directory is unreadable or has an unknown format
+   *     version
+   */
+  void start();
+
+  /**
+   * Hosts a founding member of {@code group}, unless the group is hosted already. Every founder
+   * must pass the same {@code initialMembers}, of which the first is the preferred leader. The
+   * group starts once all of them host it. It is safe on a founder whose disk was wiped: the
+   * replica finds the others' state and catches up instead.
+   */
+  void createGroup(int group, List<Address> initialMembers);
+
+  /**
+   * Hosts an empty replica of an existing group, unless the group is hosted already: a future
+   * member, or a member whose disk was wiped. {@code peers} are the probable members. Messages for
+   * a group that is not hosted are dropped.
+   */
+  void joinGroup(int group, List<Address> peers);
+
+  /** Deletes the local replica and its data. Call it only once the node is no longer a member. */
+  void removeGroup(int group);
+
+  /**
+   * On the leader, moves the group to exactly {@code voters}, one member at a time: a new member is
+   * a learner until it has caught up, and old members leave once all new ones vote. A leader that
+   * must leave hands over first. The goal is forgotten when leadership ends.
+   */
+  void changeMembers(int group, List<Address> voters);
+
+  /** On the leader, hands over to {@code target} if that is a reachable, current voter. */
+  void transferLeadership(int group, Address target);
+
+  /**
+   * Makes the local replica the only voter and the leader of a group that has lost its majority for
+   * good. Entries that this replica lacks are lost. The lost members must never return with their
+   * data.
+   */
+  void forceSoleMembership(int group);
+
+  /** Returns the ids of the hosted groups in ascending order. */
+  List<Integer> getGroups();
+
+  /** Returns the state of the local replica, or null if {@code group} is not hosted. */
+  @Nullable GroupStatus getStatus(int group);
+
+  /** Returns the leader that the local replica follows or is, if any. Does not allocate. */
+  @Nullable Address getLeader(int group);
+
+  /** Returns the nodes that share a group with this node, and so exchange heartbeats with it. */
+  List<PeerStatus> getPeers();
+
+  /**
+   * Returns why this node acknowledges nothing (a full, failed or stalled disk), or null if it
+   * does.
+   */
+  @Nullable String getDiskFailure();
+}
