@@ -1,0 +1,55 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where one shard should be. The shard's leader changes its Raft membership to match.
+ *
+ * @param replicas the intended voters, starting with the preferred leader
+ * @param retiring former replicas that the Raft group may still count as voters, and that therefore
+ *     keep their data; empty unless the shard is moving
+ */
+public record Assignment(List<Address> replicas, List<Address> retiring) {
+  public Assignment {
+    replicas = List.copyOf(replicas);
+    retiring = List.copyOf(retiring);
+  }
+
+  public Address getPreferredLeader() {
+    return replicas.getFirst();
+  }
+
+  /** Returns every node that holds a replica, and so may lead the shard. */
+  public List<Address> getHosts() {
+    List<Address> hosts = new ArrayList<>(replicas);
+    hosts.addAll(retiring);
+    return hosts;
+  }
+
+  public boolean isHostedBy(Address node) {
+    return replicas.contains(node) || retiring.contains(node);
+  }
+
+  /** Returns the assignment to {@code newReplicas}, in which every other current host retires. */
+  Assignment withReplicas(List<Address> newReplicas) {
+    List<Address> newRetiring = getHosts();
+    newRetiring.removeAll(newReplicas);
+    return new Assignment(newReplicas, newRetiring);
+  }
+
+  /** Returns the assignment in which {@code destination} has the position of {@code source}. */
+  Assignment withReplacement(Address source, Address destination) {
+    List<Address> newReplicas = new ArrayList<>(replicas);
+    newReplicas.set(replicas.indexOf(source), destination);
+    return withReplicas(newReplicas);
+  }
+
+  /** Returns the assignment that prefers {@code leader}, which must be one of the replicas. */
+  Assignment withPreferredLeader(Address leader) {
+    List<Address> newReplicas = new ArrayList<>(replicas);
+    newReplicas.addFirst(newReplicas.remove(replicas.indexOf(leader)));
+    return new Assignment(newReplicas, retiring);
+  }
+}

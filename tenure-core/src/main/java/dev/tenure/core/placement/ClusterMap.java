@@ -1,0 +1,177 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of a cluster and the assignment of every shard to them. Immutable.
+ *
+ * <p>The metadata group holds the authoritative map, and every node and client keeps a copy. A
+ * stale copy costs time but never an answer, because each Raft group decides its own membership and
+ * leader.
+ *
+ * @param clusterId random, and fixed when the cluster is founded
+ * @param version increases with every change that the metadata group commits
+ * @param replicationFactor the replicas per shard, once the cluster has that many active members
+ * @param assignments that of the metadata group, followed by those of shards 0, 1 and so on
+ */
+public record ClusterMap(
+    long clusterId,
+    long version,
+    PlacementPolicy policy,
+    int replicationFactor,
+    List<Member> members,
+    List<Assignment> assignments) {
+  /** The id of the metadata group, which is placed and routed to like any shard. */
+  public static final int METADATA_SHARD = -1;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
+
+  public ClusterMap {
+    members = List.copyOf(members);
+    assignments = List.copyOf(assignments);
+  }
+
+  /** Returns the number of shards that hold contexts, which never changes. */
+  public int getShardCount() {
+    return assignments.size() - 1;
+  }
+
+  /** Returns whether {@code shard} is the id of a shard or of the metadata group. */
+  public boolean hasShard(int shard) {
+    return shard >= METADATA_SHARD && shard < getShardCount();
+  }
+
+  public Assignment getAssignment(int shard) {
+    return assignments.get(shard + 1);
+  }
+
+  public @Nullable Member findMember(Address address) {
+    return members.stream()
+        .filter(member -> member.address().equals(address))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the shards of which {@code node} holds a replica, the metadata group included. */
+  public List<Integer> getHostedShards(Address node) {
+    List<Integer> shards = new ArrayList<>();
+    for (int shard = METADATA_SHARD; shard < getShardCount(); shard++) {
+      if (getAssignment(shard).isHostedBy(node)) {
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  /** Returns the other nodes with which {@code node} shares a shard. */
+  public SortedSet<Address> getPeers(Address node) {
+    SortedSet<Address> peers = new TreeSet<>();
+    getHostedShards(node).forEach(shard -> peers.addAll(getAssignment(shard).getHosts()));
+    peers.remove(node);
+    return peers;
+  }
+
+  /** Returns whether this map should replace {@code current}, which is null if there is none. */
+  public boolean isSuccessorOf(@Nullable ClusterMap current) {
+    return current == null || (clusterId == current.clusterId && version > current.version);
+  }
+
+  ClusterMap withVersion(long newVersion) {
+    return new ClusterMap(clusterId, newVersion, policy, replicationFactor, members, assignments);
+  }
+
+  ClusterMap withAssignment(int shard, Assignment assignment) {
+    List<Assignment> newAssignments = new ArrayList<>(assignments);
+    newAssignments.set(shard + 1, assignment);
+    return new ClusterMap(clusterId, version, policy, replicationFactor, members, newAssignments);
+  }
+
+  /** Returns the map with {@code member} added, or replacing the member with its address. */
+  ClusterMap withMember(Member member) {
+    List<Member> newMembers = new ArrayList<>(members);
+    Member previous = findMember(member.address());
+    if (previous == null) {
+      newMembers.add(member);
+    } else {
+      newMembers.set(members.indexOf(previous), member);
+    }
+    return withMembers(newMembers);
+  }
+
+  ClusterMap withMembers(List<Member> newMembers) {
+    return new ClusterMap(clusterId, version, policy, replicationFactor, newMembers, assignments);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeByte(FORMAT_VERSION)
+        .writeLong(clusterId)
+        .writeVarLong(version)
+        .writeEnum(policy)
+        .writeVarInt(replicationFactor)
+        .writeList(members, Member::writeTo);
+    Map<Address, Integer> indexes = new HashMap<>();
+    members.forEach(member -> indexes.put(member.address(), indexes.size()));
+    writer.writeVarInt(assignments.size());
+    for (Assignment assignment : assignments) {
+      writeNodes(assignment.replicas(), indexes, writer);
+      writeNodes(assignment.retiring(), indexes, writer);
+    }
+  }
+
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  public static ClusterMap readFrom(ByteReader reader) {
+    int format = reader.readByte();
+    if (format != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "expected cluster map format " + FORMAT_VERSION + ", got " + format);
+    }
+    long clusterId = reader.readLong();
+    long version = reader.readVarLong();
+    PlacementPolicy policy = reader.readEnum(POLICIES);
+    int replicationFactor = reader.readVarInt();
+    List<Member> members = reader.readList(Member::readFrom);
+    List<Assignment> assignments =
+        reader.readList(
+            _ -> new Assignment(readNodes(reader, members), readNodes(reader, members)));
+    if (assignments.size() < 2
+        || assignments.stream().anyMatch(assignment -> assignment.replicas().isEmpty())) {
+      throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");
+    }
+    return new ClusterMap(clusterId, version, policy, replicationFactor, members, assignments);
+  }
+
+  private static void writeNodes(
+      List<Address> nodes, Map<Address, Integer> indexes, ByteWriter writer) {
+    writer.writeList(
+        nodes, (node, _) -> writer.writeVarInt(Objects.requireNonNull(indexes.get(node))));
+  }
+
+  private static List<Address> readNodes(ByteReader reader, List<Member> members) {
+    return reader.readList(_ -> {
+      int index = reader.readVarInt();
+      if (index >= members.size()) {
+        throw new MalformedDataException(
+            "member index " + index + " is not below " + members.size());
+      }
+      return members.get(index).address();
+    });
+  }
+}

@@ -1,0 +1,263 @@
+package dev.tenure.core.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.placement.Assignment;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.placement.Member;
+import dev.tenure.core.routing.RoutingMessage.LeaderQuery;
+import dev.tenure.core.routing.RoutingMessage.LeaderReply;
+import dev.tenure.core.routing.RoutingMessage.MapQuery;
+import dev.tenure.core.routing.RoutingMessage.MapReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ShardRouter} of nodes and clients. Event loop only.
+ *
+ * <p>It sends nothing while no leader is suspected. A suspicion starts a <em>search</em>, which
+ * queries the shard's replicas repeatedly until one answers that it leads. A node says so only of
+ * itself, and only once it admits events, so a leader that the router reports is ready for them.
+ * Answers carry the version of the sender's map, which is how the router notices moved replicas.
+ */
+public final class ClusterRouter implements ShardRouter {
+  private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(40);
+  private static final long SLOW_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
+  private static final long MAP_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+  /** The least time between the last query of one search and the first query of the next. */
+  private static final long MIN_SEARCH_GAP_NS = MILLISECONDS.toNanos(10);
+
+  /** A search that lasts longer than this is not explained by an ordinary election. */
+  private static final long LONG_SEARCH_NS = SECONDS.toNanos(1);
+
+  /** A search ends this long after the last suspicion, when every request has timed out. */
+  private static final long SEARCH_TIMEOUT_NS = SECONDS.toNanos(10);
+
+  /** The presumed leader of one shard, and the search for it. */
+  private static final class Route {
+    final int shard;
+    Address leader;
+    long term;
+    long searchStartNs;
+    long lastSuspicionNs;
+    long lastQueryNs;
+
+    /** Not null exactly during a search. */
+    Scheduler.@Nullable Cancellable nextQuery;
+
+    Route(int shard, Address leader, long nowNs) {
+      this.shard = shard;
+      this.leader = leader;
+      this.lastQueryNs = nowNs - MIN_SEARCH_GAP_NS;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final RandomGenerator random;
+  private final List<Route> routes = new ArrayList<>();
+  private final List<IntConsumer> leaderListeners = new ArrayList<>();
+  private final List<Runnable> readyCallbacks = new ArrayList<>();
+  private @Nullable ClusterMap map;
+  private long lastMapQueryNs;
+  private long highestAnnouncedVersion;
+
+  ClusterRouter(Scheduler scheduler, Network network, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.random = random;
+    this.lastMapQueryNs = scheduler.getNowNs() - MAP_QUERY_INTERVAL_NS;
+  }
+
+  /**
+   * Returns a client's router, which handles {@link Channel#ROUTING} and asks {@code seeds} in turn
+   * until one sends the map. Call it on the event loop.
+   */
+  public static ClusterRouter connectToSeeds(
+      Scheduler scheduler, Network network, RandomGenerator random, List<Address> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds must have at least one address");
+    }
+    ClusterRouter router = new ClusterRouter(scheduler, network, random);
+    network.registerHandler(
+        Channel.ROUTING,
+        (sender, reader) -> router.handleReply(sender, RoutingMessage.readFrom(reader)));
+    router.querySeeds(List.copyOf(seeds), random.nextInt(seeds.size()));
+    return router;
+  }
+
+  /** Returns whether the map has arrived. Until then, no shard can be looked up or suspected. */
+  public boolean isReady() {
+    return map != null;
+  }
+
+  /** Runs {@code callback} when the map arrives, or now if it has. */
+  public void runWhenReady(Runnable callback) {
+    if (isReady()) {
+      callback.run();
+    } else {
+      readyCallbacks.add(callback);
+    }
+  }
+
+  /** Returns the newest map that this router has seen. */
+  public ClusterMap getMap() {
+    if (map == null) {
+      throw new IllegalStateException("the cluster map has not arrived yet");
+    }
+    return map;
+  }
+
+  /** {@inheritDoc} {@code shard} may be {@link ClusterMap#METADATA_SHARD}. */
+  @Override
+  public Address getLeader(int shard) {
+    return getRoute(shard).leader;
+  }
+
+  @Override
+  public void suspectLeader(int shard) {
+    Route route = getRoute(shard);
+    long nowNs = scheduler.getNowNs();
+    route.lastSuspicionNs = nowNs;
+    if (route.nextQuery == null) {
+      route.searchStartNs = nowNs;
+      scheduleQuery(route, Math.max(0, route.lastQueryNs + MIN_SEARCH_GAP_NS - nowNs));
+    }
+  }
+
+  /** {@inheritDoc} It is never called for the metadata group. */
+  @Override
+  public void addLeaderListener(IntConsumer listener) {
+    leaderListeners.add(listener);
+  }
+
+  void handleReply(Address sender, RoutingMessage message) {
+    if (message instanceof MapReply reply) {
+      updateMap(reply.map());
+    } else if (message instanceof LeaderReply reply && map != null && map.hasShard(reply.shard())) {
+      handleLeaderReply(sender, reply);
+    }
+  }
+
+  void updateMap(ClusterMap newMap) {
+    if (!newMap.isSuccessorOf(map)) {
+      return;
+    }
+    map = newMap;
+    if (routes.isEmpty()) {
+      createRoutes(newMap);
+      return;
+    }
+    for (Route route : routes) {
+      Assignment assignment = newMap.getAssignment(route.shard);
+      if (!assignment.isHostedBy(route.leader)) {
+        setLeader(route, assignment.getPreferredLeader(), route.term);
+      }
+      if (route.nextQuery != null) {
+        queryReplicas(route);
+      }
+    }
+  }
+
+  private void createRoutes(ClusterMap firstMap) {
+    for (int shard = ClusterMap.METADATA_SHARD; shard < firstMap.getShardCount(); shard++) {
+      routes.add(
+          new Route(
+              shard, firstMap.getAssignment(shard).getPreferredLeader(), scheduler.getNowNs()));
+    }
+    readyCallbacks.forEach(Runnable::run);
+    readyCallbacks.clear();
+  }
+
+  private Route getRoute(int shard) {
+    return routes.get(shard + 1);
+  }
+
+  private void handleLeaderReply(Address sender, LeaderReply reply) {
+    if (reply.mapVersion() > getMap().version()
+        && (reply.mapVersion() > highestAnnouncedVersion || isMapQueryDue())) {
+      highestAnnouncedVersion = Math.max(highestAnnouncedVersion, reply.mapVersion());
+      queryMap(sender);
+    }
+    Route route = getRoute(reply.shard());
+    // A lower term is normally a deposed leader's. But the forced recovery of a shard can lose
+    // terms,
+    // so it is accepted once a long search has found nothing better.
+    if (reply.term() == LeaderReply.NOT_LEADING
+        || (reply.term() < route.term && !isSearchLong(route))) {
+      return;
+    }
+    if (route.nextQuery != null) {
+      route.nextQuery.cancel();
+      route.nextQuery = null;
+    }
+    if (reply.term() != route.term || !sender.equals(route.leader)) {
+      setLeader(route, sender, reply.term());
+    }
+  }
+
+  private void setLeader(Route route, Address leader, long term) {
+    route.leader = leader;
+    route.term = term;
+    if (route.shard != ClusterMap.METADATA_SHARD) {
+      leaderListeners.forEach(listener -> listener.accept(route.shard));
+    }
+  }
+
+  private void scheduleQuery(Route route, long delayNs) {
+    route.nextQuery = scheduler.schedule(delayNs, () -> continueSearch(route));
+  }
+
+  private void continueSearch(Route route) {
+    if (scheduler.getNowNs() - route.lastSuspicionNs > SEARCH_TIMEOUT_NS) {
+      route.nextQuery = null;
+      return;
+    }
+    queryReplicas(route);
+    boolean isLong = isSearchLong(route);
+    if (isLong && isMapQueryDue()) {
+      // Every replica that this map names may have left the cluster.
+      List<Member> members = getMap().members();
+      queryMap(members.get(random.nextInt(members.size())).address());
+    }
+    scheduleQuery(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS);
+  }
+
+  private boolean isSearchLong(Route route) {
+    return route.nextQuery != null && scheduler.getNowNs() - route.searchStartNs > LONG_SEARCH_NS;
+  }
+
+  private void queryReplicas(Route route) {
+    route.lastQueryNs = scheduler.getNowNs();
+    LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard);
+    for (Address host : getMap().getAssignment(route.shard).getHosts()) {
+      network.send(host, Channel.ROUTING, query);
+    }
+  }
+
+  private void querySeeds(List<Address> seeds, int index) {
+    if (map == null) {
+      queryMap(seeds.get(index));
+      scheduler.schedule(
+          MAP_QUERY_INTERVAL_NS, () -> querySeeds(seeds, (index + 1) % seeds.size()));
+    }
+  }
+
+  private boolean isMapQueryDue() {
+    return scheduler.getNowNs() - lastMapQueryNs >= MAP_QUERY_INTERVAL_NS;
+  }
+
+  private void queryMap(Address node) {
+    lastMapQueryNs = scheduler.getNowNs();
+    network.send(node, Channel.ROUTING, new MapQuery(map == null ? 0 : map.version()));
+  }
+}
