@@ -1,5 +1,6 @@
 package dev.tenure.core.transaction;
 
+import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
@@ -22,7 +23,7 @@ final class BufferedUnit {
   boolean isWritten;
   byte @Nullable [] writtenValue;
 
-  /** Once set, every write to the unit goes through it. */
+  /** Holds the current value, unless the unit was written after the counter was last opened. */
   @Nullable Counter counter;
 
   BufferedUnit(byte[] key) {
@@ -30,20 +31,20 @@ final class BufferedUnit {
   }
 
   boolean isChanged() {
-    return isWritten || (counter != null && counter.isChanged());
+    return isWritten || (counter != null && counter.toEffect() != Effect.Simple.KEEP);
   }
 
   /** Returns the value of a unit that {@link #isChanged}, or null if the run deleted it. */
   byte @Nullable [] readChangedValue() {
-    return isWritten || counter == null ? writtenValue : CounterCodec.encode(counter.readValue());
+    return isWritten || counter == null
+        ? writtenValue
+        : CounterCodec.encode(counter.readExact("a read of the stored unit"));
   }
 
   Guard createGuard() {
-    if (dependency == Dependency.VALUE || (counter != null && counter.isExact())) {
-      return Guard.ofValue(storedValue);
-    } else if (dependency == Dependency.NONE) {
-      return counter == null ? Guard.ANY : counter.createIntervalGuard();
-    } else if (counter != null) {
+    if (dependency == Dependency.NONE) {
+      return counter == null ? Guard.ANY : counter.toGuard();
+    } else if (dependency == Dependency.VALUE || counter != null) {
       return Guard.ofValue(storedValue);
     }
     return storedValue == null ? Guard.ABSENT : Guard.PRESENT;
@@ -55,19 +56,14 @@ final class BufferedUnit {
    * @param isNewContext whether the unit is known to be absent without a guard
    */
   Effect createEffect(boolean isNewContext) {
-    if (!isChanged()) {
-      return Effect.NONE;
+    if (!isWritten) {
+      Effect effect = counter == null ? Effect.NONE : counter.toEffect();
+      boolean isEscrow = !isNewContext && dependency == Dependency.NONE;
+      return counter == null || isEscrow || effect == Effect.Simple.KEEP
+          ? effect
+          : new Effect.Put(CounterCodec.encode(counter.peekValue()));
     }
     byte[] value = writtenValue;
-    if (!isWritten && counter != null) {
-      if (!isNewContext
-          && dependency == Dependency.NONE
-          && !counter.isExact()
-          && !counter.isAssigned()) {
-        return new Effect.Add(counter.getOffset());
-      }
-      value = CounterCodec.encode(counter.peekValue());
-    }
     boolean isStoredValueKnown =
         isNewContext
             || dependency == Dependency.VALUE

@@ -1,5 +1,7 @@
 package dev.tenure.core.transaction;
 
+import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.escrow.CounterProfile;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.transaction.BufferedUnit.Dependency;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * own writes. Each unit is read from the view at most once.
  *
  * <p>A {@code read} method guards what it returns, and a {@code peek} method does not. Any method
- * may abort the run by throwing {@link RunAbortedException}.
+ * may abort the run at a cache miss or a limit.
  */
 public final class ContextUnits {
   private static final Comparator<byte[]> KEY_ORDER = UnitKeys::compare;
@@ -182,7 +184,10 @@ public final class ContextUnits {
     BufferedUnit unit = openUnit(unitKey);
     Counter counter = unit.counter;
     if (counter == null) {
-      counter = new Counter(this, unit);
+      counter =
+          new Counter(
+              loadStoredValue(unit),
+              isNew ? new CounterProfile() : transaction.getCounterProfile(getKey(), unitKey));
       unit.counter = counter;
     }
     if (unit.isWritten) {
@@ -237,7 +242,7 @@ public final class ContextUnits {
     try {
       return isNew ? List.of() : view.scanUnits(shard, getKey(), from, to, isDescending, limit);
     } catch (CacheMissException e) {
-      throw transaction.abortRun(Abort.CACHE_MISS);
+      throw transaction.abortOnMiss();
     }
   }
 
@@ -255,18 +260,12 @@ public final class ContextUnits {
     return storedHeader != null;
   }
 
-  void reportExactRead(byte[] unitKey) {
-    if (!isNew) {
-      transaction.reportExactRead(getKey(), unitKey);
-    }
-  }
-
   byte @Nullable [] loadStoredValue(BufferedUnit unit) {
     if (!unit.isLoaded && !isNew) {
       byte[] value = readFromView(unit.key);
       if (value == null && unit.dependency == Dependency.PRESENCE) {
         // The run assumed that the unit is present, and the view has since learned otherwise.
-        throw transaction.abortRun(Abort.CACHE_MISS);
+        throw transaction.abortOnMiss();
       }
       unit.storedValue = value;
       unit.isLoaded = true;
@@ -357,7 +356,7 @@ public final class ContextUnits {
     try {
       return view.readUnit(shard, getKey(), unitKey);
     } catch (CacheMissException e) {
-      throw transaction.abortRun(Abort.CACHE_MISS);
+      throw transaction.abortOnMiss();
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.tenure.core.transaction;
 
+import dev.tenure.core.escrow.CounterProfile;
+import dev.tenure.core.hook.AbortReason;
+import dev.tenure.core.hook.RunAbortedError;
+import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextClaims;
@@ -11,16 +15,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The buffer of one run: everything that it has read from a {@link StateView} and would write. It
  * changes nothing outside itself, and ends by yielding a {@link Footprint}.
  *
- * <p>It also holds the run's budgets and its <i>abort</i>. An abort is sticky: application code can
- * catch the {@link RunAbortedException}, but the next step throws again, and the first abort
- * decides the run's result. One thread uses a transaction.
+ * <p>A cache miss or an exceeded limit aborts the run's {@link RunScope}. One thread uses a
+ * transaction.
  */
 public final class Transaction {
   /** The most contexts, units and key ranges that one event may access. */
@@ -29,29 +31,31 @@ public final class Transaction {
   /** The most bytes of keys and written values that one event may buffer. */
   public static final int MAX_BYTES = 32 << 20;
 
+  /** Buffering a unit takes about as long as this many steps of application code. */
+  private static final int STEPS_PER_UNIT = 8;
+
   private final StateView view;
-  private final long stepBudget;
+  private final RunScope scope;
+  private final CounterProfiles counterProfiles;
   private final Map<ContextKey, ContextUnits> homeUnits = new HashMap<>();
   private final Map<Location, ContextUnits> otherUnits = new HashMap<>();
   private final List<ContextUnits> openedUnits = new ArrayList<>();
   private final List<ContextKey> prefetchHints = new ArrayList<>();
-  private @Nullable BiConsumer<ContextKey, byte[]> exactReadListener;
-  private @Nullable Abort abort;
-  private long remainingSteps;
+
   private int unitCount;
   private long byteCount;
 
   private record Location(int shard, ContextKey context) {}
 
-  /** Creates a transaction with no step budget. */
+  /** Creates a transaction in this thread's current scope, with counter profiles of its own. */
   public Transaction(StateView view) {
-    this(view, Long.MAX_VALUE);
+    this(view, RunScope.getCurrent(), new CounterProfiles());
   }
 
-  public Transaction(StateView view, long stepBudget) {
+  public Transaction(StateView view, RunScope scope, CounterProfiles counterProfiles) {
     this.view = view;
-    this.stepBudget = stepBudget;
-    this.remainingSteps = stepBudget;
+    this.scope = scope;
+    this.counterProfiles = counterProfiles;
   }
 
   public StateView getView() {
@@ -133,32 +137,15 @@ public final class Transaction {
     return prefetchHints;
   }
 
+  public void countSteps(int stepCount) {
+    scope.countSteps(stepCount);
+  }
+
   /**
-   * Has {@code listener} called with the context and unit key of each counter that becomes exact.
+   * Aborts the run because the view missed or contradicted itself, and returns the error to throw.
    */
-  public void setExactReadListener(BiConsumer<ContextKey, byte[]> listener) {
-    exactReadListener = listener;
-  }
-
-  /** Charges {@code stepCount} steps, and throws if the budget is used up or the run is aborted. */
-  public void countSteps(long stepCount) {
-    remainingSteps -= stepCount;
-    if (remainingSteps < 0) {
-      throw abortRun(abort != null ? abort : new Abort.StepsExhausted(stepBudget));
-    }
-  }
-
-  /** Aborts the run, unless it is aborted already, and returns the exception to throw. */
-  public RunAbortedException abortRun(Abort cause) {
-    if (abort == null) {
-      abort = cause;
-    }
-    remainingSteps = -1;
-    return new RunAbortedException();
-  }
-
-  public @Nullable Abort getAbort() {
-    return abort;
+  public RunAbortedError abortOnMiss() {
+    return scope.abort(AbortReason.CACHE_MISS, "");
   }
 
   /** Returns the run's guards and, if {@code hasEffects}, its writes. */
@@ -174,29 +161,30 @@ public final class Transaction {
 
   void countUnit(int keyLength) {
     if (++unitCount > MAX_UNITS) {
-      throw abortRun(
-          new Abort.LimitExceeded(
-              "the event accesses more than "
-                  + MAX_UNITS
-                  + " contexts, fields and collection entries; split it into several events"));
+      throw scope.abort(
+          AbortReason.LIMIT_EXCEEDED,
+          "the event accesses more than "
+              + MAX_UNITS
+              + " contexts, fields and collection entries; split it into several events");
     }
     countBytes(keyLength);
-    countSteps(1);
+    // After a miss the runtime may read on, to have further misses fetched in the same batch.
+    if (scope.getAbortReason() != AbortReason.CACHE_MISS) {
+      countSteps(STEPS_PER_UNIT);
+    }
   }
 
   void countBytes(int addedBytes) {
     byteCount += addedBytes;
     if (byteCount > MAX_BYTES) {
-      throw abortRun(
-          new Abort.LimitExceeded(
-              "the event writes more than " + MAX_BYTES + " bytes; split it into several events"));
+      throw scope.abort(
+          AbortReason.LIMIT_EXCEEDED,
+          "the event writes more than " + MAX_BYTES + " bytes; split it into several events");
     }
   }
 
-  void reportExactRead(ContextKey context, byte[] unitKey) {
-    if (exactReadListener != null) {
-      exactReadListener.accept(context, unitKey);
-    }
+  CounterProfile getCounterProfile(ContextKey context, byte[] unitKey) {
+    return counterProfiles.getProfile(context, unitKey);
   }
 
   /**
@@ -237,9 +225,9 @@ public final class Transaction {
         return units;
       }
     } catch (CacheMissException e) {
-      throw abortRun(Abort.CACHE_MISS);
+      throw abortOnMiss();
     }
     // The context moved between the two reads.
-    throw abortRun(Abort.CACHE_MISS);
+    throw abortOnMiss();
   }
 }
