@@ -1,0 +1,18 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An encoded event that a caller asks the cluster to run.
+ *
+ * @param routingContext the context whose shard coordinates the event and stores its outcome
+ * @param isExclusive whether to use exclusive admission from the start
+ * @param idempotencyKey if not null, all submissions with this key, from any client, are one
+ *     request
+ */
+public record Submission(
+    ContextKey routingContext,
+    byte[] payload,
+    boolean isExclusive,
+    @Nullable String idempotencyKey) {}
