@@ -1,0 +1,33 @@
+package dev.tenure.examples.registration;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+
+/** Records which catalog a university is loaded from, so that an interrupted import can resume. */
+@Context
+public class CatalogImport {
+  @Id private final String universityId;
+  private final String catalogDigest;
+  private boolean isComplete;
+
+  public CatalogImport(String universityId, String catalogDigest) {
+    this.universityId = universityId;
+    this.catalogDigest = catalogDigest;
+  }
+
+  public String getUniversityId() {
+    return universityId;
+  }
+
+  public String getCatalogDigest() {
+    return catalogDigest;
+  }
+
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  public void markComplete() {
+    isComplete = true;
+  }
+}

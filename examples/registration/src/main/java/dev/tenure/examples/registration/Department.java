@@ -1,0 +1,101 @@
+package dev.tenure.examples.registration;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A department, which owns its quota and its courses. It shares its students with their other
+ * departments, and each section that it cross-lists with that section's course.
+ */
+@Context
+public class Department {
+  /** Three counts of the department's enrollments, which are always equal. */
+  public record Audit(int quotaUsed, int courseTotal, int sectionTotal) {}
+
+  @Id private final String id;
+  private final String name;
+  private final Quota quota;
+  private final Map<String, Course> courses = new HashMap<>();
+  private final NavigableMap<String, Student> students = new TreeMap<>();
+  private final Map<String, Section> crossListedSections = new HashMap<>();
+
+  public Department(String id, String name, int quotaLimit) {
+    this.id = id;
+    this.name = name;
+    this.quota = new Quota(id, quotaLimit);
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public List<String> getCourseIds() {
+    return Ids.sortIds(courses.keySet());
+  }
+
+  /** Returns up to {@code limit} student ids after {@code previousId}, which is "" at first. */
+  public List<String> getStudentIds(String previousId, int limit) {
+    List<String> page = new ArrayList<>();
+    for (String studentId : students.tailMap(previousId, false).keySet()) {
+      if (page.size() >= limit) {
+        break;
+      }
+      page.add(studentId);
+    }
+    return page;
+  }
+
+  /** Creates a course with its sections, unless the department has it already. */
+  public void addCourse(Course.Definition course, List<Section.Definition> sections) {
+    if (!courses.containsKey(course.id())) {
+      courses.put(course.id(), new Course(id, course, sections));
+    }
+  }
+
+  public Audit auditEnrollments() {
+    int courseTotal = 0;
+    int sectionTotal = 0;
+    for (Course course : courses.values()) {
+      courseTotal += course.getEnrolled();
+      sectionTotal += course.sumRosterSizes();
+    }
+    return new Audit(quota.getUsed(), courseTotal, sectionTotal);
+  }
+
+  void enroll(Course course, Section section, String studentId) {
+    course.enroll(section, studentId);
+    quota.addEnrollment();
+  }
+
+  void drop(Course course, Section section, String studentId) {
+    course.drop(section, studentId);
+    quota.removeEnrollment();
+  }
+
+  void addStudent(String studentId, Student student) {
+    students.put(studentId, student);
+  }
+
+  void removeStudent(String studentId) {
+    students.remove(studentId);
+  }
+
+  void crossListSection(Section section) {
+    crossListedSections.put(section.getId(), section);
+  }
+
+  boolean listsSection(Listing listing) {
+    return listing.departmentId().equals(id)
+        || crossListedSections.containsKey(listing.sectionId());
+  }
+}

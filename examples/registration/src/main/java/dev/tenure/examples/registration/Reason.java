@@ -1,0 +1,22 @@
+package dev.tenure.examples.registration;
+
+/** Why the university rejects an operation. */
+public enum Reason {
+  NOT_FOUND,
+  NOT_A_MEMBER,
+  ALREADY_ENROLLED,
+  TIME_CONFLICT,
+  CREDIT_LIMIT,
+  SECTION_FULL,
+  COURSE_FULL,
+  QUOTA_EXHAUSTED,
+  NOT_ENROLLED,
+  ALREADY_A_MEMBER,
+  STILL_ENROLLED,
+  LAST_DEPARTMENT,
+  BELOW_ENROLLMENT,
+  SECTION_NOT_FULL,
+  ALREADY_WAITLISTED,
+  NOT_WAITLISTED,
+  NO_OFFER
+}

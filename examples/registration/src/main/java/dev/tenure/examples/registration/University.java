@@ -1,0 +1,162 @@
+package dev.tenure.examples.registration;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Tenure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The root of the ownership graph, and the target of every operation that changes a student.
+ *
+ * <p>Each public method is one event. Those that return an {@code int} return the student's new
+ * version. No method undoes its earlier steps when a later one fails: the exception does that.
+ */
+@Context
+public class University {
+  @Id private final String id;
+  private final Map<String, Department> departments = new HashMap<>();
+
+  public University(String id) {
+    this.id = id;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public List<String> getDepartmentIds() {
+    return Ids.sortIds(departments.keySet());
+  }
+
+  public int enroll(Student student, Section section) {
+    addEnrollment(student, section);
+    return student.incrementVersion();
+  }
+
+  public int drop(Student student, Section section) {
+    removeEnrollment(student, section);
+    section.offerFreeSeats();
+    return student.incrementVersion();
+  }
+
+  public int swap(Student student, Section from, Section to) {
+    removeEnrollment(student, from);
+    addEnrollment(student, to);
+    from.offerFreeSeats();
+    return student.incrementVersion();
+  }
+
+  /** Enrolls in every section of {@code cart}, such as a lecture and its lab, or in none. */
+  public int enrollCart(Student student, List<Section> cart) {
+    for (Section section : cart) {
+      addEnrollment(student, section);
+    }
+    return student.incrementVersion();
+  }
+
+  /** Queues for a seat in a full section. The other rules apply when the offer is accepted. */
+  public void joinWaitlist(Student student, Section section) {
+    requireMembership(student, section.getListing());
+    section.joinWaitlist(student.getId());
+  }
+
+  /** Enrolls in the seat that the waitlist offered. If that is rejected, the offer stays open. */
+  public int acceptOffer(Student student, Section section) {
+    if (!section.withdrawOffer(student.getId())) {
+      throw new RegistrationException(Reason.NO_OFFER);
+    }
+    return enroll(student, section);
+  }
+
+  public int joinDepartment(Student student, Department department) {
+    if (student.isMemberOf(department.getId())) {
+      throw new RegistrationException(Reason.ALREADY_A_MEMBER);
+    }
+    addMembership(student, department);
+    return student.incrementVersion();
+  }
+
+  public int leaveDepartment(Student student, Department department) {
+    if (!student.isMemberOf(department.getId())) {
+      throw new RegistrationException(Reason.NOT_A_MEMBER);
+    }
+    for (Listing listing : student.getListings()) {
+      if (department.listsSection(listing)) {
+        throw new RegistrationException(Reason.STILL_ENROLLED);
+      }
+    }
+    student.removeDepartment(department.getId());
+    department.removeStudent(student.getId());
+    return student.incrementVersion();
+  }
+
+  /**
+   * Opens a section to the members of another department. Their enrollments count against the
+   * section's own course and quota.
+   */
+  public void crossListSection(Section section, Department department) {
+    department.crossListSection(section);
+  }
+
+  /** Takes ownership of a department. Idempotent. */
+  public void addDepartment(Department department) {
+    departments.put(Tenure.getRef(department).getId(), department);
+  }
+
+  /** Makes a new student a member of departments, without changing the version. Idempotent. */
+  public void admitStudent(Student student, List<Department> studentDepartments) {
+    for (Department department : studentDepartments) {
+      addMembership(student, department);
+    }
+  }
+
+  /** Records an enrollment that predates registration, without changing the version. Idempotent. */
+  public void importEnrollment(Student student, Section section) {
+    if (!student.getListings().contains(section.getListing())) {
+      addEnrollment(student, section);
+    }
+  }
+
+  private void addEnrollment(Student student, Section section) {
+    Listing listing = section.getListing();
+    requireMembership(student, listing);
+    student.addSection(listing);
+    findDepartment(listing.departmentId())
+        .enroll(findCourse(listing.courseId()), section, student.getId());
+  }
+
+  private void removeEnrollment(Student student, Section section) {
+    Listing listing = section.getListing();
+    student.removeSection(listing.sectionId());
+    findDepartment(listing.departmentId())
+        .drop(findCourse(listing.courseId()), section, student.getId());
+  }
+
+  private void addMembership(Student student, Department department) {
+    // The event may call a new student only after a department owns it.
+    department.addStudent(Tenure.getRef(student).getId(), student);
+    student.addDepartment(department.getId());
+  }
+
+  private void requireMembership(Student student, Listing listing) {
+    if (student.isMemberOf(listing.departmentId())) {
+      return;
+    }
+    for (String departmentId : student.getDepartmentIds()) {
+      if (findDepartment(departmentId).listsSection(listing)) {
+        return;
+      }
+    }
+    throw new RegistrationException(Reason.NOT_A_MEMBER);
+  }
+
+  private static Department findDepartment(String departmentId) {
+    return Tenure.findContext(Department.class, departmentId).orElseThrow();
+  }
+
+  private static Course findCourse(String courseId) {
+    return Tenure.findContext(Course.class, courseId).orElseThrow();
+  }
+}
