@@ -1,0 +1,207 @@
+package dev.tenure.transport;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler.Cancellable;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection: the handshake, and then messages in both directions.
+ *
+ * <p>A frame's type is a {@link Channel} ordinal, {@link #HANDSHAKE_FRAME} or {@link #ERROR_FRAME}.
+ * No message is delivered before the handshake is complete, or on a channel that the sender's role
+ * excludes. Any violation is answered with an error frame and closes this connection alone.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every socket failure ends in handleClose.
+final class Connection extends ChannelInboundHandlerAdapter implements FrameDecoder.Listener {
+  static final int HANDSHAKE_FRAME = 0xFE;
+  static final int ERROR_FRAME = 0xFF;
+
+  private static final int MAX_UNAUTHENTICATED_PAYLOAD_BYTES = 1024;
+  private static final int MAX_ERROR_BYTES = 1024;
+  private static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
+  private static final Channel[] CHANNELS = Channel.values();
+
+  private enum State {
+    HANDSHAKING,
+    OPEN,
+    CLOSED
+  }
+
+  private final TcpNetwork network;
+  private final SocketChannel socket;
+  private final Handshake handshake;
+  private final Cancellable handshakeTimer;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private State state = State.HANDSHAKING;
+  private @Nullable Peer peer;
+
+  /** Creates the handler of {@code socket}. {@code destination} is null for an accepted socket. */
+  Connection(TcpNetwork network, SocketChannel socket, @Nullable Peer destination) {
+    this.network = network;
+    this.socket = socket;
+    this.peer = destination;
+    this.handshake = new Handshake(network.getCredentials(), network.getLocalAddress());
+    this.handshakeTimer = network.getLoop().schedule(HANDSHAKE_TIMEOUT_NS, this::close);
+    socket.closeFuture().addListener(_ -> handleClose());
+  }
+
+  /** Writes {@code frames} with one system call; {@code onCompletion} also runs after a failure. */
+  void writeFrames(ByteWriter frames, Runnable onCompletion) {
+    ByteBuf buffer = socket.alloc().directBuffer(frames.getSize());
+    buffer.writeBytes(frames.getBuffer(), 0, frames.getSize());
+    socket.writeAndFlush(buffer).addListener(_ -> onCompletion.run());
+  }
+
+  void close() {
+    state = State.CLOSED;
+    socket.close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (peer != null) {
+      writeControlFrame(HANDSHAKE_FRAME, handshake.createHello(peer.getAddress()));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    int length = input.readableBytes();
+    byte[] bytes = network.getReadBuffer(length);
+    input.readBytes(bytes, 0, length).release();
+    if (state == State.CLOSED) {
+      return;
+    }
+    try {
+      decoder.decodeFrames(bytes, length, this);
+    } catch (MalformedDataException | HandshakeException e) {
+      String reason = String.valueOf(e.getMessage());
+      writeControlFrame(ERROR_FRAME, reason.getBytes(StandardCharsets.UTF_8));
+      closeWithError(reason);
+    } catch (Throwable failure) {
+      network.getLoop().reportFailure(failure);
+      close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure instanceof DecoderException || failure instanceof SSLException) {
+      closeWithError("TLS failed: " + failure.getMessage());
+    } else if (failure instanceof IOException) {
+      close();
+    } else {
+      closeWithError(failure.toString());
+    }
+  }
+
+  @Override
+  public int getMaxPayloadBytes() {
+    return handshake.isComplete() ? Network.MAX_MESSAGE_BYTES : MAX_UNAUTHENTICATED_PAYLOAD_BYTES;
+  }
+
+  @Override
+  public void handleFrame(int type, ByteReader payload) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    switch (type) {
+      case HANDSHAKE_FRAME -> handleHandshakeFrame(payload);
+      case ERROR_FRAME -> handleErrorFrame(payload);
+      default -> handleMessageFrame(type, payload);
+    }
+  }
+
+  private void handleMessageFrame(int type, ByteReader payload) {
+    if (state != State.OPEN || peer == null) {
+      throw new MalformedDataException("expected a handshake frame, got frame type " + type);
+    }
+    if (type >= CHANNELS.length) {
+      throw new MalformedDataException("unknown frame type " + type);
+    }
+    Role role = handshake.getRemoteRole();
+    if (!role.maySendOn(CHANNELS[type])) {
+      throw new MalformedDataException(
+          "the " + role + " role may not send on the " + CHANNELS[type] + " channel");
+    }
+    network.deliverMessage(peer.getAddress(), CHANNELS[type], payload);
+  }
+
+  private void handleHandshakeFrame(ByteReader payload) {
+    boolean mayBeNode = !network.getCredentials().usesTls() || hasRemoteCertificate();
+    byte[] answer = handshake.handleFrame(payload, mayBeNode);
+    if (answer != null) {
+      writeControlFrame(HANDSHAKE_FRAME, answer);
+    }
+    // A failed write of the answer has already closed the connection.
+    if (!handshake.isComplete() || state == State.CLOSED) {
+      return;
+    }
+    state = State.OPEN;
+    handshakeTimer.cancel();
+    if (peer == null) {
+      peer = network.acceptPeer(handshake.getRemoteRole(), handshake.getRemoteAddress());
+      peer.attachInbound(this);
+    } else {
+      peer.attachOutbound(this);
+    }
+  }
+
+  private void handleErrorFrame(ByteReader payload) {
+    byte[] reason = payload.readRaw(Math.min(payload.getRemaining(), MAX_ERROR_BYTES));
+    closeWithError("the other end reported: " + new String(reason, StandardCharsets.UTF_8));
+  }
+
+  private boolean hasRemoteCertificate() {
+    try {
+      SslHandler tls = socket.pipeline().get(SslHandler.class);
+      return tls.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+
+  private void writeControlFrame(int type, byte[] payload) {
+    writeFrames(
+        new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), () -> {});
+  }
+
+  private void closeWithError(String reason) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    network.reportConnectionError(
+        peer == null ? socket.remoteAddress() : peer.getAddress(), reason);
+    if (state == State.HANDSHAKING && peer != null) {
+      network.reportRejection(peer.getAddress(), reason);
+    }
+    close();
+  }
+
+  private void handleClose() {
+    int incompleteBytes = decoder.getIncompleteFrameBytes();
+    if (incompleteBytes > 0) {
+      closeWithError("truncated frame: the stream ended after " + incompleteBytes + " bytes of it");
+    }
+    state = State.CLOSED;
+    handshakeTimer.cancel();
+    if (peer != null) {
+      peer.detachConnection(this);
+    }
+  }
+}

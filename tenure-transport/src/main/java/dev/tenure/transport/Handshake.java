@@ -1,0 +1,169 @@
+package dev.tenure.transport;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Address;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of the exchange that opens a connection. Each end proves that it knows the token of the
+ * initiator's role, without sending it:
+ *
+ * <ol>
+ *   <li>hello, from the initiator: magic, wire version, role, address, nonce;
+ *   <li>challenge, from the acceptor: address, nonce, signature;
+ *   <li>response, from the initiator: signature. Messages follow it without a further round trip.
+ * </ol>
+ *
+ * <p>A signature is an HMAC of the transcript so far. The transcript includes the acceptor's
+ * address, so a process that binds the port of a stopped node can neither learn a token nor relay
+ * the exchange to another node.
+ */
+final class Handshake {
+  static final int MAGIC = 0x54454E55;
+  static final int WIRE_VERSION = 1;
+
+  private static final int NONCE_BYTES = 16;
+  private static final int SIGNATURE_BYTES = 32;
+  private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
+  private static final Role[] ROLES = Role.values();
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private enum State {
+    EXPECTING_HELLO,
+    EXPECTING_CHALLENGE,
+    EXPECTING_RESPONSE,
+    COMPLETE
+  }
+
+  private enum Signer {
+    INITIATOR,
+    ACCEPTOR
+  }
+
+  private final Credentials credentials;
+  private final Address localAddress;
+  private final ByteWriter transcript = new ByteWriter();
+  private State state = State.EXPECTING_HELLO;
+  private Role initiatorRole;
+  private Role remoteRole = Role.NODE;
+  private Address remoteAddress;
+
+  /** Creates the acceptor's end, unless {@link #createHello} is called next. */
+  Handshake(Credentials credentials, Address localAddress) {
+    this.credentials = credentials;
+    this.localAddress = localAddress;
+    this.initiatorRole = credentials.getRole();
+    this.remoteAddress = localAddress;
+  }
+
+  boolean isComplete() {
+    return state == State.COMPLETE;
+  }
+
+  /** Returns the other end's role, which is authenticated once the handshake is complete. */
+  Role getRemoteRole() {
+    return remoteRole;
+  }
+
+  Address getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  byte[] createHello(Address destination) {
+    remoteAddress = destination;
+    state = State.EXPECTING_CHALLENGE;
+    appendHello(localAddress, createNonce());
+    return transcript.toByteArray();
+  }
+
+  /**
+   * Verifies the next frame and returns the frame to answer with, if any.
+   *
+   * @param mayBeNode false if the connection uses TLS and the other end presented no certificate
+   */
+  byte @Nullable [] handleFrame(ByteReader frame, boolean mayBeNode) {
+    return switch (state) {
+      case EXPECTING_HELLO -> handleHello(frame, mayBeNode);
+      case EXPECTING_CHALLENGE -> handleChallenge(frame);
+      case EXPECTING_RESPONSE -> {
+        verifySignature(frame, Signer.INITIATOR);
+        state = State.COMPLETE;
+        yield null;
+      }
+      case COMPLETE -> throw new MalformedDataException("handshake frame after the handshake");
+    };
+  }
+
+  private byte[] handleHello(ByteReader hello, boolean mayBeNode) {
+    if (hello.readInt() != MAGIC) {
+      throw new MalformedDataException("the first frame is not a Tenure handshake");
+    }
+    int version = hello.readVarInt();
+    if (version != WIRE_VERSION) {
+      throw new HandshakeException("expected wire version " + WIRE_VERSION + ", got " + version);
+    }
+    initiatorRole = hello.readEnum(ROLES);
+    if (initiatorRole == Role.NODE && !mayBeNode) {
+      throw new HandshakeException("the NODE role requires a certificate from the cluster's CA");
+    }
+    remoteRole = initiatorRole;
+    remoteAddress = Address.readFrom(hello);
+    appendHello(remoteAddress, hello.readRaw(NONCE_BYTES));
+
+    ByteWriter challenge = new ByteWriter();
+    localAddress.writeTo(challenge);
+    transcript.writeRaw(challenge.writeRaw(createNonce()).toByteArray());
+    state = State.EXPECTING_RESPONSE;
+    return challenge.writeRaw(signTranscript(Signer.ACCEPTOR)).toByteArray();
+  }
+
+  private byte[] handleChallenge(ByteReader challenge) {
+    Address acceptor = Address.readFrom(challenge);
+    acceptor.writeTo(transcript);
+    transcript.writeRaw(challenge.readRaw(NONCE_BYTES));
+    verifySignature(challenge, Signer.ACCEPTOR);
+    if (!acceptor.equals(remoteAddress)) {
+      throw new HandshakeException(
+          "the node at " + remoteAddress + " has the address " + acceptor + "; use that spelling");
+    }
+    state = State.COMPLETE;
+    return signTranscript(Signer.INITIATOR);
+  }
+
+  private void appendHello(Address initiator, byte[] nonce) {
+    initiator.writeTo(
+        transcript.writeInt(MAGIC).writeVarInt(WIRE_VERSION).writeEnum(initiatorRole));
+    transcript.writeRaw(nonce);
+  }
+
+  private void verifySignature(ByteReader frame, Signer signer) {
+    if (!MessageDigest.isEqual(frame.readRaw(SIGNATURE_BYTES), signTranscript(signer))) {
+      throw new HandshakeException(
+          "invalid credentials: the two ends hold a different " + initiatorRole.getTokenFileName());
+    }
+  }
+
+  private byte[] signTranscript(Signer signer) {
+    try {
+      Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
+      mac.init(new SecretKeySpec(credentials.getToken(initiatorRole), SIGNATURE_ALGORITHM));
+      mac.update((byte) signer.ordinal());
+      return mac.doFinal(transcript.toByteArray());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(SIGNATURE_ALGORITHM + " is unavailable", e);
+    }
+  }
+
+  private static byte[] createNonce() {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    return nonce;
+  }
+}

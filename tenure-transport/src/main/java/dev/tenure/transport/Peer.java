@@ -1,0 +1,185 @@
+package dev.tenure.transport;
+
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output buffer and the connections for one remote address.
+ *
+ * <p>A node is connected to when the first message for it is flushed, and whichever connection
+ * exists carries both directions, so that TCP acknowledgments travel with replies. If two nodes
+ * connect to each other at once, both write to the connection that the lower address initiated. The
+ * other one stays open and idle, because closing it could lose messages.
+ *
+ * <p>The <em>backlog</em> is the output that the kernel has not accepted yet. A message is dropped
+ * if the backlog is at its limit, and buffered messages are dropped if a connection attempt fails.
+ * No byte is ever written twice, which makes delivery at most once.
+ */
+final class Peer {
+  static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+  /** A backlog below this is accepted even if other peers have exhausted the shared limit. */
+  private static final int RESERVED_BACKLOG_BYTES = 64 << 10;
+
+  /** A buffer of this size is written at once, since a larger batch would save nothing. */
+  private static final int EAGER_WRITE_BYTES = 128 << 10;
+
+  private static final int MAX_RETAINED_BUFFER_BYTES = 32 << 10;
+  private static final long MIN_RECONNECT_DELAY_NS = 10_000_000;
+  private static final long MAX_RECONNECT_DELAY_NS = 200_000_000;
+
+  private final TcpNetwork network;
+  private final Address address;
+  private final boolean prefersOutbound;
+  private ByteWriter buffer = new ByteWriter();
+  private long backlogBytes;
+  private @Nullable Connection outbound;
+  private @Nullable Connection inbound;
+  private long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
+
+  /** True from a connection attempt until the reconnect delay after its end has passed. */
+  private boolean isConnectSuppressed;
+
+  /** One bit per {@link Urgency}: whether this peer is in that flush queue. */
+  private int queuedUrgencies;
+
+  /** One bit per {@link Urgency}: whether the buffer holds such a message. */
+  private int bufferedUrgencies;
+
+  Peer(TcpNetwork network, Address address) {
+    this.network = network;
+    this.address = address;
+    this.prefersOutbound = network.getLocalAddress().compareTo(address) < 0;
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  /** Serializes {@code message} into the buffer. Returns false if it was dropped. */
+  boolean appendMessage(Channel channel, Message message, Urgency urgency) {
+    if (backlogBytes >= (network.isBacklogFull() ? RESERVED_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
+        || !appendFrame(channel, message)) {
+      return false;
+    }
+    int urgencyBit = 1 << urgency.ordinal();
+    bufferedUrgencies |= urgencyBit;
+    if (buffer.getSize() >= EAGER_WRITE_BYTES) {
+      flushBuffer();
+    } else if ((queuedUrgencies & urgencyBit) == 0) {
+      queuedUrgencies |= urgencyBit;
+      network.getFlushQueue(urgency).addPeer(this);
+    }
+    return true;
+  }
+
+  /** Flushes, unless the messages with {@code urgency} have already left with an earlier write. */
+  void handleFlushDeadline(Urgency urgency) {
+    int urgencyBit = 1 << urgency.ordinal();
+    queuedUrgencies &= ~urgencyBit;
+    if ((bufferedUrgencies & urgencyBit) != 0) {
+      flushBuffer();
+    }
+  }
+
+  void attachOutbound(Connection connection) {
+    outbound = connection;
+    reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
+    flushBuffer();
+  }
+
+  void attachInbound(Connection connection) {
+    // The other end connects again only after it has lost its previous connection.
+    Connection previous = inbound;
+    inbound = connection;
+    if (previous != null) {
+      previous.close();
+    }
+    flushBuffer();
+  }
+
+  void detachConnection(Connection connection) {
+    if (connection.equals(outbound)) {
+      outbound = null;
+    } else if (connection.equals(inbound)) {
+      inbound = null;
+    }
+    if (TcpNetwork.isClientAddress(address)) {
+      discardBuffer();
+      network.removePeer(address);
+    }
+  }
+
+  private boolean appendFrame(Channel channel, Message message) {
+    int frameStart = buffer.getSize();
+    int frameEnd = frameStart;
+    try {
+      message.writeTo(buffer.writeInt(0).writeEnum(channel));
+      int payloadBytes = buffer.getSize() - frameStart - FrameDecoder.HEADER_BYTES;
+      if (payloadBytes > Network.MAX_MESSAGE_BYTES) {
+        network.reportConnectionError(
+            address,
+            "dropped a %s message of %d bytes, which exceeds the limit of %d"
+                .formatted(channel, payloadBytes, Network.MAX_MESSAGE_BYTES));
+        return false;
+      }
+      buffer.setInt(frameStart, payloadBytes);
+      frameEnd = buffer.getSize();
+      addBacklog(frameEnd - frameStart);
+      return true;
+    } finally {
+      buffer.truncate(frameEnd);
+    }
+  }
+
+  private void flushBuffer() {
+    int byteCount = buffer.getSize();
+    if (byteCount == 0) {
+      return;
+    }
+    Connection connection =
+        outbound != null && (prefersOutbound || inbound == null) ? outbound : inbound;
+    if (connection != null) {
+      network.countWrite(byteCount);
+      addBacklog(byteCount);
+      connection.writeFrames(buffer, () -> addBacklog(-byteCount));
+      discardBuffer();
+    } else if (!isConnectSuppressed) {
+      isConnectSuppressed = true;
+      network.getConnector().connect(this, this::scheduleReconnect);
+    }
+  }
+
+  private void scheduleReconnect() {
+    if (inbound == null) {
+      discardBuffer();
+    }
+    network.getLoop().schedule(reconnectDelayNs, this::allowReconnect);
+    reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
+  }
+
+  private void allowReconnect() {
+    isConnectSuppressed = false;
+    flushBuffer();
+  }
+
+  private void discardBuffer() {
+    addBacklog(-buffer.getSize());
+    bufferedUrgencies = 0;
+    if (buffer.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      buffer = new ByteWriter(MAX_RETAINED_BUFFER_BYTES);
+    } else {
+      buffer.truncate(0);
+    }
+  }
+
+  private void addBacklog(int byteCount) {
+    backlogBytes += byteCount;
+    network.addBacklog(byteCount);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tenure.transport;
+
+import dev.tenure.core.environment.Channel;
+import java.util.Locale;
+
+/** What an authenticated party may do. The order of the constants is part of the wire format. */
+public enum Role {
+  /** Runs events. */
+  CLIENT,
+  /** Runs events and administers the cluster, which includes deploying code. */
+  ADMIN,
+  /** Is a member of the cluster, and is trusted completely. */
+  NODE;
+
+  public boolean maySendOn(Channel channel) {
+    return switch (channel) {
+      case ROUTING, CLIENT -> true;
+      case ADMIN -> this != CLIENT;
+      default -> this == NODE;
+    };
+  }
+
+  /** Returns the name of this role's secret in a credentials directory. */
+  public String getTokenFileName() {
+    return name().toLowerCase(Locale.ROOT) + ".token";
+  }
+}

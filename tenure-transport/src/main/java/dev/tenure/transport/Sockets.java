@@ -1,0 +1,64 @@
+package dev.tenure.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Creates and configures sockets: epoll on Linux, and the JDK's selector on other systems. */
+final class Sockets {
+  /** Short, because a new attempt is faster than TCP's exponential retransmission of SYN. */
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  /**
+   * Closes a connection whose data stays unacknowledged. Otherwise retransmission backoff would
+   * keep it silent for up to two minutes after a partition has healed.
+   */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 300;
+  private static final int READ_BYTES = 32 << 10;
+
+  /** One arena with 1 MiB chunks of 8 KiB pages keeps an idle process small. */
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8 << 10, 7, 16, 4, false);
+
+  private Sockets() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static ServerSocketChannel createServerSocket() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static SocketChannel createSocket() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static void configureSocket(SocketChannel socket) {
+    socket
+        .config()
+        .setTcpNoDelay(true)
+        .setKeepAlive(true)
+        .setConnectTimeoutMillis(CONNECT_TIMEOUT_MS)
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(32));
+    if (socket instanceof EpollSocketChannel epollSocket) {
+      epollSocket
+          .config()
+          .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MS)
+          .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS);
+    }
+  }
+}

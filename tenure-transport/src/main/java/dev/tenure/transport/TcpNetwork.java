@@ -1,0 +1,231 @@
+package dev.tenure.transport;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Counters.Counter;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Network} of a real node or client, over authenticated TCP connections.
+ *
+ * <p>Messages are serialized into one buffer per {@link Peer}, which is written with one system
+ * call at the end of the loop iteration, or later if its messages are not urgent. The factory
+ * methods may be called on any thread; closing the {@link EventLoop} closes the network.
+ */
+public final class TcpNetwork implements Network {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
+  private static final long MAX_TOTAL_BACKLOG_BYTES = 48 << 20;
+  private static final long ERROR_LOG_INTERVAL_NS = 1_000_000_000;
+  private static final int MAX_LOGGED_REASON_LENGTH = 400;
+
+  private final EventLoop loop;
+  private final Address localAddress;
+  private final Credentials credentials;
+  private final Connector connector = new Connector(this);
+  private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private final FlushQueue[] flushQueues = new FlushQueue[Urgency.values().length];
+  private final Counter sentMessages;
+  private final Counter receivedMessages;
+  private final Counter droppedMessages;
+  private final Counter writes;
+  private final Counter writtenBytes;
+  private final Counter connectionErrors;
+  private BiConsumer<Address, String> rejectionListener = (_, _) -> {};
+  private byte[] readBuffer = new byte[0];
+  private long totalBacklogBytes;
+  private long nextErrorLogNs;
+
+  /** Starts at random, so that a restarted node does not reuse the address of an earlier client. */
+  private long nextClientNumber = ThreadLocalRandom.current().nextLong(1L << 48);
+
+  private TcpNetwork(
+      EventLoop loop, Address localAddress, Credentials credentials, Counters counters) {
+    this.loop = loop;
+    this.localAddress = localAddress;
+    this.credentials = credentials;
+    sentMessages = counters.getCounter("network.sent_messages");
+    receivedMessages = counters.getCounter("network.received_messages");
+    droppedMessages = counters.getCounter("network.dropped_messages");
+    writes = counters.getCounter("network.writes");
+    writtenBytes = counters.getCounter("network.written_bytes");
+    connectionErrors = counters.getCounter("network.connection_errors");
+    nextErrorLogNs = loop.getNowNs();
+    for (Urgency urgency : Urgency.values()) {
+      flushQueues[urgency.ordinal()] = new FlushQueue(loop, urgency);
+    }
+    loop.addFlusher(getFlushQueue(Urgency.IMMEDIATE)::flushPeers);
+  }
+
+  /** Creates the network of a client or an administrator, which accepts no connections. */
+  public static TcpNetwork createForClient(
+      EventLoop loop, Credentials credentials, Counters counters) {
+    Address address = new Address("client", 0);
+    return loop.callAndWait(() -> new TcpNetwork(loop, address, credentials, counters));
+  }
+
+  /** Creates the network of a node, which accepts connections after {@link #listen}. */
+  public static TcpNetwork createForNode(
+      EventLoop loop, Address address, Credentials credentials, Counters counters) {
+    if (isClientAddress(address)) {
+      throw new IllegalArgumentException("a node's port must not be 0, got " + address);
+    }
+    return loop.callAndWait(() -> new TcpNetwork(loop, address, credentials, counters));
+  }
+
+  /**
+   * Resolves an address to listen on.
+   *
+   * @throws IllegalArgumentException if it is not a loopback address and {@code credentials} have
+   *     no certificates
+   */
+  public static InetSocketAddress resolveListenAddress(Address address, Credentials credentials) {
+    InetSocketAddress resolved = Connector.resolveAddress(address);
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException("the host name of " + address + " does not resolve");
+    }
+    if (!resolved.getAddress().isLoopbackAddress() && !credentials.usesTls()) {
+      throw new IllegalArgumentException(
+          address
+              + " is not a loopback address, so it requires TLS; create certificates with"
+              + " 'tenure credentials create DIRECTORY --hosts HOST,...'");
+    }
+    return resolved;
+  }
+
+  /** Starts to accept connections on {@code listenAddress}. Must be called off the loop. */
+  public void listen(Address listenAddress) {
+    connector.listen(resolveListenAddress(listenAddress, credentials));
+  }
+
+  /**
+   * Sets the listener that receives, on the loop, the node and the reason whenever a handshake
+   * fails over credentials, certificates or the wire version. Retrying does not cure these.
+   */
+  public void setRejectionListener(BiConsumer<Address, String> listener) {
+    rejectionListener = listener;
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    handlers.put(channel, handler);
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    Peer peer = peers.get(destination);
+    if (peer == null && destination.equals(localAddress)) {
+      sendLocally(channel, message);
+      return;
+    }
+    if (peer == null && !isClientAddress(destination)) {
+      peer = getOrCreatePeer(destination);
+    }
+    boolean isBuffered = peer != null && peer.appendMessage(channel, message, urgency);
+    (isBuffered ? sentMessages : droppedMessages).increment();
+  }
+
+  /** Returns whether {@code address} is the synthetic address of a client's connection. */
+  static boolean isClientAddress(Address address) {
+    return address.port() == 0;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  Credentials getCredentials() {
+    return credentials;
+  }
+
+  Connector getConnector() {
+    return connector;
+  }
+
+  FlushQueue getFlushQueue(Urgency urgency) {
+    return flushQueues[urgency.ordinal()];
+  }
+
+  /** Returns the array in which all connections decode their input. */
+  byte[] getReadBuffer(int minLength) {
+    if (readBuffer.length < minLength) {
+      readBuffer = new byte[2 * minLength];
+    }
+    return readBuffer;
+  }
+
+  /** Returns the peer for an authenticated inbound connection. Only nodes choose their address. */
+  Peer acceptPeer(Role role, Address claimedAddress) {
+    return getOrCreatePeer(
+        role == Role.NODE ? claimedAddress : new Address("client-" + nextClientNumber++, 0));
+  }
+
+  void removePeer(Address address) {
+    peers.remove(address);
+  }
+
+  void deliverMessage(Address sender, Channel channel, ByteReader payload) {
+    Handler handler = handlers.get(channel);
+    if (handler != null && !loop.isStopped()) {
+      receivedMessages.increment();
+      loop.getPacer().countMessage();
+      handler.handleMessage(sender, payload);
+    }
+  }
+
+  boolean isBacklogFull() {
+    return totalBacklogBytes >= MAX_TOTAL_BACKLOG_BYTES;
+  }
+
+  void addBacklog(int byteCount) {
+    totalBacklogBytes += byteCount;
+  }
+
+  void countWrite(int byteCount) {
+    writes.increment();
+    writtenBytes.add(byteCount);
+  }
+
+  /** Counts every error, and logs at most one per second so that a peer cannot fill the disk. */
+  void reportConnectionError(Object remoteAddress, String reason) {
+    connectionErrors.increment();
+    if (loop.getNowNs() - nextErrorLogNs >= 0) {
+      nextErrorLogNs = loop.getNowNs() + ERROR_LOG_INTERVAL_NS;
+      String excerpt = reason.substring(0, Math.min(reason.length(), MAX_LOGGED_REASON_LENGTH));
+      LOGGER.warn("Connection with {}: {}", remoteAddress, excerpt.replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  void reportRejection(Address node, String reason) {
+    loop.execute(() -> rejectionListener.accept(node, reason));
+  }
+
+  private Peer getOrCreatePeer(Address address) {
+    return peers.computeIfAbsent(address, _ -> new Peer(this, address));
+  }
+
+  private void sendLocally(Channel channel, Message message) {
+    ByteWriter writer = new ByteWriter();
+    message.writeTo(writer);
+    ByteReader payload = new ByteReader(writer.getBuffer(), 0, writer.getSize());
+    loop.execute(() -> deliverMessage(localAddress, channel, payload));
+  }
+}
