@@ -1,8 +1,10 @@
 package dev.tenure.core.node;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.placement.ControllerOptions;
 import dev.tenure.core.placement.FoundingPlan;
 import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.replication.ReplicationOptions;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,21 +18,12 @@ public record NodeConfig(
     String zone,
     String machine,
     List<String> disabledFeatures,
-    Duration failureTimeout,
-    boolean isBalancerEnabled,
-    long splitThresholdBytes) {
+    ControllerOptions controllerOptions,
+    ReplicationOptions replicationOptions) {
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMinutes(1);
   public static final long DEFAULT_SPLIT_THRESHOLD_BYTES = 64L << 20;
 
   public NodeConfig {
-    if (failureTimeout.compareTo(Duration.ofSeconds(1)) < 0) {
-      throw new IllegalArgumentException(
-          "the failure timeout must be at least 1 s, got " + failureTimeout.toMillis() + " ms");
-    }
-    if (splitThresholdBytes <= 0) {
-      throw new IllegalArgumentException(
-          "the split threshold must be positive, got " + splitThresholdBytes + " bytes");
-    }
     disabledFeatures = List.copyOf(disabledFeatures);
   }
 
@@ -55,6 +48,7 @@ public record NodeConfig(
     private Duration failureTimeout = DEFAULT_FAILURE_TIMEOUT;
     private boolean isBalancerEnabled = true;
     private long splitThresholdBytes = DEFAULT_SPLIT_THRESHOLD_BYTES;
+    private ReplicationOptions replicationOptions = ReplicationOptions.DEFAULT;
 
     private Builder(List<Address> seeds) {
       this.seeds = seeds;
@@ -126,6 +120,12 @@ public record NodeConfig(
       return this;
     }
 
+    /** Sets the size limits of the log, which simulations shrink. */
+    public Builder setReplicationOptions(ReplicationOptions replicationOptions) {
+      this.replicationOptions = replicationOptions;
+      return this;
+    }
+
     /** Returns the settings, or throws {@link IllegalArgumentException} naming an invalid one. */
     public NodeConfig build() {
       FoundingPlan plan =
@@ -140,9 +140,8 @@ public record NodeConfig(
           zone,
           machine,
           disabledFeatures,
-          failureTimeout,
-          isBalancerEnabled,
-          splitThresholdBytes);
+          new ControllerOptions(failureTimeout, isBalancerEnabled, splitThresholdBytes),
+          replicationOptions);
     }
   }
 }

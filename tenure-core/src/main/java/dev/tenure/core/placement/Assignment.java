@@ -10,8 +10,9 @@ import java.util.List;
  * @param replicas the intended voters, starting with the preferred leader
  * @param retiring former replicas that the Raft group may still count as voters, and that therefore
  *     keep their data; empty unless the shard is moving
+ * @param version the version of the map in which this assignment last changed
  */
-public record Assignment(List<Address> replicas, List<Address> retiring) {
+public record Assignment(List<Address> replicas, List<Address> retiring, long version) {
   public Assignment {
     replicas = List.copyOf(replicas);
     retiring = List.copyOf(retiring);
@@ -19,6 +20,14 @@ public record Assignment(List<Address> replicas, List<Address> retiring) {
 
   public Address getPreferredLeader() {
     return replicas.getFirst();
+  }
+
+  /**
+   * Returns whether the shard's Raft group may not have started yet. Only then may replicas start
+   * it from an empty state. Afterwards, a shard that has lost every disk refuses work.
+   */
+  boolean isFounding() {
+    return version == ClusterMap.FOUNDING_VERSION;
   }
 
   /** Returns every node that holds a replica, and so may lead the shard. */
@@ -36,7 +45,7 @@ public record Assignment(List<Address> replicas, List<Address> retiring) {
   Assignment withReplicas(List<Address> newReplicas) {
     List<Address> newRetiring = getHosts();
     newRetiring.removeAll(newReplicas);
-    return new Assignment(newReplicas, newRetiring);
+    return new Assignment(newReplicas, newRetiring, version);
   }
 
   /** Returns the assignment in which {@code destination} has the position of {@code source}. */
@@ -50,6 +59,6 @@ public record Assignment(List<Address> replicas, List<Address> retiring) {
   Assignment withPreferredLeader(Address leader) {
     List<Address> newReplicas = new ArrayList<>(replicas);
     newReplicas.addFirst(newReplicas.remove(replicas.indexOf(leader)));
-    return new Assignment(newReplicas, retiring);
+    return new Assignment(newReplicas, retiring, version);
   }
 }

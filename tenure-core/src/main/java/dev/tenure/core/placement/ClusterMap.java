@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,8 @@ public record ClusterMap(
   /** The id of the metadata group, which is placed and routed to like any shard. */
   public static final int METADATA_SHARD = -1;
 
+  static final long FOUNDING_VERSION = 1;
+
   private static final int FORMAT_VERSION = 1;
   private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
 
@@ -53,6 +56,15 @@ public record ClusterMap(
     return shard >= METADATA_SHARD && shard < getShardCount();
   }
 
+  /** Throws {@link IllegalArgumentException} unless {@link #hasShard} holds for {@code shard}. */
+  public void requireShard(int shard) {
+    if (!hasShard(shard)) {
+      throw new IllegalArgumentException(
+          "expected a shard from 0 to %d, or -1 for the metadata group, got %d"
+              .formatted(getShardCount() - 1, shard));
+    }
+  }
+
   public Assignment getAssignment(int shard) {
     return assignments.get(shard + 1);
   }
@@ -64,15 +76,18 @@ public record ClusterMap(
         .orElse(null);
   }
 
+  public List<Member> getActiveMembers() {
+    return members.stream().filter(Member::isActive).toList();
+  }
+
+  /** Returns the id of the metadata group, followed by those of all shards. */
+  public List<Integer> getShardIds() {
+    return IntStream.range(METADATA_SHARD, getShardCount()).boxed().toList();
+  }
+
   /** Returns the shards of which {@code node} holds a replica, the metadata group included. */
   public List<Integer> getHostedShards(Address node) {
-    List<Integer> shards = new ArrayList<>();
-    for (int shard = METADATA_SHARD; shard < getShardCount(); shard++) {
-      if (getAssignment(shard).isHostedBy(node)) {
-        shards.add(shard);
-      }
-    }
-    return shards;
+    return getShardIds().stream().filter(shard -> getAssignment(shard).isHostedBy(node)).toList();
   }
 
   /** Returns the other nodes with which {@code node} shares a shard. */
@@ -88,13 +103,15 @@ public record ClusterMap(
     return current == null || (clusterId == current.clusterId && version > current.version);
   }
 
-  ClusterMap withVersion(long newVersion) {
-    return new ClusterMap(clusterId, newVersion, policy, replicationFactor, members, assignments);
+  ClusterMap withNextVersion() {
+    return new ClusterMap(clusterId, version + 1, policy, replicationFactor, members, assignments);
   }
 
+  /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
   ClusterMap withAssignment(int shard, Assignment assignment) {
     List<Assignment> newAssignments = new ArrayList<>(assignments);
-    newAssignments.set(shard + 1, assignment);
+    newAssignments.set(
+        shard + 1, new Assignment(assignment.replicas(), assignment.retiring(), version + 1));
     return new ClusterMap(clusterId, version, policy, replicationFactor, members, newAssignments);
   }
 
@@ -128,6 +145,7 @@ public record ClusterMap(
     for (Assignment assignment : assignments) {
       writeNodes(assignment.replicas(), indexes, writer);
       writeNodes(assignment.retiring(), indexes, writer);
+      writer.writeVarLong(assignment.version());
     }
   }
 
@@ -149,8 +167,9 @@ public record ClusterMap(
     int replicationFactor = reader.readVarInt();
     List<Member> members = reader.readList(Member::readFrom);
     List<Assignment> assignments =
-        reader.readList(
-            _ -> new Assignment(readNodes(reader, members), readNodes(reader, members)));
+        reader.readList(_ ->
+            new Assignment(
+                readNodes(reader, members), readNodes(reader, members), reader.readVarLong()));
     if (assignments.size() < 2
         || assignments.stream().anyMatch(assignment -> assignment.replicas().isEmpty())) {
       throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");

@@ -1,0 +1,60 @@
+package dev.tenure.core.node;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+
+/**
+ * Confines the replication and commit channels to one cluster, by prefixing their messages with a
+ * tag derived from the cluster id. Shard ids and addresses repeat between clusters, so without the
+ * tag a node with another cluster's data directory would take part in this cluster's Raft groups.
+ */
+final class ClusterNetwork implements Network {
+  private final Network delegate;
+  private final int tag;
+  private final Counters.Counter foreignMessages;
+
+  ClusterNetwork(Network delegate, long clusterId, Counters counters) {
+    this.delegate = delegate;
+    this.tag = Long.hashCode(clusterId);
+    this.foreignMessages = counters.getCounter("node.foreign_messages");
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return delegate.getLocalAddress();
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    if (!isTagged(channel)) {
+      delegate.registerHandler(channel, handler);
+      return;
+    }
+    delegate.registerHandler(
+        channel,
+        (sender, reader) -> {
+          if (reader.readInt() == tag) {
+            handler.handleMessage(sender, reader);
+          } else {
+            foreignMessages.increment();
+          }
+        });
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    delegate.send(
+        destination,
+        channel,
+        isTagged(channel) ? writer -> message.writeTo(writer.writeInt(tag)) : message,
+        urgency);
+  }
+
+  private static boolean isTagged(Channel channel) {
+    return channel == Channel.REPLICATION || channel == Channel.COMMIT;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tenure.core.node;
+
+import dev.tenure.core.admin.AdminRegistry;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.placement.MapService;
+import dev.tenure.core.placement.Member;
+import dev.tenure.core.placement.PlacementService;
+import dev.tenure.core.placement.ReplicaReport;
+import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.core.routing.RoutingService;
+import dev.tenure.core.run.EventRunner;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a cluster: every protocol layer, wired to one {@link Environment} and {@link Disk}.
+ * The server and the simulator run this same class. Every method must be called on the event loop.
+ *
+ * <p>A node starts by obtaining a cluster map, from its disk or through the seeds. Then it recovers
+ * its replicas and serves. It has no shutdown protocol, because it must survive a crash at any
+ * moment; {@link #handOverLeadership} only spares clients the wait for an election.
+ */
+public final class Node {
+  private static final long READINESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long HANDOVER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_HANDOVER_ATTEMPTS = 6;
+
+  private final Environment environment;
+  private final Disk disk;
+  private final NodeConfig config;
+  private final EventRunner runner;
+  private final Address address;
+  private final RoutingService routing;
+  private final AdminRegistry adminRegistry;
+  private final MapService maps;
+  private @Nullable NodeServices services;
+  private boolean hasCaughtUp;
+
+  public Node(Environment environment, Disk disk, NodeConfig config, EventRunner runner) {
+    this.environment = environment;
+    this.disk = disk;
+    this.config = config;
+    this.runner = runner;
+    address = environment.network().getLocalAddress();
+    routing = new RoutingService(environment);
+    adminRegistry = new AdminRegistry(environment.network());
+    String machine = config.machine().isEmpty() ? address.host() : config.machine();
+    Member self = new Member(address, config.zone(), machine, Member.State.ACTIVE);
+    maps = new MapService(environment, disk, self, config.foundingPlan(), this::installMap);
+  }
+
+  /**
+   * Recovers what the disk holds, blocking until that is read, or starts to join a cluster.
+   *
+   * @throws java.io.UncheckedIOException if the data directory cannot be read
+   */
+  public void start() {
+    adminRegistry.registerCommand(
+        NodeStatus.COMMAND, (_, callback) -> callback.accept(AdminResult.ofSuccess(getStatus())));
+    maps.start();
+  }
+
+  /**
+   * Returns whether the node is a member, has a working disk, and has had all its replicas caught
+   * up with a leader at some time since it started. It is then safe to restart another node.
+   */
+  public boolean isReady() {
+    return findProblem() == null;
+  }
+
+  /** Runs {@code callback} once, when the node is ready. */
+  public void runWhenReady(Runnable callback) {
+    if (isReady()) {
+      callback.run();
+    } else {
+      environment.scheduler().schedule(READINESS_INTERVAL_NS, () -> runWhenReady(callback));
+    }
+  }
+
+  /**
+   * Hands the shards that this node leads to other replicas, before a planned stop. Runs {@code
+   * onDone} within two seconds, whether or not that succeeded.
+   */
+  public void handOverLeadership(Runnable onDone) {
+    if (services == null) {
+      onDone.run();
+    } else {
+      handOverShards(services.getPlacement(), services.getReplication().getGroups(), 0, onDone);
+    }
+  }
+
+  public NodeStatus getStatus() {
+    ClusterMap map = getMap();
+    return new NodeStatus(
+        address,
+        Objects.requireNonNullElse(findProblem(), ""),
+        map == null ? 0 : map.clusterId(),
+        map == null ? 0 : map.version(),
+        services == null ? List.of() : services.getPlacement().createReports(),
+        environment.counters().getValues());
+  }
+
+  /** Returns the node's durable map, or null until it has joined. */
+  public @Nullable ClusterMap getMap() {
+    return maps.getMap();
+  }
+
+  /** Returns the node's Raft replicas, or null until it has joined. */
+  public @Nullable ReplicationHost getReplicationHost() {
+    return services == null ? null : services.getReplication();
+  }
+
+  public ClusterRouter getRouter() {
+    return routing.getRouter();
+  }
+
+  public AdminRegistry getAdminRegistry() {
+    return adminRegistry;
+  }
+
+  private void installMap(ClusterMap map) {
+    routing.updateMap(map);
+    if (services == null) {
+      services = new NodeServices(environment, disk, config, runner, maps, routing);
+      ClusterCommands.registerCommands(adminRegistry, services);
+      services.start();
+    } else {
+      services.getPlacement().updateMap(map);
+    }
+  }
+
+  /** The interval after the last attempt lets this node redirect clients to the new leaders. */
+  private void handOverShards(
+      PlacementService placement, List<Integer> shards, int attemptCount, Runnable onDone) {
+    List<Integer> pendingShards =
+        attemptCount < MAX_HANDOVER_ATTEMPTS ? placement.handOverShards(shards) : List.of();
+    if (pendingShards.isEmpty()) {
+      onDone.run();
+    } else {
+      environment
+          .scheduler()
+          .schedule(
+              HANDOVER_INTERVAL_NS,
+              () -> handOverShards(placement, pendingShards, attemptCount + 1, onDone));
+    }
+  }
+
+  private @Nullable String findProblem() {
+    ClusterMap map = getMap();
+    if (map == null || services == null) {
+      return maps.getJoinProblem();
+    }
+    if (map.findMember(address) == null) {
+      return "this node was drained; stop it, and empty its data directory before it joins again";
+    }
+    String diskFailure = services.getPlacement().getDiskFailure();
+    if (diskFailure != null || hasCaughtUp) {
+      return diskFailure;
+    }
+    List<Integer> waitingShards =
+        services.getPlacement().createReports().stream()
+            .filter(report -> !report.isLeader() && report.role() != ReplicaReport.Role.FOLLOWER)
+            .map(ReplicaReport::shard)
+            .filter(shard -> map.getAssignment(shard).replicas().contains(address))
+            .toList();
+    hasCaughtUp = waitingShards.isEmpty();
+    return hasCaughtUp
+        ? null
+        : "the replicas of shards " + waitingShards + " have not caught up with a leader";
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.placement.ClusterMessage.MapUpdate;
+import dev.tenure.core.placement.ClusterMessage.MapVersion;
+import dev.tenure.core.placement.ClusterMessage.Poll;
+import dev.tenure.core.placement.ClusterMessage.Report;
+import dev.tenure.core.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The only writer of the cluster map, for one term of the metadata group's leader. Event loop only.
+ *
+ * <p>It works in <em>sweeps</em>: it polls every member once, plans from the reports, and commits
+ * the next map if the plan changes anything. Polls go out at a fixed rate, so a larger cluster has
+ * longer sweeps and the controller has no more work per second.
+ */
+public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int IDLE_POLLS_PER_TICK = 3;
+  private static final int BUSY_POLLS_PER_TICK = 20;
+
+  private final Environment environment;
+  private final MapService maps;
+  private final Replica replica;
+  private final ControllerOptions options;
+  private final ClusterMonitor monitor = new ClusterMonitor();
+  private final Queue<Member> unpolledMembers = new ArrayDeque<>();
+  private final Queue<Consumer<Boolean>> commitCallbacks = new ArrayDeque<>();
+
+  /** The last map that this leader appended, which may not be committed yet. */
+  private ClusterMap map;
+
+  /**
+   * Counts ticks instead of reading the clock, so that a pause of this node is nobody's silence.
+   */
+  private long uptimeNs;
+
+  private boolean isBusy;
+  private boolean isStopped;
+
+  Controller(Environment environment, MapService maps, Replica replica, ControllerOptions options) {
+    this.environment = environment;
+    this.maps = maps;
+    this.replica = replica;
+    this.options = options;
+    this.map = Objects.requireNonNull(maps.getStore().getNewestMap());
+  }
+
+  /**
+   * Commits the result of {@code edit}, one of {@link MapEdits}. Calls {@code callback} with true
+   * once it is committed, or with false if leadership ends first, in which case it may still
+   * commit.
+   */
+  public void editMap(UnaryOperator<ClusterMap> edit, Consumer<Boolean> callback) {
+    commitMap(edit.apply(map));
+    commitCallbacks.add(callback);
+    replica.confirmLeadership(() -> commitCallbacks.remove().accept(true));
+  }
+
+  void start() {
+    environment.scheduler().schedule(TICK_NS, this::runTick);
+  }
+
+  void stop() {
+    isStopped = true;
+    commitCallbacks.forEach(callback -> callback.accept(false));
+  }
+
+  void admitMember(Member member) {
+    if (map.findMember(member.address()) == null
+        && map.members().size() < FoundingPlan.MAX_NODE_COUNT) {
+      environment.counters().increment("placement.members_admitted");
+      commitMap(map.withMember(member));
+    }
+  }
+
+  void handleReport(Report report) {
+    monitor.recordReport(report, uptimeNs);
+    ClusterMap installedMap = Objects.requireNonNull(maps.getMap());
+    if (report.mapVersion() != installedMap.version()) {
+      maps.sendMessage(report.member().address(), new MapVersion(installedMap.version()));
+    }
+  }
+
+  private void runTick() {
+    if (isStopped) {
+      return;
+    }
+    uptimeNs += TICK_NS;
+    if (unpolledMembers.isEmpty()) {
+      finishSweep();
+      unpolledMembers.addAll(map.members());
+    } else {
+      pollMembers(isBusy ? BUSY_POLLS_PER_TICK : IDLE_POLLS_PER_TICK);
+    }
+    environment.scheduler().schedule(TICK_NS, this::runTick);
+  }
+
+  private void pollMembers(int pollCount) {
+    for (int index = 0; index < pollCount && !unpolledMembers.isEmpty(); index++) {
+      Address node = unpolledMembers.remove().address();
+      monitor.recordPoll(node, uptimeNs);
+      maps.sendMessage(node, new Poll());
+    }
+  }
+
+  private void finishSweep() {
+    ClusterView view = monitor.createView(map, uptimeNs, options.failureTimeout());
+    MapDraft draft = new MapDraft(map, view, environment.counters());
+    RepairPlanner.planRepairs(draft);
+    if (options.isBalancerEnabled() && draft.isHealthy()) {
+      ReplicaBalancer.planMoves(draft);
+      if (!draft.hasMoves()) {
+        LeaderBalancer.planTransfers(draft);
+        SplitPlanner.planSplits(draft, options.splitThresholdBytes(), maps::sendMessage);
+      }
+    }
+    isBusy = draft.hasMoves();
+    commitMap(draft.getMap());
+  }
+
+  private void commitMap(ClusterMap editedMap) {
+    if (editedMap.equals(map)) {
+      return;
+    }
+    ClusterMap previousMap = map;
+    ClusterMap nextMap = editedMap.withNextVersion();
+    map = nextMap;
+    isBusy = true;
+    replica.appendEntry(nextMap.encode());
+    replica.confirmLeadership(() -> announceMap(previousMap, nextMap));
+  }
+
+  /** Sends a committed map to the nodes that it affects. The others receive it within a sweep. */
+  private void announceMap(ClusterMap previousMap, ClusterMap nextMap) {
+    SortedSet<Address> affectedNodes = new TreeSet<>();
+    for (Member member : subtractMembers(nextMap, previousMap)) {
+      LOG.info(
+          "Node {} is {} in map version {}", member.address(), member.state(), nextMap.version());
+      affectedNodes.add(member.address());
+    }
+    subtractMembers(previousMap, nextMap).forEach(member -> affectedNodes.add(member.address()));
+    for (int shard : nextMap.getShardIds()) {
+      if (nextMap.getAssignment(shard).version() == nextMap.version()) {
+        affectedNodes.addAll(previousMap.getAssignment(shard).getHosts());
+        affectedNodes.addAll(nextMap.getAssignment(shard).getHosts());
+      }
+    }
+    maps.sendToAll(affectedNodes, new MapUpdate(nextMap));
+  }
+
+  private static Set<Member> subtractMembers(ClusterMap left, ClusterMap right) {
+    Set<Member> difference = new LinkedHashSet<>(left.members());
+    right.members().forEach(difference::remove);
+    return difference;
+  }
+}

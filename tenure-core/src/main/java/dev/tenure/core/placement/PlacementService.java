@@ -1,0 +1,103 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.placement.ClusterMessage.Admit;
+import dev.tenure.core.placement.ClusterMessage.Poll;
+import dev.tenure.core.placement.ClusterMessage.Report;
+import dev.tenure.core.placement.ClusterMessage.Split;
+import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.replication.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Placement on a node that has a map: its {@link Reconciler}, its replica of the metadata group
+ * and, while that replica leads, the {@link Controller}. Event loop only.
+ */
+public final class PlacementService {
+  private final MapService maps;
+  private final ReplicationHost replication;
+  private final LocalShards shards;
+  private final Reconciler reconciler;
+  private final MetadataStateMachine metadata;
+
+  public PlacementService(
+      Environment environment,
+      MapService maps,
+      ReplicationHost replication,
+      LocalShards shards,
+      ControllerOptions options) {
+    this.maps = maps;
+    this.replication = replication;
+    this.shards = shards;
+    this.reconciler =
+        new Reconciler(environment, replication, shards, Objects.requireNonNull(maps.getMap()));
+    this.metadata =
+        new MetadataStateMachine(
+            maps.getStore(), replica -> new Controller(environment, maps, replica, options));
+  }
+
+  /** Creates and deletes replicas to match the map. The replication host must have started. */
+  public void start() {
+    maps.setPlacementHandler(this::handleMessage);
+    reconciler.start();
+  }
+
+  public void updateMap(ClusterMap map) {
+    reconciler.updateMap(map);
+  }
+
+  public void onGroupChanged(int shard) {
+    reconciler.reconcileShard(shard);
+  }
+
+  public StateMachine getMetadataStateMachine() {
+    return metadata;
+  }
+
+  /** Returns the controller, or null unless this node leads the metadata group. */
+  public @Nullable Controller getController() {
+    return metadata.getController();
+  }
+
+  public List<ReplicaReport> createReports() {
+    return reconciler.createReports();
+  }
+
+  /** Returns why the node cannot write its log or its map, or null if it can. */
+  public @Nullable String getDiskFailure() {
+    String logFailure = replication.getDiskFailure();
+    return logFailure != null ? logFailure : maps.getStore().getWriteFailure();
+  }
+
+  /**
+   * Asks other replicas to take over those of {@code candidateShards} that this node leads, and
+   * returns the shards for which it asked.
+   */
+  public List<Integer> handOverShards(List<Integer> candidateShards) {
+    List<Integer> pendingShards = new ArrayList<>();
+    for (int shard : candidateShards) {
+      if (reconciler.handOverShard(shard, pendingShards.size())) {
+        pendingShards.add(shard);
+      }
+    }
+    return pendingShards;
+  }
+
+  private void handleMessage(Address sender, ClusterMessage message) {
+    ClusterMap map = Objects.requireNonNull(maps.getMap());
+    Controller controller = getController();
+    if (message instanceof Poll && getDiskFailure() == null) {
+      maps.sendMessage(sender, new Report(maps.getSelf(), map.version(), createReports()));
+    } else if (message instanceof Split split && map.hasShard(split.destinationShard())) {
+      shards.splitShard(split.shard(), split.destinationShard(), split.byteCount());
+    } else if (message instanceof Report report && controller != null) {
+      controller.handleReport(report);
+    } else if (message instanceof Admit admit && controller != null) {
+      controller.admitMember(admit.member());
+    }
+  }
+}

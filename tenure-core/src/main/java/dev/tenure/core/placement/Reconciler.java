@@ -1,0 +1,195 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.placement.ReplicaReport.Role;
+import dev.tenure.core.replication.GroupStatus;
+import dev.tenure.core.replication.ReplicationHost;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Steers this node's Raft replicas toward the installed map: it creates and deletes replicas and,
+ * for the shards that it leads, changes the membership and hands over to the preferred leader.
+ *
+ * <p>Every step is idempotent and is repeated until the goal is reached, so whichever node leads a
+ * shard next continues a move that a failure interrupted.
+ */
+final class Reconciler {
+  private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * How long a preferred leader must stay healthy to get a shard back, so a flapping one never
+   * does.
+   */
+  private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long TRANSFER_RETRY_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Environment environment;
+  private final Address self;
+  private final ReplicationHost replication;
+  private final LocalShards shards;
+
+  /** For each shard that is led here while its preferred leader is healthy, when to hand over. */
+  private final Map<Integer, Long> transferTimesNs = new HashMap<>();
+
+  /** Shards whose preferred leader changed while this node led them. They need no return delay. */
+  private final Set<Integer> plannedTransfers = new HashSet<>();
+
+  private ClusterMap map;
+
+  Reconciler(
+      Environment environment, ReplicationHost replication, LocalShards shards, ClusterMap map) {
+    this.environment = environment;
+    this.self = environment.network().getLocalAddress();
+    this.replication = replication;
+    this.shards = shards;
+    this.map = map;
+  }
+
+  void start() {
+    updateMap(map);
+    reconcilePeriodically();
+  }
+
+  void updateMap(ClusterMap newMap) {
+    ClusterMap previousMap = map;
+    map = newMap;
+    List<Integer> hostedShards = map.getHostedShards(self);
+    for (int shard : List.copyOf(replication.getGroups())) {
+      if (!hostedShards.contains(shard)) {
+        deleteReplica(shard);
+      }
+    }
+    for (int shard : hostedShards) {
+      Assignment assignment = map.getAssignment(shard);
+      if (assignment.isFounding()) {
+        replication.createGroup(shard, assignment.replicas());
+      } else {
+        replication.joinGroup(shard, assignment.getHosts());
+      }
+      if (!assignment
+          .getPreferredLeader()
+          .equals(previousMap.getAssignment(shard).getPreferredLeader())) {
+        plannedTransfers.add(shard);
+        transferTimesNs.remove(shard);
+      }
+      reconcileShard(shard);
+    }
+  }
+
+  void reconcileShard(int shard) {
+    GroupStatus status = replication.getStatus(shard);
+    if (status == null || !status.isLeader()) {
+      plannedTransfers.remove(shard);
+      transferTimesNs.remove(shard);
+      return;
+    }
+    Assignment assignment = map.getAssignment(shard);
+    replication.changeMembers(shard, assignment.replicas());
+    Address preferredLeader = assignment.getPreferredLeader();
+    if (isEligibleSuccessor(status, preferredLeader)) {
+      transferWhenDue(shard, preferredLeader);
+    } else {
+      transferTimesNs.remove(shard);
+    }
+  }
+
+  /**
+   * Asks another replica to take over {@code shard}, and returns false if this node does not lead
+   * it or no replica can. Consecutive values of {@code rotation} choose different replicas.
+   */
+  boolean handOverShard(int shard, int rotation) {
+    GroupStatus status = replication.getStatus(shard);
+    if (status == null || !self.equals(status.leader())) {
+      return false;
+    }
+    List<Address> successors =
+        status.voters().stream()
+            .filter(voter -> isEligibleSuccessor(status, voter))
+            .sorted()
+            .toList();
+    if (!successors.isEmpty()) {
+      replication.transferLeadership(shard, successors.get(rotation % successors.size()));
+    }
+    return !successors.isEmpty();
+  }
+
+  List<ReplicaReport> createReports() {
+    List<ReplicaReport> reports = new ArrayList<>();
+    for (int shard : replication.getGroups()) {
+      GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
+      Assignment assignment = map.getAssignment(shard);
+      boolean hasContexts = shard != ClusterMap.METADATA_SHARD;
+      reports.add(
+          new ReplicaReport(
+              self,
+              shard,
+              getRole(status),
+              status.term(),
+              status.lastIndex(),
+              status.commitIndex(),
+              assignment.version(),
+              isSettled(status, assignment),
+              hasContexts ? shards.getSizeBytes(shard) : 0,
+              hasContexts ? shards.getEventCount(shard) : 0));
+    }
+    return reports;
+  }
+
+  private void reconcilePeriodically() {
+    replication.getGroups().forEach(this::reconcileShard);
+    environment.scheduler().schedule(INTERVAL_NS, this::reconcilePeriodically);
+  }
+
+  private void deleteReplica(int shard) {
+    environment.counters().increment("placement.replicas_deleted");
+    replication.removeGroup(shard);
+    if (shard != ClusterMap.METADATA_SHARD) {
+      shards.removeShard(shard);
+    }
+  }
+
+  private void transferWhenDue(int shard, Address preferredLeader) {
+    long nowNs = environment.scheduler().getNowNs();
+    long delayNs = plannedTransfers.remove(shard) ? 0 : RETURN_DELAY_NS;
+    if (nowNs - transferTimesNs.computeIfAbsent(shard, _ -> nowNs + delayNs) >= 0) {
+      transferTimesNs.put(shard, nowNs + TRANSFER_RETRY_NS);
+      environment.counters().increment("placement.leadership_transfers");
+      replication.transferLeadership(shard, preferredLeader);
+    }
+  }
+
+  private boolean isEligibleSuccessor(GroupStatus status, Address node) {
+    return !node.equals(self)
+        && status.voters().contains(node)
+        && replication.getPeers().stream()
+            .anyMatch(
+                peer -> peer.address().equals(node) && peer.isAlive() && peer.isDiskHealthy());
+  }
+
+  private Role getRole(GroupStatus status) {
+    if (status.isLeader()) {
+      return Role.LEADER;
+    }
+    if (status.isRecovering() || !status.voters().contains(self)) {
+      return Role.CATCHING_UP;
+    }
+    return status.leader() == null || self.equals(status.leader())
+        ? Role.LEADERLESS
+        : Role.FOLLOWER;
+  }
+
+  private static boolean isSettled(GroupStatus status, Assignment assignment) {
+    return status.learners().isEmpty()
+        && status.voters().size() == assignment.replicas().size()
+        && status.voters().containsAll(assignment.replicas());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.placement.Member.State;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Plans the changes that keep every shard fully replicated on active members: it tracks the state
+ * of members, replaces the replicas of failed and draining ones, and completes moves.
+ */
+final class RepairPlanner {
+  private final MapDraft draft;
+  private final ClusterView view;
+
+  private RepairPlanner(MapDraft draft) {
+    this.draft = draft;
+    this.view = draft.getView();
+  }
+
+  static void planRepairs(MapDraft draft) {
+    RepairPlanner planner = new RepairPlanner(draft);
+    List<Integer> shards = draft.getMap().getShardIds();
+    shards.forEach(planner::completeMove);
+    draft.getMap().members().forEach(planner::updateMember);
+    shards.forEach(planner::repairShard);
+  }
+
+  /** Drops the retiring replicas of {@code shard}, or records that its Raft group has started. */
+  private void completeMove(int shard) {
+    Assignment assignment = draft.getMap().getAssignment(shard);
+    if ((assignment.retiring().isEmpty() && !assignment.isFounding()) || !draft.isSettled(shard)) {
+      return;
+    }
+    // A replica with an older assignment would, if elected, steer back toward a deleted replica.
+    boolean isKnownToReplicas =
+        view.getReplicas(shard).stream()
+            .filter(report -> assignment.replicas().contains(report.node()))
+            .allMatch(report -> report.assignmentVersion() == assignment.version());
+    if (isKnownToReplicas) {
+      draft.setAssignment(
+          shard,
+          new Assignment(assignment.replicas(), List.of(), assignment.version()),
+          assignment.isFounding() ? "placement.shards_founded" : "placement.moves_completed");
+    }
+  }
+
+  private void updateMember(Member member) {
+    Member reported = view.responsiveMembers().get(member.address());
+    if (member.state() == State.DRAINING) {
+      if (draft.getMap().getHostedShards(member.address()).isEmpty()) {
+        draft.removeMember(member);
+      }
+    } else if (reported != null && !reported.equals(member)) {
+      // It had failed, or it was restarted on another machine or in another zone.
+      draft.setMember(reported, "placement.members_returned");
+    } else if (member.isActive() && view.timedOutNodes().contains(member.address())) {
+      draft.setMember(member.withState(State.FAILED), "placement.members_failed");
+    }
+  }
+
+  /** Replaces one replica of {@code shard} that is on no active member, or adds a missing one. */
+  private void repairShard(int shard) {
+    List<Member> replicas = draft.getReplicas(shard);
+    Member leaving =
+        replicas.stream()
+            .filter(member -> !member.isActive())
+            .min(Comparator.comparing(member -> view.isResponsive(member.address())))
+            .orElse(null);
+    if ((leaving == null && replicas.size() >= draft.getMap().replicationFactor())
+        || view.findLeader(shard) == null) {
+      return;
+    }
+    replicas.removeIf(member -> !member.isActive());
+    Member destination = draft.findDestination(shard, replicas);
+    // A shard that is moving already counts toward the limit, and its destination may have failed.
+    if (destination == null
+        || !(draft.isMoving(shard) || draft.canStartMove(shard, destination.address()))) {
+      return;
+    }
+    Assignment assignment = draft.getMap().getAssignment(shard);
+    if (leaving == null) {
+      replicas.add(destination);
+      draft.setAssignment(
+          shard,
+          assignment.withReplicas(replicas.stream().map(Member::address).toList()),
+          "placement.replicas_added");
+    } else {
+      draft.setAssignment(
+          shard,
+          assignment.withReplacement(leaving.address(), destination.address()),
+          "placement.replicas_replaced");
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.placement.LoadTable.Shift;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves replicas in a healthy cluster: first to separate those that share a machine or a zone, and
+ * then, without undoing that, to even out the number and size of the replicas on each node.
+ */
+final class ReplicaBalancer {
+  private static final double MIN_MEAN_SIZE_BYTES = 64 << 20;
+
+  private ReplicaBalancer() {}
+
+  static void planMoves(MapDraft draft) {
+    ClusterMap map = draft.getMap();
+    int attainableOverlap =
+        FailureDomains.getAttainableOverlap(map.getActiveMembers(), map.replicationFactor());
+    for (int shard : map.getShardIds()) {
+      if (!draft.isMoving(shard)
+          && FailureDomains.getOverlap(draft.getReplicas(shard)) > attainableOverlap) {
+        separateReplicas(draft, shard);
+      }
+    }
+    LoadTable table =
+        new LoadTable(
+            draft.getMap(),
+            draft.getView()::getSizeBytes,
+            MIN_MEAN_SIZE_BYTES,
+            Assignment::replicas);
+    for (Shift shift = findShift(draft, table); shift != null; shift = findShift(draft, table)) {
+      table.applyShift(shift);
+      startMove(draft, shift, "placement.replicas_balanced");
+    }
+  }
+
+  private static void separateReplicas(MapDraft draft, int shard) {
+    // The preferred leader comes last, since moving it also costs a handover.
+    for (Member source : draft.getReplicas(shard).reversed()) {
+      Member destination =
+          draft.findDestination(shard, getKeptReplicas(draft, shard, source.address()));
+      if (destination == null) {
+        return;
+      }
+      Shift shift = new Shift(shard, source.address(), destination.address());
+      if (getOverlapChange(draft, shift) < 0 && isPermitted(draft, shift)) {
+        startMove(draft, shift, "placement.replicas_separated");
+        return;
+      }
+    }
+  }
+
+  private static @Nullable Shift findShift(MapDraft draft, LoadTable table) {
+    List<Address> nodes = table.getNodesByLoad().stream().filter(draft::hasMoveCapacity).toList();
+    for (Address source : nodes.reversed()) {
+      for (Address destination : nodes) {
+        if (!table.hasUsefulGap(source, destination)) {
+          break;
+        }
+        Optional<Shift> best =
+            draft.getAssignedShards(source).stream()
+                .map(shard -> new Shift(shard, source, destination))
+                .filter(shift ->
+                    getOverlapChange(draft, shift) <= 0
+                        && isPermitted(draft, shift)
+                        && table.isWorthwhile(List.of(shift)))
+                .min(
+                    Comparator.comparing(shift ->
+                        draft
+                            .getMap()
+                            .getAssignment(shift.shard())
+                            .getPreferredLeader()
+                            .equals(source)));
+        if (best.isPresent()) {
+          return best.get();
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean isPermitted(MapDraft draft, Shift shift) {
+    return !draft.isMoving(shift.shard())
+        && !draft.getMap().getAssignment(shift.shard()).isHostedBy(shift.destination())
+        && draft.canStartMove(shift.shard(), shift.destination());
+  }
+
+  private static int getOverlapChange(MapDraft draft, Shift shift) {
+    List<Member> keptReplicas = getKeptReplicas(draft, shift.shard(), shift.source());
+    return FailureDomains.getAddedOverlap(keptReplicas, draft.getMember(shift.destination()))
+        - FailureDomains.getAddedOverlap(keptReplicas, draft.getMember(shift.source()));
+  }
+
+  private static List<Member> getKeptReplicas(MapDraft draft, int shard, Address source) {
+    List<Member> replicas = draft.getReplicas(shard);
+    replicas.remove(draft.getMember(source));
+    return replicas;
+  }
+
+  private static void startMove(MapDraft draft, Shift shift, String counterName) {
+    Assignment assignment = draft.getMap().getAssignment(shift.shard());
+    draft.setAssignment(
+        shift.shard(),
+        assignment.withReplacement(shift.source(), shift.destination()),
+        counterName);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replica, as its node reports it to the controller and to operators.
+ *
+ * @param assignmentVersion the version of the shard's {@link Assignment} in the node's map
+ * @param isSettled whether the committed Raft membership is exactly that assignment's replicas
+ * @param sizeBytes the size of the shard's keys and values
+ * @param eventCount increases with each event that this replica serves as the leader
+ */
+public record ReplicaReport(
+    Address node,
+    int shard,
+    Role role,
+    long term,
+    long lastIndex,
+    long commitIndex,
+    long assignmentVersion,
+    boolean isSettled,
+    long sizeBytes,
+    long eventCount) {
+  private static final Role[] ROLES = Role.values();
+
+  /** What the replica is doing. The wire format depends on the order of the constants. */
+  public enum Role {
+    LEADER,
+    FOLLOWER,
+    /** It is a voter that knows no leader. */
+    LEADERLESS,
+    /** It does not vote: it is new, removed, or has yet to show that its disk is current. */
+    CATCHING_UP
+  }
+
+  public static ReplicaReport readFrom(ByteReader reader) {
+    return new ReplicaReport(
+        Address.readFrom(reader),
+        reader.readInt(),
+        reader.readEnum(ROLES),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    node.writeTo(writer);
+    writer
+        .writeInt(shard)
+        .writeEnum(role)
+        .writeVarLong(term)
+        .writeVarLong(lastIndex)
+        .writeVarLong(commitIndex)
+        .writeVarLong(assignmentVersion)
+        .writeBoolean(isSettled)
+        .writeVarLong(sizeBytes)
+        .writeVarLong(eventCount);
+  }
+
+  public boolean isLeader() {
+    return role == Role.LEADER;
+  }
+
+  /**
+   * Returns the report of the leader with the highest term among the {@code reports} of one shard.
+   */
+  public static @Nullable ReplicaReport findLeader(List<ReplicaReport> reports) {
+    return reports.stream()
+        .filter(ReplicaReport::isLeader)
+        .max(Comparator.comparingLong(ReplicaReport::term))
+        .orElse(null);
+  }
+}
