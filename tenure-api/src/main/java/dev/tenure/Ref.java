@@ -24,11 +24,13 @@ public final class Ref<T> {
         }
       };
 
+  private final Class<? extends T> type;
   private final Class<?> rootClass;
   private final String id;
 
-  private Ref(Class<?> rootClass, String id) {
-    this.rootClass = rootClass;
+  private Ref(Class<? extends T> type, String id) {
+    this.type = type;
+    this.rootClass = ROOT_CLASSES.get(type);
     this.id = id;
   }
 
@@ -38,7 +40,12 @@ public final class Ref<T> {
    * @throws IllegalArgumentException if {@code type} is not a {@link Context} class
    */
   public static <T> Ref<T> of(Class<? extends T> type, String id) {
-    return new Ref<>(ROOT_CLASSES.get(type), Objects.requireNonNull(id, "id"));
+    return new Ref<>(type, Objects.requireNonNull(id, "id"));
+  }
+
+  /** Returns the class that was passed to {@link #of}. It has no influence on equality. */
+  public Class<? extends T> getType() {
+    return type;
   }
 
   /** Returns the topmost {@link Context} class of the context's hierarchy. */

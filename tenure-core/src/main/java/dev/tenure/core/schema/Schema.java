@@ -1,0 +1,77 @@
+package dev.tenure.core.schema;
+
+import dev.tenure.core.value.ContextResolver;
+import dev.tenure.core.value.ExceptionCodec;
+import dev.tenure.core.value.ValueCodecs;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The model of one application's context classes, rewritten or not. Immutable and thread-safe. */
+public final class Schema {
+  private final Map<Integer, ClassModel> classesById = new LinkedHashMap<>();
+  private final Map<Class<?>, ClassModel> classesByType = new HashMap<>();
+  private final Map<Integer, MethodModel> methodsById;
+  private final ValueCodecs codecs;
+  private final ExceptionCodec exceptionCodec;
+
+  Schema(List<ClassModel> classes, Map<Integer, MethodModel> methodsById, ValueCodecs codecs) {
+    for (ClassModel model : classes) {
+      classesById.put(model.getId(), model);
+      classesByType.put(model.getType(), model);
+    }
+    this.methodsById = methodsById;
+    this.codecs = codecs;
+    this.exceptionCodec = new ExceptionCodec(codecs);
+  }
+
+  /**
+   * Builds the schema of the application that consists of {@code classes}, contexts and others.
+   *
+   * @throws SchemaException if a context class cannot be stored
+   */
+  public static Schema of(Collection<? extends Class<?>> classes) {
+    return new SchemaBuilder(classes).buildSchema();
+  }
+
+  /** Returns the context classes in order of name. */
+  public List<ClassModel> getClasses() {
+    return List.copyOf(classesById.values());
+  }
+
+  public @Nullable ClassModel findClass(int id) {
+    return classesById.get(id);
+  }
+
+  /**
+   * Returns the model of {@code type}, or throws {@link IllegalArgumentException} if it has none.
+   */
+  public ClassModel getClassModel(Class<?> type) {
+    ClassModel model = classesByType.get(type);
+    if (model == null) {
+      throw new IllegalArgumentException(
+          type.getName() + " is not a @Context class of the application");
+    }
+    return model;
+  }
+
+  /**
+   * Returns the method or constructor with {@code id}. The caller checks that a method's target has
+   * it.
+   */
+  public @Nullable MethodModel findMethod(int id) {
+    return methodsById.get(id);
+  }
+
+  public ValueCodecs getCodecs() {
+    return codecs;
+  }
+
+  /** Encodes the exception that rejected an event, for {@link MethodModel#decodeException}. */
+  public byte[] encodeException(Throwable exception, ContextResolver resolver) {
+    return exceptionCodec.encode(exception, resolver);
+  }
+}

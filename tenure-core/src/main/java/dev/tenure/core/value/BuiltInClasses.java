@@ -1,0 +1,87 @@
+package dev.tenure.core.value;
+
+import dev.tenure.Ref;
+import dev.tenure.Timer;
+import java.time.DayOfWeek;
+import java.time.Month;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The classes outside the application that a value of a polymorphic type can have. */
+public final class BuiltInClasses {
+  private static final Map<Integer, Class<?>> CLASSES_BY_ID = new HashMap<>();
+
+  static {
+    List<Class<?>> classes = new ArrayList<>(Scalars.listClasses());
+    Collections.addAll(
+        classes,
+        List.class,
+        Deque.class,
+        Set.class,
+        Map.class,
+        Optional.class,
+        Ref.class,
+        Timer.class,
+        DayOfWeek.class,
+        Month.class,
+        boolean[].class,
+        byte[].class,
+        short[].class,
+        char[].class,
+        int[].class,
+        long[].class,
+        float[].class,
+        double[].class,
+        String[].class,
+        Object[].class);
+    classes.forEach(type -> CLASSES_BY_ID.put(StoredNames.getClassId(type), type));
+  }
+
+  private BuiltInClasses() {}
+
+  static @Nullable Class<?> findClass(int id) {
+    return CLASSES_BY_ID.get(id);
+  }
+
+  static boolean containsClass(Class<?> type) {
+    return findClass(StoredNames.getClassId(type)) == type;
+  }
+
+  /**
+   * Refuses a collection or map of the application's own class, whose behavior would not be stored.
+   */
+  public static void checkContainerClass(Object container) {
+    if (!(container instanceof UnorderedMap
+        || container instanceof UnorderedSet
+        || container instanceof FieldView
+        || ClassCatalog.isJdkClass(container.getClass()))) {
+      throw new InvalidValueException(
+          container.getClass().getName() + " is not a value; copy it to a java.util collection");
+    }
+  }
+
+  /**
+   * Returns the class that is recorded for {@code value}, which hides the JDK's implementation
+   * classes.
+   */
+  static Class<?> getStoredClass(Object value) {
+    return switch (value) {
+      case Enum<?> constant -> constant.getDeclaringClass();
+      case Map<?, ?> _ -> Map.class;
+      case Set<?> _ -> Set.class;
+      case Deque<?> _ -> Deque.class;
+      case Collection<?> _ -> List.class;
+      case ZoneId _ -> ZoneId.class;
+      default -> value.getClass();
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.function.Consumer;
+
+/** Finds the contexts that encoded values own, without the application's classes. */
+public final class Members {
+  private Members() {}
+
+  /**
+   * Reports every owning reference in the key and value of a field's or a collection entry's unit.
+   */
+  public static void findMembers(Unit unit, Consumer<ContextKey> action) {
+    if (UnitKeys.hasPrefix(unit.key(), UnitKeys.ENTRIES)) {
+      findKeyMembers(unit.key(), action);
+    }
+    findMembers(unit.value(), action);
+  }
+
+  /** Reports every owning reference in {@code values}, a sequence of encoded values, in order. */
+  public static void findMembers(byte[] values, Consumer<ContextKey> action) {
+    ByteReader reader = new ByteReader(values);
+    while (reader.hasRemaining()) {
+      scanValue(reader, action, 0);
+    }
+  }
+
+  /** Reports every owning reference in the unit key of a collection's entry. */
+  public static void findKeyMembers(byte[] entryKey, Consumer<ContextKey> action) {
+    int offset = UnitKeys.ENTRY_PREFIX_LENGTH;
+    if (entryKey[offset] != Tag.ORDERED_KEY) {
+      scanValue(new ByteReader(entryKey, offset, entryKey.length - offset), action, 0);
+    }
+  }
+
+  static void skipValue(ByteReader reader) {
+    scanValue(reader, _ -> {}, 0);
+  }
+
+  private static void scanValue(ByteReader reader, Consumer<ContextKey> action, int depth) {
+    ValueReader.checkDepth(depth);
+    int tag = reader.readByte();
+    long childCount = 0;
+    switch (tag) {
+      case Tag.NULL, Tag.FALSE, Tag.TRUE -> {}
+      case Tag.INTEGER -> reader.readVarLong();
+      case Tag.TEXT, Tag.BYTES -> reader.skipBytes(reader.readVarInt());
+      case Tag.ENUM -> reader.readInt();
+      case Tag.CONTEXT -> action.accept(ContextKey.readFrom(reader));
+      case Tag.REF -> ContextKey.readFrom(reader);
+      case Tag.CLASS_ID -> childCount = 1;
+      case Tag.CLASS_NAME -> {
+        reader.skipBytes(reader.readVarInt());
+        childCount = 1;
+      }
+      case Tag.STRUCT, Tag.LIST, Tag.UNORDERED_SET, Tag.LINKED_SET, Tag.SORTED_SET ->
+          childCount = reader.readCount();
+      case Tag.UNORDERED_MAP, Tag.LINKED_MAP, Tag.SORTED_MAP ->
+          childCount = 2L * reader.readCount();
+      default -> throw new MalformedDataException("unknown value tag " + tag);
+    }
+    for (long index = 0; index < childCount; index++) {
+      if (tag == Tag.STRUCT || tag == Tag.CLASS_ID) {
+        reader.skipBytes(Integer.BYTES);
+      }
+      scanValue(reader, action, depth + 1);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The output and the state of one encoding. */
+final class ValueWriter {
+  /** What the bytes are for. */
+  enum Purpose {
+    /** A stored value or an argument. */
+    VALUE,
+    /** A key of a collection, whose bytes must be equal exactly if the values are. */
+    KEY,
+    /** A result, which a client decodes without a catalog. */
+    RESULT
+  }
+
+  final ByteWriter output = new ByteWriter(32);
+  final ContextResolver resolver;
+  final Purpose purpose;
+  private @Nullable AliasDetector aliases;
+  private String fieldName = "";
+  private int depth;
+
+  ValueWriter(ContextResolver resolver, Purpose purpose) {
+    this.resolver = resolver;
+    this.purpose = purpose;
+  }
+
+  ValueWriter detectAliases(AliasDetector detector, String holdingField) {
+    aliases = detector;
+    fieldName = holdingField;
+    return this;
+  }
+
+  ValueWriter writeValue(ValueCodec codec, @Nullable Object value) {
+    if (value == null && !codec.isPrimitive()) {
+      output.writeByte(Tag.NULL);
+      return this;
+    }
+    if (value == null || !codec.isInstance(value)) {
+      throw new InvalidValueException(
+          "expected "
+              + codec.getType()
+              + ", got "
+              + (value == null ? "null" : value.getClass().getName()));
+    }
+    if (++depth > ValueCodec.MAX_DEPTH) {
+      throw new InvalidValueException(
+          "a value of "
+              + codec.getType()
+              + " is cyclic or nested deeper than the limit of "
+              + ValueCodec.MAX_DEPTH
+              + "; build deep structures from contexts");
+    }
+    codec.writeValue(value, this);
+    depth--;
+    if (output.getSize() > ValueCodec.MAX_BYTES) {
+      throw new InvalidValueException(
+          "a value exceeds the limit of "
+              + ValueCodec.MAX_BYTES
+              + " bytes; send it in several events, and store it in a field declared Map, Set or List");
+    }
+    return this;
+  }
+
+  /** Notes that the output contains {@code object}, which the application can modify. */
+  void registerMutable(Object object) {
+    if (aliases != null) {
+      aliases.registerObject(object, fieldName);
+    }
+  }
+
+  /** Notes that the output contains {@code container}, a collection or map. */
+  void registerContainer(Object container) {
+    BuiltInClasses.checkContainerClass(container);
+    if (aliases != null && !isUnmodifiable(container.getClass().getName())) {
+      registerMutable(container);
+    }
+  }
+
+  /** The JDK has no type for its unmodifiable collections, so they are recognized by name. */
+  private static boolean isUnmodifiable(String className) {
+    return className.startsWith("java.util.ImmutableCollections$")
+        || className.startsWith("java.util.Collections$Unmodifiable")
+        || className.startsWith("java.util.Collections$Empty")
+        || className.startsWith("java.util.Collections$Singleton");
+  }
+
+  /**
+   * Writes {@code elements} in the order of their encodings, which is independent of their history.
+   */
+  <T> void writeCanonically(Collection<T> elements, Consumer<T> encoder) {
+    int start = output.getSize();
+    List<byte[]> encodings = new ArrayList<>();
+    for (T element : elements) {
+      int offset = output.getSize();
+      encoder.accept(element);
+      encodings.add(Arrays.copyOfRange(output.getBuffer(), offset, output.getSize()));
+    }
+    encodings.sort(Arrays::compareUnsigned);
+    output.truncate(start);
+    encodings.forEach(output::writeRaw);
+  }
+
+  byte[] toByteArray() {
+    return output.toByteArray();
+  }
+}
