@@ -121,14 +121,7 @@ public final class Controller {
   private void finishSweep() {
     ClusterView view = monitor.createView(map, uptimeNs, options.failureTimeout());
     MapDraft draft = new MapDraft(map, view, environment.counters());
-    RepairPlanner.planRepairs(draft);
-    if (options.isBalancerEnabled() && draft.isHealthy()) {
-      ReplicaBalancer.planMoves(draft);
-      if (!draft.hasMoves()) {
-        LeaderBalancer.planTransfers(draft);
-        SplitPlanner.planSplits(draft, options.splitThresholdBytes(), maps::sendMessage);
-      }
-    }
+    Planner.planSweep(draft, options, maps::sendMessage);
     isBusy = draft.hasMoves();
     commitMap(draft.getMap());
   }

@@ -73,7 +73,9 @@ final class LoadTable {
       double newLoad = oldLoad + change.getValue();
       gain += oldLoad * oldLoad - newLoad * newLoad;
     }
-    return gain > weights[shifts.getFirst().shard()] * meanWeight;
+    double maxWeight =
+        shifts.stream().mapToDouble(shift -> weights[shift.shard()]).max().orElseThrow();
+    return gain > maxWeight * meanWeight;
   }
 
   void applyShift(Shift shift) {

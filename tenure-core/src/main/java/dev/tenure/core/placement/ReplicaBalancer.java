@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaBalancer {
   private static final double MIN_MEAN_SIZE_BYTES = 64 << 20;
 
+  /** Bounds the time that planning takes on the event loop. */
+  private static final int MAX_MOVES_PER_SWEEP = 20;
+
   private ReplicaBalancer() {}
 
   static void planMoves(MapDraft draft) {
@@ -32,7 +35,11 @@ final class ReplicaBalancer {
             draft.getView()::getSizeBytes,
             MIN_MEAN_SIZE_BYTES,
             Assignment::replicas);
-    for (Shift shift = findShift(draft, table); shift != null; shift = findShift(draft, table)) {
+    for (int count = 0; count < MAX_MOVES_PER_SWEEP; count++) {
+      Shift shift = findShift(draft, table);
+      if (shift == null) {
+        return;
+      }
       table.applyShift(shift);
       startMove(draft, shift, "placement.replicas_balanced");
     }

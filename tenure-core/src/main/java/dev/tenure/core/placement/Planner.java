@@ -1,0 +1,29 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.placement.ClusterMessage.Split;
+import java.util.function.BiConsumer;
+
+/**
+ * Orders the planners by priority. Repairs always run. Balancing waits for a healthy cluster, and
+ * leaders and contexts move only while no replica does.
+ */
+final class Planner {
+  private Planner() {}
+
+  /**
+   * Edits {@code draft}, and passes each split and the leader of its shard to {@code splitSender}.
+   */
+  static void planSweep(
+      MapDraft draft, ControllerOptions options, BiConsumer<Address, Split> splitSender) {
+    RepairPlanner.planRepairs(draft);
+    if (!options.isBalancerEnabled() || !draft.isHealthy()) {
+      return;
+    }
+    ReplicaBalancer.planMoves(draft);
+    if (!draft.hasMoves()) {
+      LeaderBalancer.planTransfers(draft);
+      SplitPlanner.planSplits(draft, options.splitThresholdBytes(), splitSender);
+    }
+  }
+}
