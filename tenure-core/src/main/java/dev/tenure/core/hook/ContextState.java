@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One context as one run sees it. A rewritten context object keeps nothing in its own fields: every
  * field access, from any class, arrives here.
  *
- * <p>A {@code fieldIndex} is an index in {@link ApplicationCode#getContextFields}. Unless the
+ * <p>A {@code fieldIndex} is a {@link dev.tenure.core.schema.FieldModel#getIndex}. Unless the
  * context class overrides them, its {@code hashCode} and {@code toString} are those of its state,
  * which must therefore be the same in every run.
  */

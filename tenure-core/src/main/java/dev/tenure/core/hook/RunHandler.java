@@ -7,4 +7,7 @@ public interface RunHandler {
    * and field initializers run before the constructor assigns the id.
    */
   ContextState beginConstruction(ContextObject object);
+
+  /** Returns whether nobody waits for the result any more. A long run polls this. */
+  default boolean isAbandoned() { return false; }
 }

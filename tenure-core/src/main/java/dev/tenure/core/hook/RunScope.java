@@ -2,7 +2,6 @@ package dev.tenure.core.hook;
 
 import dev.tenure.core.escrow.TagChannel;
 import dev.tenure.core.run.CacheMissException;
-import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,6 @@ public final class RunScope implements AutoCloseable {
   private long remainingSteps;
   private @Nullable AbortReason abortReason;
   private String abortMessage = "";
-  private @Nullable IdentityHashMap<Object, Integer> identityHashes;
 
   private RunScope(
       RunHandler handler,
@@ -123,18 +121,6 @@ public final class RunScope implements AutoCloseable {
 
   TagChannel getTagChannel() {
     return tagChannel;
-  }
-
-  /** Returns a substitute for the identity hash code that is the same in every run of the event. */
-  int getIdentityHash(Object object) {
-    if (enclosingScope == null) {
-      return 0;
-    }
-    if (identityHashes == null) {
-      identityHashes = new IdentityHashMap<>();
-    }
-    int nextHash = identityHashes.size() + 1;
-    return identityHashes.computeIfAbsent(object, _ -> nextHash);
   }
 
   private RunAbortedError abortAtStepLimit() {

@@ -1,0 +1,24 @@
+package dev.tenure.instrument;
+
+import java.util.Map;
+/** Defines an application's rewritten classes, in preference to any originals on the class path. */
+final class ApplicationClassLoader extends ClassLoader {
+  private final Map<String, byte[]> classFiles;
+
+  ApplicationClassLoader(Map<String, byte[]> classFiles) {
+    super(ApplicationClassLoader.class.getClassLoader());
+    this.classFiles = classFiles;
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    byte[] classFile = classFiles.get(name);
+    if (classFile == null) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loadedClass = findLoadedClass(name);
+      return loadedClass != null ? loadedClass : defineClass(name, classFile, 0, classFile.length);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tenure.instrument;
+
+import dev.tenure.core.hook.ApplicationCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.Type;
+/**
+ * Validates, rewrites and initializes the classes of an application.
+ *
+ * <p>An application consists of its context classes, the classes that they refer to, directly or not,
+ * and the subtypes of those. Other classes, such as a client's main class in the same jar, are
+ * ignored. The rewritten classes have their own class loader, so the originals stay usable by clients
+ * in the same JVM. Every method throws {@link InvalidApplicationException} if a class rule is broken.
+ */
+public final class ApplicationLoader {
+  private ApplicationLoader() {}
+
+  /**
+   * Loads the application in a jar file.
+   *
+   * @throws UncheckedIOException if the file cannot be read
+   */
+  public static ApplicationCode loadJar(Path jarFile) {
+    try {
+      return loadJar(Files.readAllBytes(jarFile));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
+    }
+  }
+
+  /** Loads the application from the contents of a jar file. */
+  public static ApplicationCode loadJar(byte[] jarBytes) { return loadClassFiles(JarReader.readClassFiles(jarBytes)); }
+
+  /** Loads the application from class files, keyed by binary class name. */
+  public static ApplicationCode loadClassFiles(Map<String, byte[]> classFiles) {
+    ClassSelector selector = new ClassSelector(name -> classFiles.get(name.replace('/', '.')));
+    classFiles.keySet().forEach(name -> selector.addCandidate(name.replace('.', '/')));
+    return loadSelection(selector);
+  }
+
+  /** Loads the given classes, or the context classes nested in them, from the class path. */
+  public static ApplicationCode loadClasses(Class<?>... classes) {
+    ClassSelector selector = new ClassSelector(new ClassPath(List.of(classes))::findClassFile);
+    for (Class<?> type : classes) {
+      selector.addWithNestedClasses(Type.getInternalName(type));
+    }
+    return loadSelection(selector);
+  }
+
+  /** Loads the context classes in the package of {@code member}, from its jar or directory. */
+  public static ApplicationCode loadPackage(Class<?> member) {
+    ClassSelector selector = new ClassSelector(new ClassPath(List.of(member))::findClassFile);
+    ClassPath.listPackage(member).forEach(selector::addCandidate);
+    return loadSelection(selector);
+  }
+
+  private static ApplicationCode loadSelection(ClassSelector selector) {
+    ClassHierarchy hierarchy = new ClassHierarchy(selector.selectClasses());
+    ContextLayout layout = new ContextLayout(hierarchy);
+    InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
+    return new LoadedApplication(new ApplicationRewriter(hierarchy, layout).rewriteClasses());
+  }
+}
