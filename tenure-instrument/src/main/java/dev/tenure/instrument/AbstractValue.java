@@ -12,7 +12,11 @@ import org.objectweb.asm.tree.analysis.Value;
  */
 record AbstractValue(BasicValue basicValue, boolean mayHaveTag, boolean isThis) implements Value {
   @Override
-  public int getSize() { return basicValue.getSize(); }
+  public int getSize() {
+    return basicValue.getSize();
+  }
 
-  Type getType() { return basicValue.getType(); }
+  Type getType() {
+    return basicValue.getType();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.instrument;
 
 import java.util.Map;
+
 /** Defines an application's rewritten classes, in preference to any originals on the class path. */
 final class ApplicationClassLoader extends ClassLoader {
   private final Map<String, byte[]> classFiles;

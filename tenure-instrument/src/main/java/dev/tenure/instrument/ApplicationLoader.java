@@ -8,13 +8,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.objectweb.asm.Type;
+
 /**
  * Validates, rewrites and initializes the classes of an application.
  *
- * <p>An application consists of its context classes, the classes that they refer to, directly or not,
- * and the subtypes of those. Other classes, such as a client's main class in the same jar, are
- * ignored. The rewritten classes have their own class loader, so the originals stay usable by clients
- * in the same JVM. Every method throws {@link InvalidApplicationException} if a class rule is broken.
+ * <p>An application consists of its context classes, the classes that they refer to, directly or
+ * not, and the subtypes of those. Other classes, such as a client's main class in the same jar, are
+ * ignored. The rewritten classes have their own class loader, so the originals stay usable by
+ * clients in the same JVM. Every method throws {@link InvalidApplicationException} if a class rule
+ * is broken.
  */
 public final class ApplicationLoader {
   private ApplicationLoader() {}
@@ -33,7 +35,9 @@ public final class ApplicationLoader {
   }
 
   /** Loads the application from the contents of a jar file. */
-  public static ApplicationCode loadJar(byte[] jarBytes) { return loadClassFiles(JarReader.readClassFiles(jarBytes)); }
+  public static ApplicationCode loadJar(byte[] jarBytes) {
+    return loadClassFiles(JarReader.readClassFiles(jarBytes));
+  }
 
   /** Loads the application from class files, keyed by binary class name. */
   public static ApplicationCode loadClassFiles(Map<String, byte[]> classFiles) {

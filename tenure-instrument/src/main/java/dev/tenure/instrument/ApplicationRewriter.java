@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
+
 /** Applies the rewriting passes to validated classes, in place, and writes the class files. */
 final class ApplicationRewriter {
   private final ClassHierarchy hierarchy;
@@ -18,7 +19,8 @@ final class ApplicationRewriter {
   /** Returns the class files by binary class name. */
   SortedMap<String, byte[]> rewriteClasses() {
     // Method references come first, so that the later passes see their calls. Steps are counted
-    // before any library call is replaced, and tags come last because they follow the operand stack.
+    // before any library call is replaced, and tags come last because they follow the operand
+    // stack.
     hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy, layout)::rewriteClass);
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(method -> new StepRewriter(hierarchy, method).rewriteMethod());
@@ -30,22 +32,31 @@ final class ApplicationRewriter {
     tagAnalysis.analyzeApplication();
     SortedMap<String, byte[]> classFiles = new TreeMap<>();
     for (ClassNode node : hierarchy.getClasses()) {
-      node.methods.forEach(method -> new TagRewriter(tagAnalysis, layout, node, method).rewriteMethod());
+      node.methods.forEach(
+          method -> new TagRewriter(tagAnalysis, layout, node, method).rewriteMethod());
       classFiles.put(Bytecode.getClassName(node.name), writeClass(node));
     }
     return classFiles;
   }
 
   private byte[] writeClass(ClassNode node) {
-    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
-      @Override
-      protected String getCommonSuperClass(String first, String second) { return hierarchy.findCommonSuperclass(first, second); }
-    };
+    ClassWriter writer =
+        new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
+          @Override
+          protected String getCommonSuperClass(String first, String second) {
+            return hierarchy.findCommonSuperclass(first, second);
+          }
+        };
     node.accept(writer);
     try {
       return writer.toByteArray();
     } catch (MethodTooLargeException e) {
-      throw new InvalidApplicationException(Bytecode.getClassName(node.name) + "." + e.getMethodName() + " exceeds 64 KiB of bytecode once rewritten; split it into smaller methods", e);
+      throw new InvalidApplicationException(
+          Bytecode.getClassName(node.name)
+              + "."
+              + e.getMethodName()
+              + " exceeds 64 KiB of bytecode once rewritten; split it into smaller methods",
+          e);
     }
   }
 }

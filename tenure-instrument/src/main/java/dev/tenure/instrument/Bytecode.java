@@ -10,6 +10,7 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+
 /** Queries about instructions and members that the validator and the rewriters share. */
 final class Bytecode {
   static final String CONSTRUCTOR = "<init>";
@@ -28,11 +29,17 @@ final class Bytecode {
   private Bytecode() {}
 
   /** Returns whether {@code access} has any of {@code flags}. */
-  static boolean hasFlag(int access, int flags) { return (access & flags) != 0; }
+  static boolean hasFlag(int access, int flags) {
+    return (access & flags) != 0;
+  }
 
-  static boolean isIntOrLong(Type type) { return type.getSort() == Type.INT || type.getSort() == Type.LONG; }
+  static boolean isIntOrLong(Type type) {
+    return type.getSort() == Type.INT || type.getSort() == Type.LONG;
+  }
 
-  static boolean isReference(Type type) { return type.getSort() == Type.OBJECT || type.getSort() == Type.ARRAY; }
+  static boolean isReference(Type type) {
+    return type.getSort() == Type.OBJECT || type.getSort() == Type.ARRAY;
+  }
 
   static boolean isLinkedBy(AbstractInsnNode instruction, String factory) {
     return instruction instanceof InvokeDynamicInsnNode call && call.bsm.getOwner().equals(factory);
@@ -40,7 +47,9 @@ final class Bytecode {
 
   /** Returns the method behind the lambda or method reference that {@code instruction} creates. */
   static @Nullable Handle findLambdaTarget(AbstractInsnNode instruction) {
-    return isLinkedBy(instruction, LAMBDA_FACTORY) ? (Handle) ((InvokeDynamicInsnNode) instruction).bsmArgs[LAMBDA_TARGET_INDEX] : null;
+    return isLinkedBy(instruction, LAMBDA_FACTORY)
+        ? (Handle) ((InvokeDynamicInsnNode) instruction).bsmArgs[LAMBDA_TARGET_INDEX]
+        : null;
   }
 
   /** Returns the {@code super(...)} or {@code this(...)} call of a constructor. */
@@ -49,23 +58,33 @@ final class Bytecode {
     for (AbstractInsnNode instruction : constructor.instructions) {
       if (instruction.getOpcode() == Opcodes.NEW) {
         uninitializedCount++;
-      } else if (instruction instanceof MethodInsnNode call && call.name.equals(CONSTRUCTOR) && uninitializedCount-- == 0) {
+      } else if (instruction instanceof MethodInsnNode call
+          && call.name.equals(CONSTRUCTOR)
+          && uninitializedCount-- == 0) {
         return call;
       }
     }
-    throw new IllegalArgumentException("constructor " + constructor.desc + " calls no other constructor");
+    throw new IllegalArgumentException(
+        "constructor " + constructor.desc + " calls no other constructor");
   }
 
-  static String getClassName(String internalName) { return internalName.replace('/', '.'); }
+  static String getClassName(String internalName) {
+    return internalName.replace('/', '.');
+  }
 
   static String getSimpleName(ClassNode node) {
-    return node.innerClasses.stream().filter(inner -> inner.name.equals(node.name) && inner.innerName != null)
-        .map(inner -> inner.innerName).findFirst().orElse(node.name.substring(node.name.lastIndexOf('/') + 1));
+    return node.innerClasses.stream()
+        .filter(inner -> inner.name.equals(node.name) && inner.innerName != null)
+        .map(inner -> inner.innerName)
+        .findFirst()
+        .orElse(node.name.substring(node.name.lastIndexOf('/') + 1));
   }
 
   /** Returns the source line of {@code instruction}, or -1 if the class has no line numbers. */
   static int findLineNumber(AbstractInsnNode instruction) {
-    for (AbstractInsnNode previous = instruction; previous != null; previous = previous.getPrevious()) {
+    for (AbstractInsnNode previous = instruction;
+        previous != null;
+        previous = previous.getPrevious()) {
       if (previous instanceof LineNumberNode lineNumber) {
         return lineNumber.line;
       }
@@ -75,6 +94,8 @@ final class Bytecode {
 
   /** Returns the position of {@code instruction} in the format of a stack trace. */
   static String describeSite(ClassNode owner, MethodNode method, AbstractInsnNode instruction) {
-    return new StackTraceElement(getClassName(owner.name), method.name, owner.sourceFile, findLineNumber(instruction)).toString();
+    return new StackTraceElement(
+            getClassName(owner.name), method.name, owner.sourceFile, findLineNumber(instruction))
+        .toString();
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+
 /**
  * Resolves types and members among an application's parsed classes. Every other class is a
  * <em>library</em> class, which is inspected by reflection. All names are internal names.
@@ -23,7 +24,9 @@ final class ClassHierarchy {
   private final SortedMap<String, ClassNode> classes;
   private final Map<String, List<String>> supertypesByName = new HashMap<>();
 
-  ClassHierarchy(SortedMap<String, ClassNode> classes) { this.classes = classes; }
+  ClassHierarchy(SortedMap<String, ClassNode> classes) {
+    this.classes = classes;
+  }
 
   static List<String> getDirectSupertypes(ClassNode node) {
     return Stream.concat(Stream.of(node.superName), node.interfaces.stream()).toList();
@@ -31,15 +34,20 @@ final class ClassHierarchy {
 
   static Optional<Class<?>> findLibraryClass(String name) {
     try {
-      return Optional.of(Class.forName(name.replace('/', '.'), false, ClassHierarchy.class.getClassLoader()));
+      return Optional.of(
+          Class.forName(name.replace('/', '.'), false, ClassHierarchy.class.getClassLoader()));
     } catch (ClassNotFoundException e) {
       return Optional.empty();
     }
   }
 
-  Collection<ClassNode> getClasses() { return classes.values(); }
+  Collection<ClassNode> getClasses() {
+    return classes.values();
+  }
 
-  boolean isApplicationClass(String name) { return classes.containsKey(name); }
+  boolean isApplicationClass(String name) {
+    return classes.containsKey(name);
+  }
 
   /** Returns the named class and its superclasses, as far as they belong to the application. */
   List<ClassNode> getSuperclassChain(String name) {
@@ -57,7 +65,9 @@ final class ClassHierarchy {
     }
     for (String supertype : getSupertypes(owner)) {
       ClassNode node = classes.get(supertype);
-      if (node == null ? hasLibraryMethod(supertype, name, descriptor) : declaresMethod(node, name, descriptor)) {
+      if (node == null
+          ? hasLibraryMethod(supertype, name, descriptor)
+          : declaresMethod(node, name, descriptor)) {
         return node == null ? supertype : null;
       }
     }
@@ -67,20 +77,26 @@ final class ClassHierarchy {
 
   /** Returns whether the call resolves to the application in its owner and in every subtype. */
   boolean isImplementedByApplication(MethodInsnNode call) {
-    return isApplicationClass(call.owner) && classes.keySet().stream()
-        .filter(name -> getSupertypes(name).contains(call.owner))
-        .allMatch(name -> findLibraryOwner(name, call.name, call.desc) == null);
+    return isApplicationClass(call.owner)
+        && classes.keySet().stream()
+            .filter(name -> getSupertypes(name).contains(call.owner))
+            .allMatch(name -> findLibraryOwner(name, call.name, call.desc) == null);
   }
 
   /** Returns the nearest common superclass, as stack map frames need it. */
   String findCommonSuperclass(String first, String second) {
     List<String> secondSuperclasses = getAllSuperclasses(second);
-    return getAllSuperclasses(first).stream().filter(secondSuperclasses::contains).findFirst().orElse(OBJECT);
+    return getAllSuperclasses(first).stream()
+        .filter(secondSuperclasses::contains)
+        .findFirst()
+        .orElse(OBJECT);
   }
 
   private List<String> getAllSuperclasses(String name) {
     List<String> names = getSuperclassNames(name);
-    for (Class<?> type = findLibraryClass(names.getLast()).orElse(Object.class).getSuperclass(); type != null; type = type.getSuperclass()) {
+    for (Class<?> type = findLibraryClass(names.getLast()).orElse(Object.class).getSuperclass();
+        type != null;
+        type = type.getSuperclass()) {
       names.add(Type.getInternalName(type));
     }
     return names;
@@ -93,26 +109,34 @@ final class ClassHierarchy {
     return names;
   }
 
-  /** Returns a type and its supertypes in the order of method resolution: classes, then interfaces. */
+  /**
+   * Returns a type and its supertypes in the order of method resolution: classes, then interfaces.
+   */
   private List<String> getSupertypes(String name) {
-    return supertypesByName.computeIfAbsent(name, _ -> {
-      List<String> supertypes = getSuperclassNames(name);
-      for (int index = 0; index < supertypes.size(); index++) {
-        ClassNode node = classes.get(supertypes.get(index));
-        if (node != null) {
-          supertypes.addAll(node.interfaces.stream().filter(type -> !supertypes.contains(type)).toList());
-        }
-      }
-      return supertypes;
-    });
+    return supertypesByName.computeIfAbsent(
+        name,
+        _ -> {
+          List<String> supertypes = getSuperclassNames(name);
+          for (int index = 0; index < supertypes.size(); index++) {
+            ClassNode node = classes.get(supertypes.get(index));
+            if (node != null) {
+              supertypes.addAll(
+                  node.interfaces.stream().filter(type -> !supertypes.contains(type)).toList());
+            }
+          }
+          return supertypes;
+        });
   }
 
   private static boolean declaresMethod(ClassNode node, String name, String descriptor) {
-    return node.methods.stream().anyMatch(method -> method.name.equals(name) && method.desc.equals(descriptor));
+    return node.methods.stream()
+        .anyMatch(method -> method.name.equals(name) && method.desc.equals(descriptor));
   }
 
   private static boolean hasLibraryMethod(String owner, String name, String descriptor) {
-    return findLibraryClass(owner).stream().flatMap(type -> Arrays.stream(type.getMethods()))
-        .anyMatch(method -> method.getName().equals(name) && Type.getMethodDescriptor(method).equals(descriptor));
+    return findLibraryClass(owner).stream()
+        .flatMap(type -> Arrays.stream(type.getMethods()))
+        .anyMatch(method ->
+            method.getName().equals(name) && Type.getMethodDescriptor(method).equals(descriptor));
   }
 }

@@ -5,24 +5,28 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URL;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 
 /**
- * Finds an application's class files on the class path. Directories and the jars of the given classes
- * count as the application; other jars are libraries.
+ * Finds an application's class files on the class path. Directories and the jars of the given
+ * classes count as the application; other jars are libraries.
  */
 final class ClassPath {
   private final List<Class<?>> knownClasses;
 
-  ClassPath(List<Class<?>> knownClasses) { this.knownClasses = knownClasses; }
+  ClassPath(List<Class<?>> knownClasses) {
+    this.knownClasses = knownClasses;
+  }
 
-  /** Returns the internal names of the classes in the package and the location of {@code member}. */
+  /**
+   * Returns the internal names of the classes in the package and the location of {@code member}.
+   */
   static List<String> listPackage(Class<?> member) {
     String packagePath = member.getPackageName().replace('.', '/');
     Path location = Path.of(URI.create(getLocation(member)));
@@ -41,7 +45,9 @@ final class ClassPath {
   byte @Nullable [] findClassFile(String internalName) {
     for (Class<?> known : knownClasses) {
       URL url = known.getResource("/" + internalName + JarReader.CLASS_SUFFIX);
-      if (url != null && (url.getProtocol().equals("file") || url.toString().startsWith("jar:" + getLocation(known)))) {
+      if (url != null
+          && (url.getProtocol().equals("file")
+              || url.toString().startsWith("jar:" + getLocation(known)))) {
         try (InputStream input = url.openStream()) {
           return input.readAllBytes();
         } catch (IOException e) {
@@ -52,12 +58,18 @@ final class ClassPath {
     return null;
   }
 
-  private static String getLocation(Class<?> type) { return type.getProtectionDomain().getCodeSource().getLocation().toString(); }
+  private static String getLocation(Class<?> type) {
+    return type.getProtectionDomain().getCodeSource().getLocation().toString();
+  }
 
   private static List<String> listClasses(Path root, String packagePath) throws IOException {
     String prefix = packagePath.isEmpty() ? "" : packagePath + "/";
     try (Stream<Path> files = Files.list(root.resolve(packagePath))) {
-      return files.map(file -> prefix + file.getFileName()).filter(JarReader::isClassFile).map(JarReader::removeSuffix).toList();
+      return files
+          .map(file -> prefix + file.getFileName())
+          .filter(JarReader::isClassFile)
+          .map(JarReader::removeSuffix)
+          .toList();
     }
   }
 }

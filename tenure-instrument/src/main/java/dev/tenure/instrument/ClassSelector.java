@@ -11,33 +11,40 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.Remapper;
-import java.util.regex.Pattern;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
- * Parses the classes that make up an application: the context classes among the <em>candidates</em>,
- * every class that a selected class refers to, and every candidate that extends a selected class. All
- * names are internal names.
+ * Parses the classes that make up an application: the context classes among the
+ * <em>candidates</em>, every class that a selected class refers to, and every candidate that
+ * extends a selected class. All names are internal names.
  */
 final class ClassSelector {
   /** A jar may bundle these, but the application has to share them with the node. */
-  private static final Pattern RUNTIME_CLASSES = Pattern.compile("java/.*|dev/tenure/([^/]*|(spi|core|client|transport)/.*)");
+  private static final Pattern RUNTIME_CLASSES =
+      Pattern.compile("java/.*|dev/tenure/([^/]*|(spi|core|client|transport)/.*)");
 
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();
   private final List<ClassNode> candidates = new ArrayList<>();
   private final SortedMap<String, ClassNode> selectedClasses = new TreeMap<>();
 
-  ClassSelector(Function<String, byte @Nullable []> classFileFinder) { this.classFileFinder = classFileFinder; }
+  ClassSelector(Function<String, byte @Nullable []> classFileFinder) {
+    this.classFileFinder = classFileFinder;
+  }
 
-  void addCandidate(String name) { findClass(name).ifPresent(candidates::add); }
+  void addCandidate(String name) {
+    findClass(name).ifPresent(candidates::add);
+  }
 
-  /** Adds candidates, and selects the named class itself unless it only encloses context classes. */
+  /**
+   * Adds candidates, and selects the named class itself unless it only encloses context classes.
+   */
   void addWithNestedClasses(String name) {
     int firstIndex = candidates.size();
     addNestedCandidates(name);
@@ -51,7 +58,9 @@ final class ClassSelector {
     do {
       previousCount = selectedClasses.size();
       for (ClassNode candidate : candidates) {
-        if (isContext(candidate) || ClassHierarchy.getDirectSupertypes(candidate).stream().anyMatch(selectedClasses::containsKey)) {
+        if (isContext(candidate)
+            || ClassHierarchy.getDirectSupertypes(candidate).stream()
+                .anyMatch(selectedClasses::containsKey)) {
           selectClass(candidate.name);
         }
       }
@@ -61,14 +70,18 @@ final class ClassSelector {
   }
 
   private void addNestedCandidates(String name) {
-    findClass(name).ifPresent(node -> {
-      candidates.add(node);
-      node.innerClasses.stream().filter(inner -> name.equals(inner.outerName)).forEach(inner -> addNestedCandidates(inner.name));
-    });
+    findClass(name)
+        .ifPresent(node -> {
+          candidates.add(node);
+          node.innerClasses.stream()
+              .filter(inner -> name.equals(inner.outerName))
+              .forEach(inner -> addNestedCandidates(inner.name));
+        });
   }
 
   private boolean isContext(ClassNode node) {
-    return ContextLayout.hasContextAnnotation(node) || findClass(node.superName).filter(this::isContext).isPresent();
+    return ContextLayout.hasContextAnnotation(node)
+        || findClass(node.superName).filter(this::isContext).isPresent();
   }
 
   private void selectClass(String rootName) {
@@ -86,8 +99,12 @@ final class ClassSelector {
    * the same class loader for private access between nested classes.
    */
   private void addEnclosingClasses(ClassNode nested) {
-    String outerName = nested.innerClasses.stream().filter(inner -> inner.name.equals(nested.name) && inner.outerName != null)
-        .map(inner -> inner.outerName).findFirst().orElse(nested.outerClass);
+    String outerName =
+        nested.innerClasses.stream()
+            .filter(inner -> inner.name.equals(nested.name) && inner.outerName != null)
+            .map(inner -> inner.outerName)
+            .findFirst()
+            .orElse(nested.outerClass);
     ClassNode outer = outerName == null ? null : findClass(outerName).orElse(null);
     if (outer != null && selectedClasses.putIfAbsent(outer.name, outer) == null) {
       outer.access &= ~(Opcodes.ACC_ENUM | Opcodes.ACC_RECORD | Opcodes.ACC_FINAL);
@@ -105,8 +122,13 @@ final class ClassSelector {
   }
 
   private Optional<ClassNode> findClass(String name) {
-    return parsedClasses.computeIfAbsent(name, _ -> RUNTIME_CLASSES.matcher(name).matches()
-        ? Optional.empty() : Optional.ofNullable(classFileFinder.apply(name)).map(classFile -> parseClass(name, classFile)));
+    return parsedClasses.computeIfAbsent(
+        name,
+        _ ->
+            RUNTIME_CLASSES.matcher(name).matches()
+                ? Optional.empty()
+                : Optional.ofNullable(classFileFinder.apply(name))
+                    .map(classFile -> parseClass(name, classFile)));
   }
 
   private static ClassNode parseClass(String name, byte[] classFile) {
@@ -114,7 +136,8 @@ final class ClassSelector {
     try {
       new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
     } catch (RuntimeException e) {
-      throw new InvalidApplicationException(name + ".class is not a class file of Java 25 or earlier: " + e, e);
+      throw new InvalidApplicationException(
+          name + ".class is not a class file of Java 25 or earlier: " + e, e);
     }
     // Lambdas are never deserialized, and the method that would do it uses reflection.
     node.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
@@ -125,13 +148,16 @@ final class ClassSelector {
   /** Collects the names of the classes that a class uses. Being nested together is not a use. */
   private static final class ReferenceCollector extends ClassRemapper {
     ReferenceCollector(Collection<String> names) {
-      super(Opcodes.ASM9, new ClassNode(), new Remapper(Opcodes.ASM9) {
-        @Override
-        public String map(String internalName) {
-          names.add(internalName);
-          return internalName;
-        }
-      });
+      super(
+          Opcodes.ASM9,
+          new ClassNode(),
+          new Remapper(Opcodes.ASM9) {
+            @Override
+            public String map(String internalName) {
+              names.add(internalName);
+              return internalName;
+            }
+          });
     }
 
     @Override

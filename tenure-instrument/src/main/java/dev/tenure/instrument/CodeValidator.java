@@ -13,14 +13,20 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
+
 /**
  * Checks the class rules that can be decided from bytecode, before any application code runs. It
  * catches mistakes in trusted code and is not a security sandbox.
  */
 final class CodeValidator {
   private static final Set<String> ALLOWED_BOOTSTRAP_CLASSES =
-      Set.of(Bytecode.LAMBDA_FACTORY, Bytecode.CONCATENATION_FACTORY, Bytecode.RECORD_METHOD_FACTORY, Bytecode.SWITCH_FACTORY);
-  private static final String SYNCHRONIZED = " uses synchronized: events are already isolated and must not block; remove it";
+      Set.of(
+          Bytecode.LAMBDA_FACTORY,
+          Bytecode.CONCATENATION_FACTORY,
+          Bytecode.RECORD_METHOD_FACTORY,
+          Bytecode.SWITCH_FACTORY);
+  private static final String SYNCHRONIZED =
+      " uses synchronized: events are already isolated and must not block; remove it";
 
   private final ClassHierarchy hierarchy;
   private final ContextLayout layout;
@@ -48,23 +54,46 @@ final class CodeValidator {
     String superName = Bytecode.getClassName(node.superName);
     if (!layout.isContextOrSuperclass(node.name)) {
       if (layout.isManaged(node.superName)) {
-        violations.add(name + " is not a context but inherits the fields of " + superName + ", as a context class does; annotate it with @Context or give it another superclass");
+        violations.add(
+            name
+                + " is not a context but inherits the fields of "
+                + superName
+                + ", as a context class does; annotate it with @Context or give it another superclass");
       }
-    } else if (Bytecode.hasFlag(node.access, Opcodes.ACC_INTERFACE | Opcodes.ACC_ENUM | Opcodes.ACC_RECORD)) {
+    } else if (Bytecode.hasFlag(
+        node.access, Opcodes.ACC_INTERFACE | Opcodes.ACC_ENUM | Opcodes.ACC_RECORD)) {
       violations.add(name + " is an interface, enum or record; put @Context on an ordinary class");
-    } else if (!node.superName.equals(ClassHierarchy.OBJECT) && !hierarchy.isApplicationClass(node.superName)) {
-      violations.add(name + " extends " + superName + ", whose fields cannot be tracked; hold it in a field of the context");
-    } else if (node.outerClass != null || node.innerClasses.stream().anyMatch(inner -> inner.name.equals(node.name) && !Bytecode.hasFlag(inner.access, Opcodes.ACC_STATIC))) {
-      violations.add(name + " is an inner, local or anonymous class; make the context a top-level or static nested class");
+    } else if (!node.superName.equals(ClassHierarchy.OBJECT)
+        && !hierarchy.isApplicationClass(node.superName)) {
+      violations.add(
+          name
+              + " extends "
+              + superName
+              + ", whose fields cannot be tracked; hold it in a field of the context");
+    } else if (node.outerClass != null
+        || node.innerClasses.stream()
+            .anyMatch(inner ->
+                inner.name.equals(node.name)
+                    && !Bytecode.hasFlag(inner.access, Opcodes.ACC_STATIC))) {
+      violations.add(
+          name
+              + " is an inner, local or anonymous class; make the context a top-level or static nested class");
     } else if (node.interfaces.contains("java/lang/Cloneable")) {
-      violations.add(name + " is Cloneable: a clone would share the context's id; use a copy constructor");
+      violations.add(
+          name + " is Cloneable: a clone would share the context's id; use a copy constructor");
     }
   }
 
   private void checkField(ClassNode owner, FieldNode field) {
-    boolean isShared = Bytecode.hasFlag(field.access, Opcodes.ACC_STATIC) || Bytecode.hasFlag(owner.access, Opcodes.ACC_ENUM);
+    boolean isShared =
+        Bytecode.hasFlag(field.access, Opcodes.ACC_STATIC)
+            || Bytecode.hasFlag(owner.access, Opcodes.ACC_ENUM);
     if (isShared && !Bytecode.hasFlag(field.access, Opcodes.ACC_FINAL | Opcodes.ACC_SYNTHETIC)) {
-      violations.add(Bytecode.getClassName(owner.name) + "." + field.name + " is not final: static and enum state is neither replicated nor rolled back; make it final or move it to a context");
+      violations.add(
+          Bytecode.getClassName(owner.name)
+              + "."
+              + field.name
+              + " is not final: static and enum state is neither replicated nor rolled back; make it final or move it to a context");
     }
   }
 
@@ -77,7 +106,9 @@ final class CodeValidator {
       violations.add(name + SYNCHRONIZED);
     }
     if (method.name.equals("finalize") && method.desc.equals("()V")) {
-      violations.add(name + " would be called by the garbage collector, outside any event; rename or remove it");
+      violations.add(
+          name
+              + " would be called by the garbage collector, outside any event; rename or remove it");
     }
     if (method.name.equals(Bytecode.CONSTRUCTOR) && layout.isManaged(owner.name)) {
       checkConstructorPrologue(owner, method);
@@ -91,10 +122,18 @@ final class CodeValidator {
   }
 
   private void checkConstructorPrologue(ClassNode owner, MethodNode constructor) {
-    for (AbstractInsnNode instruction = Bytecode.findDelegatingCall(constructor); instruction != null; instruction = instruction.getPrevious()) {
+    for (AbstractInsnNode instruction = Bytecode.findDelegatingCall(constructor);
+        instruction != null;
+        instruction = instruction.getPrevious()) {
       ContextLayout.ManagedField field = layout.findField(instruction);
-      if (field != null && instruction.getOpcode() == Opcodes.PUTFIELD && field.owner().equals(owner.name)) {
-        violations.add(Bytecode.describeSite(owner, constructor, instruction) + " assigns " + field.node().name + " before the context exists; assign it after super(...)");
+      if (field != null
+          && instruction.getOpcode() == Opcodes.PUTFIELD
+          && field.owner().equals(owner.name)) {
+        violations.add(
+            Bytecode.describeSite(owner, constructor, instruction)
+                + " assigns "
+                + field.node().name
+                + " before the context exists; assign it after super(...)");
       }
     }
   }
@@ -102,15 +141,25 @@ final class CodeValidator {
   private @Nullable String findProblem(AbstractInsnNode instruction) {
     Handle lambdaTarget = Bytecode.findLambdaTarget(instruction);
     if (lambdaTarget != null) {
-      return findCallProblem(lambdaTarget.getOwner(), lambdaTarget.getName(), lambdaTarget.getDesc());
+      return findCallProblem(
+          lambdaTarget.getOwner(), lambdaTarget.getName(), lambdaTarget.getDesc());
     }
     return switch (instruction) {
       case MethodInsnNode call -> findCallProblem(call.owner, call.name, call.desc);
-      case FieldInsnNode access when !hierarchy.isApplicationClass(access.owner) -> findLibraryProblem(access.owner, access.name, "");
-      case InvokeDynamicInsnNode call when !ALLOWED_BOOTSTRAP_CLASSES.contains(call.bsm.getOwner()) ->
-          " links a call through " + Bytecode.getClassName(call.bsm.getOwner()) + ", which cannot be checked; compile the class with javac";
-      case TypeInsnNode type when type.getOpcode() == Opcodes.NEW && layout.isManaged(type.desc) && !layout.isContext(type.desc) ->
-          " instantiates " + Bytecode.getClassName(type.desc) + ", whose fields belong to its context subclasses; annotate it with @Context or make it abstract";
+      case FieldInsnNode access when !hierarchy.isApplicationClass(access.owner) ->
+          findLibraryProblem(access.owner, access.name, "");
+      case InvokeDynamicInsnNode call
+          when !ALLOWED_BOOTSTRAP_CLASSES.contains(call.bsm.getOwner()) ->
+          " links a call through "
+              + Bytecode.getClassName(call.bsm.getOwner())
+              + ", which cannot be checked; compile the class with javac";
+      case TypeInsnNode type
+          when type.getOpcode() == Opcodes.NEW
+              && layout.isManaged(type.desc)
+              && !layout.isContext(type.desc) ->
+          " instantiates "
+              + Bytecode.getClassName(type.desc)
+              + ", whose fields belong to its context subclasses; annotate it with @Context or make it abstract";
       default -> instruction.getOpcode() == Opcodes.MONITORENTER ? SYNCHRONIZED : null;
     };
   }
@@ -126,6 +175,9 @@ final class CodeValidator {
       return null;
     }
     String className = Bytecode.getClassName(owner);
-    return " uses " + (name.equals(Bytecode.CONSTRUCTOR) ? "new " + className : className + "." + name) + ": " + rule.explanation();
+    return " uses "
+        + (name.equals(Bytecode.CONSTRUCTOR) ? "new " + className : className + "." + name)
+        + ": "
+        + rule.explanation();
   }
 }

@@ -10,26 +10,34 @@ import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+
 /**
- * Reports the construction of contexts, the calls of their methods and the accesses to their fields to
- * their {@link ContextState}. Accesses to counters are left to {@link TagRewriter}.
+ * Reports the construction of contexts, the calls of their methods and the accesses to their fields
+ * to their {@link ContextState}. Accesses to counters are left to {@link TagRewriter}.
  */
 final class ContextAccessRewriter {
   private final ContextLayout layout;
 
-  ContextAccessRewriter(ContextLayout layout) { this.layout = layout; }
+  ContextAccessRewriter(ContextLayout layout) {
+    this.layout = layout;
+  }
 
   void rewriteClass(ClassNode node) {
     for (MethodNode method : node.methods) {
-      MethodInsnNode delegatingCall = method.name.equals(Bytecode.CONSTRUCTOR) ? Bytecode.findDelegatingCall(method) : null;
+      MethodInsnNode delegatingCall =
+          method.name.equals(Bytecode.CONSTRUCTOR) ? Bytecode.findDelegatingCall(method) : null;
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof FieldInsnNode access) {
           rewriteFieldAccess(method, access);
-        } else if (instruction instanceof MethodInsnNode call && call.name.equals(Bytecode.CONSTRUCTOR)) {
+        } else if (instruction instanceof MethodInsnNode call
+            && call.name.equals(Bytecode.CONSTRUCTOR)) {
           rewriteConstructorCall(node, method, call, call.equals(delegatingCall));
         }
       }
-      if (layout.isManaged(node.name) && delegatingCall == null && !Bytecode.hasFlag(method.access, Opcodes.ACC_STATIC | Opcodes.ACC_ABSTRACT | Opcodes.ACC_SYNTHETIC)) {
+      if (layout.isManaged(node.name)
+          && delegatingCall == null
+          && !Bytecode.hasFlag(
+              method.access, Opcodes.ACC_STATIC | Opcodes.ACC_ABSTRACT | Opcodes.ACC_SYNTHETIC)) {
         reportEntryAndExit(node, method);
       }
     }
@@ -38,17 +46,27 @@ final class ContextAccessRewriter {
   private void rewriteFieldAccess(MethodNode method, FieldInsnNode access) {
     ContextLayout.ManagedField field = layout.findField(access);
     if (field != null && !field.isCounter()) {
-      String descriptor = access.getOpcode() == Opcodes.GETFIELD ? field.getGetterDescriptor() : field.getSetterDescriptor();
-      method.instructions.set(access, new MethodInsnNode(Opcodes.INVOKESTATIC, access.owner, field.getAccessorName(), descriptor));
+      String descriptor =
+          access.getOpcode() == Opcodes.GETFIELD
+              ? field.getGetterDescriptor()
+              : field.getSetterDescriptor();
+      method.instructions.set(
+          access,
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC, access.owner, field.getAccessorName(), descriptor));
     }
   }
 
-  private void rewriteConstructorCall(ClassNode owner, MethodNode method, MethodInsnNode call, boolean isDelegating) {
+  private void rewriteConstructorCall(
+      ClassNode owner, MethodNode method, MethodInsnNode call, boolean isDelegating) {
     CodeBuilder code = new CodeBuilder();
     if (!isDelegating && layout.isContext(call.owner)) {
       code.add(Opcodes.DUP).call(Hooks.class, "finishConstruction");
     } else if (isDelegating && layout.isRoot(owner) && call.owner.equals(owner.superName)) {
-      code.loadReference(0).add(Opcodes.DUP).call(Hooks.class, "beginConstruction").add(MemberGenerator.accessState(Opcodes.PUTFIELD, owner));
+      code.loadReference(0)
+          .add(Opcodes.DUP)
+          .call(Hooks.class, "beginConstruction")
+          .add(MemberGenerator.accessState(Opcodes.PUTFIELD, owner));
     }
     method.instructions.insert(call, code.build());
   }
@@ -61,12 +79,18 @@ final class ContextAccessRewriter {
     }
     LabelNode start = new LabelNode();
     LabelNode handler = new LabelNode();
-    method.instructions.insert(MemberGenerator.loadState(owner).pushConstant(Bytecode.getSimpleName(owner) + "." + method.name)
-        .call(ContextState.class, "enterMethod").add(start).build());
+    method.instructions.insert(
+        MemberGenerator.loadState(owner)
+            .pushConstant(Bytecode.getSimpleName(owner) + "." + method.name)
+            .call(ContextState.class, "enterMethod")
+            .add(start)
+            .build());
     method.instructions.add(handler);
     method.instructions.add(reportExit(owner).add(Opcodes.ATHROW).build());
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
   }
 
-  private static CodeBuilder reportExit(ClassNode owner) { return MemberGenerator.loadState(owner).call(ContextState.class, "exitMethod"); }
+  private static CodeBuilder reportExit(ClassNode owner) {
+    return MemberGenerator.loadState(owner).call(ContextState.class, "exitMethod");
+  }
 }

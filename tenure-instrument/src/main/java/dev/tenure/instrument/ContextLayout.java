@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import dev.tenure.Context;
 import dev.tenure.core.escrow.Counter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,6 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import dev.tenure.Context;
 
 /**
  * Says which classes hold the state of contexts, and numbers their fields.
@@ -28,18 +28,27 @@ final class ContextLayout {
 
   /** An instance field of a managed class, with its index in {@link ContextState}. */
   record ManagedField(String owner, FieldNode node, int index) {
-    Type getType() { return Type.getType(node.desc); }
-
-    boolean isCounter() { return !Bytecode.hasFlag(node.access, Opcodes.ACC_FINAL) && Bytecode.isIntOrLong(getType()); }
-
-    /** Returns the name of the static getter and setter. A counter's getter returns its Counter. */
-    String getAccessorName() { return Bytecode.GENERATED_PREFIX + "field$" + node.name; }
-
-    String getGetterDescriptor() {
-      return Type.getMethodDescriptor(isCounter() ? Type.getType(Counter.class) : getType(), Type.getObjectType(owner));
+    Type getType() {
+      return Type.getType(node.desc);
     }
 
-    String getSetterDescriptor() { return Type.getMethodDescriptor(Type.VOID_TYPE, Type.getObjectType(owner), getType()); }
+    boolean isCounter() {
+      return !Bytecode.hasFlag(node.access, Opcodes.ACC_FINAL) && Bytecode.isIntOrLong(getType());
+    }
+
+    /** Returns the name of the static getter and setter. A counter's getter returns its Counter. */
+    String getAccessorName() {
+      return Bytecode.GENERATED_PREFIX + "field$" + node.name;
+    }
+
+    String getGetterDescriptor() {
+      return Type.getMethodDescriptor(
+          isCounter() ? Type.getType(Counter.class) : getType(), Type.getObjectType(owner));
+    }
+
+    String getSetterDescriptor() {
+      return Type.getMethodDescriptor(Type.VOID_TYPE, Type.getObjectType(owner), getType());
+    }
   }
 
   private final ClassHierarchy hierarchy;
@@ -56,22 +65,37 @@ final class ContextLayout {
   }
 
   static boolean hasContextAnnotation(ClassNode node) {
-    return node.visibleAnnotations != null && node.visibleAnnotations.stream().anyMatch(annotation -> annotation.desc.equals(CONTEXT_DESCRIPTOR));
+    return node.visibleAnnotations != null
+        && node.visibleAnnotations.stream()
+            .anyMatch(annotation -> annotation.desc.equals(CONTEXT_DESCRIPTOR));
   }
 
-  boolean isContext(String name) { return hierarchy.getSuperclassChain(name).stream().anyMatch(ContextLayout::hasContextAnnotation); }
+  boolean isContext(String name) {
+    return hierarchy.getSuperclassChain(name).stream()
+        .anyMatch(ContextLayout::hasContextAnnotation);
+  }
 
-  boolean isContextOrSuperclass(String name) { return contextsAndSuperclasses.contains(name); }
+  boolean isContextOrSuperclass(String name) {
+    return contextsAndSuperclasses.contains(name);
+  }
 
-  boolean isManaged(String name) { return declaredFieldsByManagedClass.containsKey(name); }
+  boolean isManaged(String name) {
+    return declaredFieldsByManagedClass.containsKey(name);
+  }
 
-  boolean isRoot(ClassNode node) { return isManaged(node.name) && !isManaged(node.superName); }
+  boolean isRoot(ClassNode node) {
+    return isManaged(node.name) && !isManaged(node.superName);
+  }
 
-  List<ManagedField> getDeclaredFields(String name) { return declaredFieldsByManagedClass.getOrDefault(name, List.of()); }
+  List<ManagedField> getDeclaredFields(String name) {
+    return declaredFieldsByManagedClass.getOrDefault(name, List.of());
+  }
 
   /** Returns the managed field that {@code instruction} reads or writes, if any. */
   @Nullable ManagedField findField(AbstractInsnNode instruction) {
-    if (!(instruction instanceof FieldInsnNode access) || access.getOpcode() == Opcodes.GETSTATIC || access.getOpcode() == Opcodes.PUTSTATIC) {
+    if (!(instruction instanceof FieldInsnNode access)
+        || access.getOpcode() == Opcodes.GETSTATIC
+        || access.getOpcode() == Opcodes.PUTSTATIC) {
       return null;
     }
     for (ClassNode node : hierarchy.getSuperclassChain(access.owner)) {
@@ -89,7 +113,8 @@ final class ContextLayout {
     for (ClassNode node : hierarchy.getSuperclassChain(contextClass.name).reversed()) {
       contextsAndSuperclasses.add(node.name);
       List<ManagedField> fields = new ArrayList<>();
-      for (FieldNode field : node.fields.stream().sorted(Comparator.comparing(each -> each.name)).toList()) {
+      for (FieldNode field :
+          node.fields.stream().sorted(Comparator.comparing(each -> each.name)).toList()) {
         if (!Bytecode.hasFlag(field.access, Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC)) {
           fields.add(new ManagedField(node.name, field, fieldCount++));
         }

@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+
 /** An application breaks the class rules. Each violation names the field or method and a remedy. */
 public final class InvalidApplicationException extends IllegalArgumentException {
   private static final long serialVersionUID = 1L;
@@ -20,7 +21,9 @@ public final class InvalidApplicationException extends IllegalArgumentException 
     initCause(cause);
   }
 
-  public List<String> getViolations() { return violations; }
+  public List<String> getViolations() {
+    return violations;
+  }
 
   static void throwIfAny(Collection<String> violations) {
     if (!violations.isEmpty()) {
@@ -30,7 +33,12 @@ public final class InvalidApplicationException extends IllegalArgumentException 
 
   private static String formatMessage(Collection<String> violations) {
     int omittedCount = violations.size() - MAX_VIOLATIONS_IN_MESSAGE;
-    return violations.stream().limit(MAX_VIOLATIONS_IN_MESSAGE)
-        .collect(Collectors.joining("\n  ", "the application cannot be loaded:\n  ", omittedCount > 0 ? "\n  and " + omittedCount + " more" : ""));
+    return violations.stream()
+        .limit(MAX_VIOLATIONS_IN_MESSAGE)
+        .collect(
+            Collectors.joining(
+                "\n  ",
+                "the application cannot be loaded:\n  ",
+                omittedCount > 0 ? "\n  and " + omittedCount + " more" : ""));
   }
 }

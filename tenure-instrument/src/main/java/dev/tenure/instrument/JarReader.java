@@ -26,7 +26,11 @@ final class JarReader {
           byte[] classFile = jar.readNBytes(remainingBytes + 1);
           remainingBytes -= classFile.length;
           if (remainingBytes < 0) {
-            throw new InvalidApplicationException(List.of("the jar's class files exceed " + MAX_TOTAL_CLASS_MIB + " MiB; leave out the libraries that contexts do not use"));
+            throw new InvalidApplicationException(
+                List.of(
+                    "the jar's class files exceed "
+                        + MAX_TOTAL_CLASS_MIB
+                        + " MiB; leave out the libraries that contexts do not use"));
           }
           classFiles.put(removeSuffix(entry.getName()).replace('/', '.'), classFile);
         }
@@ -35,13 +39,18 @@ final class JarReader {
       throw new InvalidApplicationException("the jar is corrupt: " + e.getMessage(), e);
     }
     if (classFiles.isEmpty()) {
-      throw new InvalidApplicationException(List.of("the file is not a jar, or has no class files"));
+      throw new InvalidApplicationException(
+          List.of("the file is not a jar, or has no class files"));
     }
     return classFiles;
   }
 
   /** Excludes {@code module-info}, {@code package-info} and everything under {@code META-INF}. */
-  static boolean isClassFile(String path) { return path.endsWith(CLASS_SUFFIX) && !path.contains("-"); }
+  static boolean isClassFile(String path) {
+    return path.endsWith(CLASS_SUFFIX) && !path.contains("-");
+  }
 
-  static String removeSuffix(String path) { return path.substring(0, path.length() - CLASS_SUFFIX.length()); }
+  static String removeSuffix(String path) {
+    return path.substring(0, path.length() - CLASS_SUFFIX.length());
+  }
 }

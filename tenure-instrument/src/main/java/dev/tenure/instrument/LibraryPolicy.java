@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-/** The rules of {@code library-rules.txt}: which library members are allowed, and what they cost. */
+
+/**
+ * The rules of {@code library-rules.txt}: which library members are allowed, and what they cost.
+ */
 final class LibraryPolicy {
   /** How a use of a library member is treated. */
   enum Category {
@@ -26,24 +29,34 @@ final class LibraryPolicy {
   record Rule(Category category, String explanation) {}
 
   private static final String RESOURCE_NAME = "library-rules.txt";
-  private static final Rule UNLISTED = new Rule(Category.FORBIDDEN,
-      "it is neither in the application's jar nor a library class that events may use; add its class to the jar, or move the call to the client");
+  private static final Rule UNLISTED =
+      new Rule(
+          Category.FORBIDDEN,
+          "it is neither in the application's jar nor a library class that events may use; add its class to the jar, or move the call to the client");
 
   /** Keyed by a scope, or by a scope, a space and a member. */
   private static final Map<String, Rule> RULES = parseRules(readResource());
 
   private LibraryPolicy() {}
 
-  /** Returns the rule for a field or method of the library class with internal name {@code owner}. */
+  /**
+   * Returns the rule for a field or method of the library class with internal name {@code owner}.
+   */
   static Rule findRule(String owner, String name, String descriptor) {
-    boolean isJdkException = owner.startsWith("java/") && ClassHierarchy.findLibraryClass(owner).filter(Throwable.class::isAssignableFrom).isPresent();
+    boolean isJdkException =
+        owner.startsWith("java/")
+            && ClassHierarchy.findLibraryClass(owner)
+                .filter(Throwable.class::isAssignableFrom)
+                .isPresent();
     String className = isJdkException ? Throwable.class.getName() : Bytecode.getClassName(owner);
     String packageScope = className.substring(0, className.lastIndexOf('.') + 1) + "*";
     String signature = name + descriptor.substring(0, descriptor.indexOf(')') + 1);
     for (String scope : List.of(className, packageScope, "*")) {
       Rule rule = RULES.getOrDefault(scope + " " + signature, RULES.get(scope + " " + name));
       if (rule != null) {
-        return isForbiddenClass(className) && !scope.equals(className) ? findClassRule(className, packageScope) : rule;
+        return isForbiddenClass(className) && !scope.equals(className)
+            ? findClassRule(className, packageScope)
+            : rule;
       }
     }
     return findClassRule(className, packageScope);
@@ -64,7 +77,10 @@ final class LibraryPolicy {
     for (String line : text.lines().toList()) {
       if (line.startsWith("[")) {
         int end = line.indexOf(']');
-        sectionRule = new Rule(Category.valueOf(line.substring(1, end).toUpperCase(Locale.ROOT)), line.substring(end + 1).strip());
+        sectionRule =
+            new Rule(
+                Category.valueOf(line.substring(1, end).toUpperCase(Locale.ROOT)),
+                line.substring(end + 1).strip());
       } else if (!line.isEmpty() && !line.startsWith("#")) {
         String[] words = line.split(" ", -1);
         if (words.length == 1) {
@@ -79,7 +95,9 @@ final class LibraryPolicy {
   }
 
   private static String readResource() {
-    try (InputStream input = Objects.requireNonNull(LibraryPolicy.class.getResourceAsStream(RESOURCE_NAME), RESOURCE_NAME)) {
+    try (InputStream input =
+        Objects.requireNonNull(
+            LibraryPolicy.class.getResourceAsStream(RESOURCE_NAME), RESOURCE_NAME)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + RESOURCE_NAME, e);

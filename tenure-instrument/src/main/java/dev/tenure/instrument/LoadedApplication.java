@@ -3,25 +3,18 @@ package dev.tenure.instrument;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
-import dev.tenure.core.hook.Hooks;
 import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.SchemaException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Executable;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
-import dev.tenure.Context;
-import dev.tenure.core.schema.FieldModel;
-import dev.tenure.core.schema.Schema;
-import dev.tenure.core.schema.SchemaException;
 
 /** Defines and initializes rewritten classes, and applies the rules that need loaded classes. */
 final class LoadedApplication implements ApplicationCode {
@@ -33,8 +26,13 @@ final class LoadedApplication implements ApplicationCode {
 
   LoadedApplication(SortedMap<String, byte[]> classFiles) {
     classLoader = new ApplicationClassLoader(classFiles);
-    classes = classFiles.keySet().stream().<Class<?>>map(name -> initializeClass(name, classLoader)).filter(type -> !type.isSynthetic()).toList();
-    List<String> violations = new ArrayList<>(new StaticStateValidator(classLoader).findViolations(classes));
+    classes =
+        classFiles.keySet().stream()
+            .<Class<?>>map(name -> initializeClass(name, classLoader))
+            .filter(type -> !type.isSynthetic())
+            .toList();
+    List<String> violations =
+        new ArrayList<>(new StaticStateValidator(classLoader).findViolations(classes));
     try {
       schema = Schema.of(classes);
     } catch (SchemaException e) {
@@ -45,21 +43,30 @@ final class LoadedApplication implements ApplicationCode {
   }
 
   @Override
-  public ClassLoader getClassLoader() { return classLoader; }
+  public ClassLoader getClassLoader() {
+    return classLoader;
+  }
 
   @Override
-  public Schema getSchema() { return schema; }
+  public Schema getSchema() {
+    return schema;
+  }
 
   @Override
-  public List<Class<?>> getClasses() { return classes; }
+  public List<Class<?>> getClasses() {
+    return classes;
+  }
 
   @Override
   public Function<ContextState, ContextObject> createInstantiator(Class<?> contextClass) {
     MethodHandle constructor;
     try {
       Constructor<?> stateConstructor = contextClass.getDeclaredConstructor(ContextState.class);
- stateConstructor.setAccessible(true);
- constructor = MethodHandles.lookup().unreflectConstructor(stateConstructor).asType(MethodType.methodType(ContextObject.class, ContextState.class));
+      stateConstructor.setAccessible(true);
+      constructor =
+          MethodHandles.lookup()
+              .unreflectConstructor(stateConstructor)
+              .asType(MethodType.methodType(ContextObject.class, ContextState.class));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(contextClass + " is not a rewritten context class", e);
     }
@@ -84,9 +91,16 @@ final class LoadedApplication implements ApplicationCode {
       var _ = type.getDeclaredConstructors();
       return type;
     } catch (RunAbortedError e) {
-      throw new InvalidApplicationException("the static initializer of " + name + " exceeded its stack, its memory or " + INITIALIZER_STEP_BUDGET + " steps; compute less at load", e);
+      throw new InvalidApplicationException(
+          "the static initializer of "
+              + name
+              + " exceeded its stack, its memory or "
+              + INITIALIZER_STEP_BUDGET
+              + " steps; compute less at load",
+          e);
     } catch (ExceptionInInitializerError e) {
-      throw new InvalidApplicationException("the static initializer of " + name + " threw " + e.getCause(), e);
+      throw new InvalidApplicationException(
+          "the static initializer of " + name + " threw " + e.getCause(), e);
     } catch (ClassNotFoundException | Error e) {
       throw new InvalidApplicationException(name + " cannot be loaded: " + e, e);
     }

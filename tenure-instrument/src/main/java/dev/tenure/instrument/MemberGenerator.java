@@ -8,10 +8,11 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+
 /**
- * Adds the members that rewritten code and the runtime rely on: the link from a context object to its
- * state, a constructor that runs no application code, field accessors, and overrides of the methods
- * of {@code Object} that expose an identity hash code.
+ * Adds the members that rewritten code and the runtime rely on: the link from a context object to
+ * its state, a constructor that runs no application code, field accessors, and overrides of the
+ * methods of {@code Object} that expose an identity hash code.
  */
 final class MemberGenerator {
   private static final String STATE_FIELD = Bytecode.GENERATED_PREFIX + "state";
@@ -28,10 +29,14 @@ final class MemberGenerator {
     this.layout = layout;
   }
 
-  static FieldInsnNode accessState(int opcode, ClassNode owner) { return new FieldInsnNode(opcode, owner.name, STATE_FIELD, STATE_DESCRIPTOR); }
+  static FieldInsnNode accessState(int opcode, ClassNode owner) {
+    return new FieldInsnNode(opcode, owner.name, STATE_FIELD, STATE_DESCRIPTOR);
+  }
 
   /** Pushes the state of the context in variable 0. */
-  static CodeBuilder loadState(ClassNode owner) { return new CodeBuilder().loadReference(0).add(accessState(Opcodes.GETFIELD, owner)); }
+  static CodeBuilder loadState(ClassNode owner) {
+    return new CodeBuilder().loadReference(0).add(accessState(Opcodes.GETFIELD, owner));
+  }
 
   void addMembers() {
     // Roots come first, so that they do not inherit the toString generated for a superclass.
@@ -41,8 +46,14 @@ final class MemberGenerator {
         addStateConstructor(node);
       }
       layout.getDeclaredFields(node.name).forEach(field -> addAccessors(node, field));
-      if (!Bytecode.hasFlag(node.access, Opcodes.ACC_INTERFACE) && node.superName.equals(ClassHierarchy.OBJECT) && inheritsFromObject(node, "toString", TO_STRING_DESCRIPTOR)) {
-        new CodeBuilder().loadReference(0).call(Object.class, "getClass").call(Class.class, "getName").add(Opcodes.ARETURN)
+      if (!Bytecode.hasFlag(node.access, Opcodes.ACC_INTERFACE)
+          && node.superName.equals(ClassHierarchy.OBJECT)
+          && inheritsFromObject(node, "toString", TO_STRING_DESCRIPTOR)) {
+        new CodeBuilder()
+            .loadReference(0)
+            .call(Object.class, "getClass")
+            .call(Class.class, "getName")
+            .add(Opcodes.ARETURN)
             .defineMethod(node, Opcodes.ACC_PUBLIC, "toString", TO_STRING_DESCRIPTOR);
       }
     }
@@ -50,15 +61,30 @@ final class MemberGenerator {
 
   private void addRootMembers(ClassNode root) {
     root.interfaces.add(Type.getInternalName(ContextObject.class));
-    root.fields.add(new FieldNode(Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL | Opcodes.ACC_SYNTHETIC, STATE_FIELD, STATE_DESCRIPTOR, null, null));
-    loadState(root).add(Opcodes.ARETURN).defineMethod(root, Opcodes.ACC_PUBLIC, Bytecode.GENERATED_PREFIX + "getState", "()" + STATE_DESCRIPTOR);
+    root.fields.add(
+        new FieldNode(
+            Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL | Opcodes.ACC_SYNTHETIC,
+            STATE_FIELD,
+            STATE_DESCRIPTOR,
+            null,
+            null));
+    loadState(root)
+        .add(Opcodes.ARETURN)
+        .defineMethod(
+            root,
+            Opcodes.ACC_PUBLIC,
+            Bytecode.GENERATED_PREFIX + "getState",
+            "()" + STATE_DESCRIPTOR);
     delegateToState(root, "hashCode", "()I");
     delegateToState(root, "toString", TO_STRING_DESCRIPTOR);
   }
 
   private void delegateToState(ClassNode root, String name, String descriptor) {
     if (inheritsFromObject(root, name, descriptor)) {
-      loadState(root).call(Object.class, name).add(Type.getReturnType(descriptor).getOpcode(Opcodes.IRETURN)).defineMethod(root, Opcodes.ACC_PUBLIC, name, descriptor);
+      loadState(root)
+          .call(Object.class, name)
+          .add(Type.getReturnType(descriptor).getOpcode(Opcodes.IRETURN))
+          .defineMethod(root, Opcodes.ACC_PUBLIC, name, descriptor);
     }
   }
 
@@ -72,11 +98,18 @@ final class MemberGenerator {
     if (!isTopmost) {
       code.loadReference(1);
     }
-    code.add(new MethodInsnNode(Opcodes.INVOKESPECIAL, node.superName, Bytecode.CONSTRUCTOR, isTopmost ? "()V" : STATE_CONSTRUCTOR_DESCRIPTOR));
+    code.add(
+        new MethodInsnNode(
+            Opcodes.INVOKESPECIAL,
+            node.superName,
+            Bytecode.CONSTRUCTOR,
+            isTopmost ? "()V" : STATE_CONSTRUCTOR_DESCRIPTOR));
     if (layout.isRoot(node)) {
       code.loadReference(0).loadReference(1).add(accessState(Opcodes.PUTFIELD, node));
     }
-    code.add(Opcodes.RETURN).defineMethod(node, Opcodes.ACC_PROTECTED, Bytecode.CONSTRUCTOR, STATE_CONSTRUCTOR_DESCRIPTOR);
+    code.add(Opcodes.RETURN)
+        .defineMethod(
+            node, Opcodes.ACC_PROTECTED, Bytecode.CONSTRUCTOR, STATE_CONSTRUCTOR_DESCRIPTOR);
   }
 
   private static void addAccessors(ClassNode owner, ContextLayout.ManagedField field) {
@@ -86,7 +119,12 @@ final class MemberGenerator {
       getter.call(ContextState.class, "getCounter").add(Opcodes.ARETURN);
     } else {
       getter.call(ContextState.class, "readField").unbox(type).add(type.getOpcode(Opcodes.IRETURN));
-      loadState(owner).pushConstant(field.index()).load(type, 1).box(type).call(ContextState.class, "writeField").add(Opcodes.RETURN)
+      loadState(owner)
+          .pushConstant(field.index())
+          .load(type, 1)
+          .box(type)
+          .call(ContextState.class, "writeField")
+          .add(Opcodes.RETURN)
           .defineMethod(owner, PUBLIC_STATIC, field.getAccessorName(), field.getSetterDescriptor());
     }
     getter.defineMethod(owner, PUBLIC_STATIC, field.getAccessorName(), field.getGetterDescriptor());

@@ -13,10 +13,11 @@ import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
+
 /**
  * Turns each reference to a library method or to a context's constructor into a reference to a new
- * method that makes the call. The JVM generates the classes of method references, so the other passes
- * could not rewrite the call there.
+ * method that makes the call. The JVM generates the classes of method references, so the other
+ * passes could not rewrite the call there.
  */
 final class MethodReferenceRewriter {
   private final ClassHierarchy hierarchy;
@@ -46,10 +47,16 @@ final class MethodReferenceRewriter {
 
   private static Handle addBridge(ClassNode owner, InvokeDynamicInsnNode reference, Handle target) {
     boolean isConstructor = target.getTag() == Opcodes.H_NEWINVOKESPECIAL;
-    Type returnType = isConstructor ? Type.getObjectType(target.getOwner()) : Type.getReturnType(target.getDesc());
+    Type returnType =
+        isConstructor
+            ? Type.getObjectType(target.getOwner())
+            : Type.getReturnType(target.getDesc());
     Type[] parameterTypes = getParameterTypes(reference, target);
     LabelNode start = new LabelNode();
-    CodeBuilder code = new CodeBuilder().add(start).add(new LineNumberNode(Math.max(0, Bytecode.findLineNumber(reference)), start));
+    CodeBuilder code =
+        new CodeBuilder()
+            .add(start)
+            .add(new LineNumberNode(Math.max(0, Bytecode.findLineNumber(reference)), start));
     if (isConstructor) {
       code.add(new TypeInsnNode(Opcodes.NEW, target.getOwner())).add(Opcodes.DUP);
     }
@@ -60,18 +67,31 @@ final class MethodReferenceRewriter {
     }
     String name = Bytecode.GENERATED_PREFIX + "reference$" + owner.methods.size();
     String descriptor = Type.getMethodDescriptor(returnType, parameterTypes);
-    code.add(new MethodInsnNode(getCallOpcode(target), target.getOwner(), target.getName(), target.getDesc(), target.isInterface()))
+    code.add(
+            new MethodInsnNode(
+                getCallOpcode(target),
+                target.getOwner(),
+                target.getName(),
+                target.getDesc(),
+                target.isInterface()))
         .add(returnType.getOpcode(Opcodes.IRETURN))
         .defineMethod(owner, Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC, name, descriptor);
-    return new Handle(Opcodes.H_INVOKESTATIC, owner.name, name, descriptor, Bytecode.hasFlag(owner.access, Opcodes.ACC_INTERFACE));
+    return new Handle(
+        Opcodes.H_INVOKESTATIC,
+        owner.name,
+        name,
+        descriptor,
+        Bytecode.hasFlag(owner.access, Opcodes.ACC_INTERFACE));
   }
 
   private static Type[] getParameterTypes(InvokeDynamicInsnNode reference, Handle target) {
     List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(target.getDesc())));
-    if (target.getTag() != Opcodes.H_INVOKESTATIC && target.getTag() != Opcodes.H_NEWINVOKESPECIAL) {
+    if (target.getTag() != Opcodes.H_INVOKESTATIC
+        && target.getTag() != Opcodes.H_NEWINVOKESPECIAL) {
       // A captured receiver must have exactly the type of the parameter that receives it.
       Type[] capturedTypes = Type.getArgumentTypes(reference.desc);
-      types.addFirst(capturedTypes.length > 0 ? capturedTypes[0] : Type.getObjectType(target.getOwner()));
+      types.addFirst(
+          capturedTypes.length > 0 ? capturedTypes[0] : Type.getObjectType(target.getOwner()));
     }
     return types.toArray(Type[]::new);
   }

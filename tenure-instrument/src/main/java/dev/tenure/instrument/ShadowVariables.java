@@ -19,6 +19,7 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
 import org.objectweb.asm.tree.analysis.Frame;
+
 /**
  * The local variables in which one method keeps the tags of its operands and of its own variables.
  *
@@ -41,9 +42,13 @@ final class ShadowVariables {
     }
   }
 
-  boolean hasVariableShadow(int variable) { return shadowsByVariable.containsKey(variable); }
+  boolean hasVariableShadow(int variable) {
+    return shadowsByVariable.containsKey(variable);
+  }
 
-  int getVariableShadow(int variable) { return Objects.requireNonNull(shadowsByVariable.get(variable)); }
+  int getVariableShadow(int variable) {
+    return Objects.requireNonNull(shadowsByVariable.get(variable));
+  }
 
   /** Pushes the tag of the operand at {@code stackIndex}, and clears its shadow. */
   void takeTag(CodeBuilder code, Frame<AbstractValue> frame, int stackIndex) {
@@ -56,7 +61,9 @@ final class ShadowVariables {
   }
 
   /** Pops a tag into the shadow of {@code stackIndex}. */
-  void storeTag(CodeBuilder code, int stackIndex) { code.storeReference(getStackShadow(stackIndex)); }
+  void storeTag(CodeBuilder code, int stackIndex) {
+    code.storeReference(getStackShadow(stackIndex));
+  }
 
   /** Mirrors an instruction that only pops, duplicates or swaps operands. */
   void permuteTags(CodeBuilder code, AbstractInsnNode instruction, Frame<AbstractValue> frame) {
@@ -67,7 +74,10 @@ final class ShadowVariables {
       boolean hadTag = index < frame.getStackSize() && frame.getStack(index).mayHaveTag();
       boolean getsTag = source >= 0 && frame.getStack(source).mayHaveTag();
       if (source != index && (hadTag || getsTag)) {
-        code.add(getsTag ? new VarInsnNode(Opcodes.ALOAD, getStackShadow(source)) : new InsnNode(Opcodes.ACONST_NULL));
+        code.add(
+            getsTag
+                ? new VarInsnNode(Opcodes.ALOAD, getStackShadow(source))
+                : new InsnNode(Opcodes.ACONST_NULL));
         changedIndexes.push(index);
       }
     }
@@ -76,13 +86,18 @@ final class ShadowVariables {
 
   /** Clears all shadows on entry, and those of the stack where an exception has emptied it. */
   void insertInitialization() {
-    method.tryCatchBlocks.stream().map(block -> block.handler).distinct()
-        .forEach(handler -> method.instructions.insert(handler, clearShadows(shadowsByStackIndex.values())));
+    method.tryCatchBlocks.stream()
+        .map(block -> block.handler)
+        .distinct()
+        .forEach(handler ->
+            method.instructions.insert(handler, clearShadows(shadowsByStackIndex.values())));
     method.instructions.insert(clearShadows(shadowsByStackIndex.values()));
     method.instructions.insert(clearShadows(shadowsByVariable.values()));
   }
 
-  private int getStackShadow(int stackIndex) { return shadowsByStackIndex.computeIfAbsent(stackIndex, _ -> method.maxLocals++); }
+  private int getStackShadow(int stackIndex) {
+    return shadowsByStackIndex.computeIfAbsent(stackIndex, _ -> method.maxLocals++);
+  }
 
   private static InsnList clearShadows(Collection<Integer> shadows) {
     CodeBuilder code = new CodeBuilder();
@@ -91,7 +106,8 @@ final class ShadowVariables {
   }
 
   /** Returns, for each operand after {@code instruction}, its stack index before it. */
-  private static List<Integer> findSourceIndexes(AbstractInsnNode instruction, Frame<AbstractValue> frame) {
+  private static List<Integer> findSourceIndexes(
+      AbstractInsnNode instruction, Frame<AbstractValue> frame) {
     Frame<BasicValue> probe = new Frame<>(0, frame.getStackSize() + 2);
     IdentityHashMap<BasicValue, Integer> indexesByMarker = new IdentityHashMap<>();
     for (int index = 0; index < frame.getStackSize(); index++) {
@@ -102,8 +118,11 @@ final class ShadowVariables {
     try {
       probe.execute(instruction, new BasicInterpreter());
     } catch (AnalyzerException e) {
-      throw new IllegalStateException("the analysis accepted an invalid use of opcode " + instruction.getOpcode(), e);
+      throw new IllegalStateException(
+          "the analysis accepted an invalid use of opcode " + instruction.getOpcode(), e);
     }
-    return IntStream.range(0, probe.getStackSize()).mapToObj(index -> indexesByMarker.get(probe.getStack(index))).toList();
+    return IntStream.range(0, probe.getStackSize())
+        .mapToObj(index -> indexesByMarker.get(probe.getStack(index)))
+        .toList();
   }
 }

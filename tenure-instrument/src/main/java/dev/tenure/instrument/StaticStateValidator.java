@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -10,32 +11,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.Array;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that nothing mutable is reachable from a static field or an enum constant. It inspects the
- * initialized values, since a declared type such as {@code List} does not say whether one is mutable.
+ * initialized values, since a declared type such as {@code List} does not say whether one is
+ * mutable.
  */
 final class StaticStateValidator {
-  private static final Pattern IMMUTABLE_CLASSES = Pattern.compile(String.join("|",
-      "java\\.lang\\.(Boolean|Byte|Character|Class|Double|Float|Integer|Long|Object|Short)",
-      "java\\.lang\\.String(\\$CaseInsensitiveComparator)?",
-      "java\\.math\\.\\w+",
-      "java\\.time\\.(\\w+|format\\.DateTimeFormatter|temporal\\..+)",
-      "java\\.util\\.(Currency|Locale|Optional(Double|Int|Long)|UUID|regex\\.Pattern)",
-      "java\\.util\\.(Collections\\$ReverseComparator2?|Comparators?\\$.+|Map\\$Entry\\$\\$Lambda.+)",
-      "sun\\.nio\\.cs\\.\\w+",
-      "dev\\.tenure\\.(Ref|Timer)"));
-  private static final Pattern UNMODIFIABLE_CONTAINER_CLASSES = Pattern.compile(
-      "java\\.util\\.(ImmutableCollections\\$\\w+|Collections\\$(Unmodifiable|Empty|Singleton|Copies)[\\w$]+|Optional|KeyValueHolder)");
+  private static final Pattern IMMUTABLE_CLASSES =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.(Boolean|Byte|Character|Class|Double|Float|Integer|Long|Object|Short)",
+              "java\\.lang\\.String(\\$CaseInsensitiveComparator)?",
+              "java\\.math\\.\\w+",
+              "java\\.time\\.(\\w+|format\\.DateTimeFormatter|temporal\\..+)",
+              "java\\.util\\.(Currency|Locale|Optional(Double|Int|Long)|UUID|regex\\.Pattern)",
+              "java\\.util\\.(Collections\\$ReverseComparator2?|Comparators?\\$.+|Map\\$Entry\\$\\$Lambda.+)",
+              "sun\\.nio\\.cs\\.\\w+",
+              "dev\\.tenure\\.(Ref|Timer)"));
+  private static final Pattern UNMODIFIABLE_CONTAINER_CLASSES =
+      Pattern.compile(
+          "java\\.util\\.(ImmutableCollections\\$\\w+|Collections\\$(Unmodifiable|Empty|Singleton|Copies)[\\w$]+|Optional|KeyValueHolder)");
 
   private final ClassLoader applicationLoader;
   private final Set<Object> visitedValues = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<String> violations = new ArrayList<>();
 
-  StaticStateValidator(ClassLoader applicationLoader) { this.applicationLoader = applicationLoader; }
+  StaticStateValidator(ClassLoader applicationLoader) {
+    this.applicationLoader = applicationLoader;
+  }
 
   List<String> findViolations(List<Class<?>> classes) {
     for (Class<?> type : classes) {
@@ -69,7 +76,8 @@ final class StaticStateValidator {
 
   private void checkElements(Object container, String path) {
     switch (container) {
-      case Collection<?> collection -> collection.forEach(element -> checkValue(element, path + "[element]"));
+      case Collection<?> collection ->
+          collection.forEach(element -> checkValue(element, path + "[element]"));
       case Map<?, ?> map -> map.entrySet().forEach(entry -> checkElements(entry, path));
       case Map.Entry<?, ?> entry -> {
         checkValue(entry.getKey(), path + "[key]");
@@ -100,7 +108,11 @@ final class StaticStateValidator {
   }
 
   private void addViolation(String path, String problem) {
-    violations.add(path + " " + problem + ": static and enum state is neither replicated nor rolled back; use an immutable value, such as List.of(...) or a record, or move it to a context");
+    violations.add(
+        path
+            + " "
+            + problem
+            + ": static and enum state is neither replicated nor rolled back; use an immutable value, such as List.of(...) or a record, or move it to a context");
   }
 
   private static @Nullable Object readField(Field field, @Nullable Object target) {

@@ -21,9 +21,10 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+
 /**
- * Makes one method count its steps, leave the event loop before library calls of unbounded duration,
- * and skip its exception handlers once the run is aborted. See {@link RunScope}.
+ * Makes one method count its steps, leave the event loop before library calls of unbounded
+ * duration, and skip its exception handlers once the run is aborted. See {@link RunScope}.
  */
 final class StepRewriter {
   private final ClassHierarchy hierarchy;
@@ -50,7 +51,8 @@ final class StepRewriter {
     loopHeaders.forEach(header -> instructions.insert(header, countStep().build()));
     guardHandlers();
     instructions.insert(countStep().build());
-    instructions.insert(new CodeBuilder().call(RunScope.class, "getCurrent").storeReference(scopeVariable).build());
+    instructions.insert(
+        new CodeBuilder().call(RunScope.class, "getCurrent").storeReference(scopeVariable).build());
   }
 
   private Set<LabelNode> findLoopHeaders() {
@@ -69,25 +71,35 @@ final class StepRewriter {
     return switch (instruction) {
       case JumpInsnNode jump -> Stream.of(jump.label);
       case TableSwitchInsnNode table -> Stream.concat(table.labels.stream(), Stream.of(table.dflt));
-      case LookupSwitchInsnNode lookup -> Stream.concat(lookup.labels.stream(), Stream.of(lookup.dflt));
+      case LookupSwitchInsnNode lookup ->
+          Stream.concat(lookup.labels.stream(), Stream.of(lookup.dflt));
       default -> Stream.empty();
     };
   }
 
   /**
-   * Routes each handler through a check at the end of the method. The check cannot be in the handler
-   * itself: a {@code finally} handler covers its own first instruction, so it would catch the abort
-   * forever.
+   * Routes each handler through a check at the end of the method. The check cannot be in the
+   * handler itself: a {@code finally} handler covers its own first instruction, so it would catch
+   * the abort forever.
    */
   private void guardHandlers() {
     Map<LabelNode, LabelNode> checksByHandler = new HashMap<>();
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
-      block.handler = checksByHandler.computeIfAbsent(block.handler, handler -> {
-        LabelNode check = new LabelNode();
-        instructions.add(new CodeBuilder().add(check).add(Opcodes.DUP).loadReference(scopeVariable)
-            .call(Hooks.class, "enterHandler").add(new JumpInsnNode(Opcodes.GOTO, handler)).build());
-        return check;
-      });
+      block.handler =
+          checksByHandler.computeIfAbsent(
+              block.handler,
+              handler -> {
+                LabelNode check = new LabelNode();
+                instructions.add(
+                    new CodeBuilder()
+                        .add(check)
+                        .add(Opcodes.DUP)
+                        .loadReference(scopeVariable)
+                        .call(Hooks.class, "enterHandler")
+                        .add(new JumpInsnNode(Opcodes.GOTO, handler))
+                        .build());
+                return check;
+              });
     }
   }
 
@@ -99,7 +111,11 @@ final class StepRewriter {
       return countOperands(((InvokeDynamicInsnNode) instruction).desc, false);
     }
     return switch (instruction.getOpcode()) {
-      case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> new CodeBuilder().add(Opcodes.DUP).loadReference(scopeVariable).call(Hooks.class, "countElements");
+      case Opcodes.NEWARRAY, Opcodes.ANEWARRAY ->
+          new CodeBuilder()
+              .add(Opcodes.DUP)
+              .loadReference(scopeVariable)
+              .call(Hooks.class, "countElements");
       case Opcodes.MULTIANEWARRAY -> requireWorker();
       default -> new CodeBuilder();
     };
@@ -112,9 +128,13 @@ final class StepRewriter {
     }
     return switch (LibraryPolicy.findRule(libraryOwner, call.name, call.desc).category()) {
       case CONSTANT -> new CodeBuilder();
-      case LINEAR -> countOperands(call.desc, call.getOpcode() != Opcodes.INVOKESTATIC && !call.name.equals(Bytecode.CONSTRUCTOR));
+      case LINEAR ->
+          countOperands(
+              call.desc,
+              call.getOpcode() != Opcodes.INVOKESTATIC && !call.name.equals(Bytecode.CONSTRUCTOR));
       case UNBOUNDED -> requireWorker();
-      case FORBIDDEN -> throw new IllegalStateException("validation accepted " + libraryOwner + "." + call.name);
+      case FORBIDDEN ->
+          throw new IllegalStateException("validation accepted " + libraryOwner + "." + call.name);
     };
   }
 
@@ -141,9 +161,18 @@ final class StepRewriter {
     return code;
   }
 
-  private void countTopOperand(CodeBuilder code) { code.add(Opcodes.DUP).loadReference(scopeVariable).call(Hooks.class, "countOperand"); }
+  private void countTopOperand(CodeBuilder code) {
+    code.add(Opcodes.DUP).loadReference(scopeVariable).call(Hooks.class, "countOperand");
+  }
 
-  private CodeBuilder countStep() { return new CodeBuilder().loadReference(scopeVariable).add(Opcodes.ICONST_1).call(RunScope.class, "countSteps"); }
+  private CodeBuilder countStep() {
+    return new CodeBuilder()
+        .loadReference(scopeVariable)
+        .add(Opcodes.ICONST_1)
+        .call(RunScope.class, "countSteps");
+  }
 
-  private CodeBuilder requireWorker() { return new CodeBuilder().loadReference(scopeVariable).call(RunScope.class, "requireWorker"); }
+  private CodeBuilder requireWorker() {
+    return new CodeBuilder().loadReference(scopeVariable).call(RunScope.class, "requireWorker");
+  }
 }

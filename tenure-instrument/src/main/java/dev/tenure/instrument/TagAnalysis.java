@@ -18,6 +18,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
+
 /**
  * Finds the values of an application that may derive from a counter, so that only the code that
  * handles those pays for tags.
@@ -44,7 +45,10 @@ final class TagAnalysis {
   }
 
   static boolean isSizeCall(MethodInsnNode call) {
-    return call.getOpcode() == Opcodes.INVOKEINTERFACE && call.owner.startsWith("java/util/") && call.name.equals("size") && call.desc.equals("()I");
+    return call.getOpcode() == Opcodes.INVOKEINTERFACE
+        && call.owner.startsWith("java/util/")
+        && call.name.equals("size")
+        && call.desc.equals("()I");
   }
 
   /** Analyzes every method until no further result or parameter is found to have a tag. */
@@ -53,13 +57,19 @@ final class TagAnalysis {
     int previousCount;
     do {
       previousCount = signaturesWithTaggedResult.size() + taggedParameters.size();
-      hierarchy.getClasses().forEach(node -> node.methods.forEach(method -> analyzeMethod(node, method)));
+      hierarchy
+          .getClasses()
+          .forEach(node -> node.methods.forEach(method -> analyzeMethod(node, method)));
     } while (signaturesWithTaggedResult.size() + taggedParameters.size() > previousCount);
   }
 
-  MethodFlow getFlow(MethodNode method) { return Objects.requireNonNull(flows.get(method)); }
+  MethodFlow getFlow(MethodNode method) {
+    return Objects.requireNonNull(flows.get(method));
+  }
 
-  boolean hasTaggedResult(MethodNode method) { return signaturesWithTaggedResult.contains(method.name + method.desc); }
+  boolean hasTaggedResult(MethodNode method) {
+    return signaturesWithTaggedResult.contains(method.name + method.desc);
+  }
 
   /** Returns the local variable of each parameter that may have a tag, by parameter index. */
   SortedMap<Integer, Integer> getTaggedParameters(MethodNode method) {
@@ -76,7 +86,10 @@ final class TagAnalysis {
   }
 
   /** Returns whether every method that {@code call} can reach offers the tag of its result. */
-  boolean returnsTag(MethodInsnNode call) { return signaturesWithTaggedResult.contains(call.name + call.desc) && reachesOnlyRewrittenCode(call); }
+  boolean returnsTag(MethodInsnNode call) {
+    return signaturesWithTaggedResult.contains(call.name + call.desc)
+        && reachesOnlyRewrittenCode(call);
+  }
 
   /**
    * Returns whether {@code call} may offer the tag of an argument. The callee has to be certain to
@@ -84,12 +97,15 @@ final class TagAnalysis {
    */
   boolean passesTag(MethodInsnNode call, int argumentIndex, Frame<AbstractValue> frame) {
     int receiverIndex = frame.getStackSize() - Type.getArgumentCount(call.desc) - 1;
-    return argumentIndex < TagChannel.MAX_ARGUMENTS && !call.name.equals(Bytecode.CONSTRUCTOR)
-        && (call.getOpcode() == Opcodes.INVOKESTATIC || frame.getStack(receiverIndex).isThis()) && reachesOnlyRewrittenCode(call);
+    return argumentIndex < TagChannel.MAX_ARGUMENTS
+        && !call.name.equals(Bytecode.CONSTRUCTOR)
+        && (call.getOpcode() == Opcodes.INVOKESTATIC || frame.getStack(receiverIndex).isThis())
+        && reachesOnlyRewrittenCode(call);
   }
 
   private boolean reachesOnlyRewrittenCode(MethodInsnNode call) {
-    boolean mayReachLambda = call.getOpcode() == Opcodes.INVOKEINTERFACE && lambdaMethodNames.contains(call.name);
+    boolean mayReachLambda =
+        call.getOpcode() == Opcodes.INVOKEINTERFACE && lambdaMethodNames.contains(call.name);
     return !mayReachLambda && hierarchy.isImplementedByApplication(call);
   }
 
@@ -109,12 +125,19 @@ final class TagAnalysis {
   }
 
   private void analyzeMethod(ClassNode owner, MethodNode method) {
-    TagInterpreter interpreter = new TagInterpreter(this::isTagSource, getTaggedParameters(method).values());
+    TagInterpreter interpreter =
+        new TagInterpreter(this::isTagSource, getTaggedParameters(method).values());
     Frame<AbstractValue>[] frames;
     try {
       frames = new Analyzer<>(interpreter).analyzeAndComputeMaxs(owner.name, method);
     } catch (AnalyzerException e) {
-      throw new InvalidApplicationException(Bytecode.getClassName(owner.name) + "." + method.name + " has invalid bytecode: " + e.getMessage(), e);
+      throw new InvalidApplicationException(
+          Bytecode.getClassName(owner.name)
+              + "."
+              + method.name
+              + " has invalid bytecode: "
+              + e.getMessage(),
+          e);
     }
     flows.put(method, new MethodFlow(frames, interpreter.getOperandCounts()));
     for (int index = 0; index < frames.length; index++) {
@@ -124,15 +147,19 @@ final class TagAnalysis {
     }
   }
 
-  private void recordEscapingTags(MethodNode method, AbstractInsnNode instruction, Frame<AbstractValue> frame) {
+  private void recordEscapingTags(
+      MethodNode method, AbstractInsnNode instruction, Frame<AbstractValue> frame) {
     if (instruction instanceof MethodInsnNode call) {
       int argumentCount = Type.getArgumentCount(call.desc);
       for (int index = 0; index < argumentCount; index++) {
-        if (frame.getStack(frame.getStackSize() - argumentCount + index).mayHaveTag() && passesTag(call, index, frame)) {
+        if (frame.getStack(frame.getStackSize() - argumentCount + index).mayHaveTag()
+            && passesTag(call, index, frame)) {
           taggedParameters.add(new Parameter(call.name + call.desc, index));
         }
       }
-    } else if ((instruction.getOpcode() == Opcodes.IRETURN || instruction.getOpcode() == Opcodes.LRETURN) && frame.getStack(frame.getStackSize() - 1).mayHaveTag()) {
+    } else if ((instruction.getOpcode() == Opcodes.IRETURN
+            || instruction.getOpcode() == Opcodes.LRETURN)
+        && frame.getStack(frame.getStackSize() - 1).mayHaveTag()) {
       signaturesWithTaggedResult.add(method.name + method.desc);
     }
   }

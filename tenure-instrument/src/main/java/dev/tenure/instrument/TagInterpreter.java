@@ -21,64 +21,100 @@ final class TagInterpreter extends Interpreter<AbstractValue> {
   private final Collection<Integer> taggedParameterVariables;
   private final Map<AbstractInsnNode, Integer> operandCounts = new HashMap<>();
 
-  TagInterpreter(Predicate<AbstractInsnNode> isTagSource, Collection<Integer> taggedParameterVariables) {
+  TagInterpreter(
+      Predicate<AbstractInsnNode> isTagSource, Collection<Integer> taggedParameterVariables) {
     super(Opcodes.ASM9);
     this.isTagSource = isTagSource;
     this.taggedParameterVariables = taggedParameterVariables;
   }
 
   /** Returns how many values each interpreted instruction uses, if it does not just move them. */
-  Map<AbstractInsnNode, Integer> getOperandCounts() { return operandCounts; }
-
-  @Override
-  public @Nullable AbstractValue newValue(@Nullable Type type) { return wrapValue(types.newValue(type), false); }
-
-  @Override
-  public AbstractValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
-    return new AbstractValue(types.newValue(type), taggedParameterVariables.contains(local), isInstanceMethod && local == 0);
+  Map<AbstractInsnNode, Integer> getOperandCounts() {
+    return operandCounts;
   }
 
   @Override
-  public @Nullable AbstractValue newOperation(AbstractInsnNode instruction) throws AnalyzerException {
+  public @Nullable AbstractValue newValue(@Nullable Type type) {
+    return wrapValue(types.newValue(type), false);
+  }
+
+  @Override
+  public AbstractValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+    return new AbstractValue(
+        types.newValue(type),
+        taggedParameterVariables.contains(local),
+        isInstanceMethod && local == 0);
+  }
+
+  @Override
+  public @Nullable AbstractValue newOperation(AbstractInsnNode instruction)
+      throws AnalyzerException {
     return wrapValue(types.newOperation(instruction), false);
   }
 
   @Override
-  public AbstractValue copyOperation(AbstractInsnNode instruction, AbstractValue value) { return value; }
-
-  @Override
-  public @Nullable AbstractValue unaryOperation(AbstractInsnNode instruction, AbstractValue value) throws AnalyzerException {
-    return createResult(instruction, types.unaryOperation(instruction, value.basicValue()), List.of(value));
+  public AbstractValue copyOperation(AbstractInsnNode instruction, AbstractValue value) {
+    return value;
   }
 
   @Override
-  public @Nullable AbstractValue binaryOperation(AbstractInsnNode instruction, AbstractValue left, AbstractValue right) throws AnalyzerException {
-    return createResult(instruction, types.binaryOperation(instruction, left.basicValue(), right.basicValue()), List.of(left, right));
+  public @Nullable AbstractValue unaryOperation(AbstractInsnNode instruction, AbstractValue value)
+      throws AnalyzerException {
+    return createResult(
+        instruction, types.unaryOperation(instruction, value.basicValue()), List.of(value));
   }
 
   @Override
-  public @Nullable AbstractValue ternaryOperation(AbstractInsnNode instruction, AbstractValue array, AbstractValue index, AbstractValue element) {
+  public @Nullable AbstractValue binaryOperation(
+      AbstractInsnNode instruction, AbstractValue left, AbstractValue right)
+      throws AnalyzerException {
+    return createResult(
+        instruction,
+        types.binaryOperation(instruction, left.basicValue(), right.basicValue()),
+        List.of(left, right));
+  }
+
+  @Override
+  public @Nullable AbstractValue ternaryOperation(
+      AbstractInsnNode instruction,
+      AbstractValue array,
+      AbstractValue index,
+      AbstractValue element) {
     return createResult(instruction, null, List.of(array, index, element));
   }
 
   @Override
-  public @Nullable AbstractValue naryOperation(AbstractInsnNode instruction, List<? extends AbstractValue> values) throws AnalyzerException {
+  public @Nullable AbstractValue naryOperation(
+      AbstractInsnNode instruction, List<? extends AbstractValue> values) throws AnalyzerException {
     return createResult(instruction, types.naryOperation(instruction, List.of()), values);
   }
 
   @Override
-  public void returnOperation(AbstractInsnNode instruction, AbstractValue value, AbstractValue expected) {}
+  public void returnOperation(
+      AbstractInsnNode instruction, AbstractValue value, AbstractValue expected) {}
 
   @Override
   public AbstractValue merge(AbstractValue first, AbstractValue second) {
-    return new AbstractValue(types.merge(first.basicValue(), second.basicValue()), first.mayHaveTag() || second.mayHaveTag(), first.isThis() && second.isThis());
+    return new AbstractValue(
+        types.merge(first.basicValue(), second.basicValue()),
+        first.mayHaveTag() || second.mayHaveTag(),
+        first.isThis() && second.isThis());
   }
 
-  private @Nullable AbstractValue createResult(AbstractInsnNode instruction, @Nullable BasicValue type, List<? extends AbstractValue> operands) {
+  private @Nullable AbstractValue createResult(
+      AbstractInsnNode instruction,
+      @Nullable BasicValue type,
+      List<? extends AbstractValue> operands) {
     operandCounts.put(instruction, operands.size());
     TagOperation operation = TagOperation.findOperation(instruction);
-    boolean keepsTag = instruction.getOpcode() == Opcodes.I2L || (operation != null && operation.hasTaggedResult());
-    return wrapValue(type, keepsTag ? operands.stream().anyMatch(AbstractValue::mayHaveTag) : isTagSource.test(instruction));
+    boolean keepsTag =
+        instruction.getOpcode() == Opcodes.I2L
+            || (operation != null && operation.hasTaggedResult());
+    return wrapValue(
+        type,
+        keepsTag
+            ? operands.stream().anyMatch(AbstractValue::mayHaveTag)
+            : isTagSource.test(instruction));
   }
 
   private static @Nullable AbstractValue wrapValue(@Nullable BasicValue type, boolean mayHaveTag) {

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-/** An instruction that narrows a guard, with the method of {@link TagArithmetic} that mirrors it. */
+
+/**
+ * An instruction that narrows a guard, with the method of {@link TagArithmetic} that mirrors it.
+ */
 enum TagOperation {
   ADD_INTS("addInts", true),
   ADD_LONGS("add", true),
@@ -28,9 +31,13 @@ enum TagOperation {
     this.hasTaggedResult = hasTaggedResult;
   }
 
-  String getMethodName() { return methodName; }
+  String getMethodName() {
+    return methodName;
+  }
 
-  boolean hasTaggedResult() { return hasTaggedResult; }
+  boolean hasTaggedResult() {
+    return hasTaggedResult;
+  }
 
   static @Nullable TagOperation findOperation(AbstractInsnNode instruction) {
     return switch (instruction.getOpcode()) {
@@ -43,7 +50,8 @@ enum TagOperation {
       case Opcodes.IF_ICMPGT, Opcodes.IF_ICMPLE -> TEST_GREATER;
       case Opcodes.IF_ICMPEQ, Opcodes.IF_ICMPNE -> TEST_ORDER;
       // The jump that consumes the result of LCMP says which of its three values are distinguished.
-      case Opcodes.LCMP -> Objects.requireNonNullElse(findZeroTest(instruction.getNext()), TEST_ORDER);
+      case Opcodes.LCMP ->
+          Objects.requireNonNullElse(findZeroTest(instruction.getNext()), TEST_ORDER);
       case Opcodes.INVOKESTATIC -> findLibraryOperation((MethodInsnNode) instruction);
       default -> findZeroTest(instruction);
     };

@@ -17,11 +17,12 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Frame;
+
 /**
  * Makes one method compute the {@link Tag} of each value that may derive from a counter.
  *
- * <p>The instructions that keep a tag are listed in {@link #rewriteInstruction}. Every other use of a
- * tagged value makes the read exact, so an omission here costs concurrency and never correctness.
+ * <p>The instructions that keep a tag are listed in {@link #rewriteInstruction}. Every other use of
+ * a tagged value makes the read exact, so an omission here costs concurrency and never correctness.
  */
 final class TagRewriter {
   private final TagAnalysis analysis;
@@ -67,7 +68,15 @@ final class TagRewriter {
       case Opcodes.ISTORE, Opcodes.LSTORE -> rewriteStore(edit, ((VarInsnNode) instruction).var);
       case Opcodes.IINC -> rewriteIncrement(edit, (IincInsnNode) instruction);
       case Opcodes.I2L -> {} // The operand keeps its stack index, and so its shadow.
-      case Opcodes.POP, Opcodes.POP2, Opcodes.DUP, Opcodes.DUP_X1, Opcodes.DUP_X2, Opcodes.DUP2, Opcodes.DUP2_X1, Opcodes.DUP2_X2, Opcodes.SWAP ->
+      case Opcodes.POP,
+          Opcodes.POP2,
+          Opcodes.DUP,
+          Opcodes.DUP_X1,
+          Opcodes.DUP_X2,
+          Opcodes.DUP2,
+          Opcodes.DUP2_X1,
+          Opcodes.DUP2_X2,
+          Opcodes.SWAP ->
           shadows.permuteTags(edit.before, instruction, edit.frame);
       case Opcodes.IRETURN, Opcodes.LRETURN -> rewriteReturn(edit);
       default -> rewriteUse(edit);
@@ -90,7 +99,8 @@ final class TagRewriter {
 
   private void rewriteLoad(Edit edit, int variable) {
     if (edit.frame.getLocal(variable).mayHaveTag()) {
-      shadows.storeTag(edit.before.loadReference(shadows.getVariableShadow(variable)), edit.topIndex + 1);
+      shadows.storeTag(
+          edit.before.loadReference(shadows.getVariableShadow(variable)), edit.topIndex + 1);
     }
   }
 
@@ -104,15 +114,22 @@ final class TagRewriter {
     if (edit.frame.getLocal(increment.var).mayHaveTag()) {
       int shadow = shadows.getVariableShadow(increment.var);
       loadAsLong(edit.before, Type.INT_TYPE, increment.var);
-      edit.before.loadReference(shadow).pushConstant((long) increment.incr).add(Opcodes.ACONST_NULL).pushConstant(edit.getSite())
-          .call(TagArithmetic.class, TagOperation.ADD_INTS.getMethodName()).storeReference(shadow);
+      edit.before
+          .loadReference(shadow)
+          .pushConstant((long) increment.incr)
+          .add(Opcodes.ACONST_NULL)
+          .pushConstant(edit.getSite())
+          .call(TagArithmetic.class, TagOperation.ADD_INTS.getMethodName())
+          .storeReference(shadow);
     }
   }
 
   private void rewriteReturn(Edit edit) {
     if (analysis.hasTaggedResult(method)) {
       loadChannel(edit.before);
-      edit.takeTag(edit.topIndex).pushConstant(edit.getSite()).call(TagChannel.class, "offerResultTag");
+      edit.takeTag(edit.topIndex)
+          .pushConstant(edit.getSite())
+          .call(TagChannel.class, "offerResultTag");
     }
   }
 
@@ -147,14 +164,23 @@ final class TagRewriter {
 
   private void rewriteCounterAccess(Edit edit, ContextLayout.ManagedField field) {
     FieldInsnNode access = (FieldInsnNode) edit.instruction;
-    MethodInsnNode getCounter = new MethodInsnNode(Opcodes.INVOKESTATIC, access.owner, field.getAccessorName(), field.getGetterDescriptor());
+    MethodInsnNode getCounter =
+        new MethodInsnNode(
+            Opcodes.INVOKESTATIC,
+            access.owner,
+            field.getAccessorName(),
+            field.getGetterDescriptor());
     edit.isReplacement = true;
     if (access.getOpcode() == Opcodes.PUTFIELD) {
-      loadAsLong(edit.before.store(field.getType(), scratchVariable).add(getCounter), field.getType(), scratchVariable);
+      loadAsLong(
+          edit.before.store(field.getType(), scratchVariable).add(getCounter),
+          field.getType(),
+          scratchVariable);
       edit.takeTag(edit.topIndex).pushConstant(edit.getSite()).call(Counter.class, "write");
       return;
     }
-    shadows.storeTag(edit.before.add(getCounter).add(Opcodes.DUP).call(Counter.class, "getTag"), edit.topIndex);
+    shadows.storeTag(
+        edit.before.add(getCounter).add(Opcodes.DUP).call(Counter.class, "getTag"), edit.topIndex);
     edit.before.call(Counter.class, "peekValue");
     if (field.getType().equals(Type.INT_TYPE)) {
       edit.before.add(Opcodes.L2I);
@@ -178,21 +204,33 @@ final class TagRewriter {
       }
     }
     if (analysis.returnsTag(call)) {
-      shadows.storeTag(loadChannel(edit.after).call(TagChannel.class, "takeResultTag"), edit.firstOperandIndex);
+      shadows.storeTag(
+          loadChannel(edit.after).call(TagChannel.class, "takeResultTag"), edit.firstOperandIndex);
     }
   }
 
-  /** Takes the tags of the arguments before anything else in the method can throw or make a call. */
+  /**
+   * Takes the tags of the arguments before anything else in the method can throw or make a call.
+   */
   private void insertPrologue() {
     CodeBuilder code = new CodeBuilder();
-    analysis.getTaggedParameters(method).forEach((index, variable) -> {
-      if (shadows.hasVariableShadow(variable)) {
-        loadChannel(code).pushConstant(index).call(TagChannel.class, "takeArgumentTag").storeReference(shadows.getVariableShadow(variable));
-      }
-    });
+    analysis
+        .getTaggedParameters(method)
+        .forEach((index, variable) -> {
+          if (shadows.hasVariableShadow(variable)) {
+            loadChannel(code)
+                .pushConstant(index)
+                .call(TagChannel.class, "takeArgumentTag")
+                .storeReference(shadows.getVariableShadow(variable));
+          }
+        });
     method.instructions.insert(code.build());
     if (channelVariable >= 0) {
-      method.instructions.insert(new CodeBuilder().call(Hooks.class, "getTagChannel").storeReference(channelVariable).build());
+      method.instructions.insert(
+          new CodeBuilder()
+              .call(Hooks.class, "getTagChannel")
+              .storeReference(channelVariable)
+              .build());
     }
     shadows.insertInitialization();
   }
@@ -204,7 +242,9 @@ final class TagRewriter {
     return code.loadReference(channelVariable);
   }
 
-  private static void makeExact(Edit edit, int stackIndex) { edit.takeTag(stackIndex).pushConstant(edit.getSite()).call(Tag.class, "makeExact"); }
+  private static void makeExact(Edit edit, int stackIndex) {
+    edit.takeTag(stackIndex).pushConstant(edit.getSite()).call(Tag.class, "makeExact");
+  }
 
   private static void loadAsLong(CodeBuilder code, Type type, int variable) {
     code.load(type, variable);
@@ -227,11 +267,15 @@ final class TagRewriter {
       this.instruction = instruction;
       this.frame = frame;
       this.topIndex = frame.getStackSize() - 1;
-      this.firstOperandIndex = frame.getStackSize() - flow.operandCounts().getOrDefault(instruction, 0);
+      this.firstOperandIndex =
+          frame.getStackSize() - flow.operandCounts().getOrDefault(instruction, 0);
     }
 
     List<Integer> getTaggedOperandIndexes() {
-      return IntStream.rangeClosed(firstOperandIndex, topIndex).filter(index -> frame.getStack(index).mayHaveTag()).boxed().toList();
+      return IntStream.rangeClosed(firstOperandIndex, topIndex)
+          .filter(index -> frame.getStack(index).mayHaveTag())
+          .boxed()
+          .toList();
     }
 
     CodeBuilder takeTag(int stackIndex) {
@@ -239,7 +283,9 @@ final class TagRewriter {
       return before;
     }
 
-    String getSite() { return Bytecode.describeSite(owner, method, instruction); }
+    String getSite() {
+      return Bytecode.describeSite(owner, method, instruction);
+    }
 
     void apply() {
       method.instructions.insertBefore(instruction, before.build());

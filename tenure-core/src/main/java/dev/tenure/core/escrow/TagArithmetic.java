@@ -1,9 +1,10 @@
 package dev.tenure.core.escrow;
 
 import org.jspecify.annotations.Nullable;
+
 /**
- * The operations under which a value keeps a {@link Tag}. Rewritten code calls these methods with the
- * operands and their tags, and then executes the original instruction.
+ * The operations under which a value keeps a {@link Tag}. Rewritten code calls these methods with
+ * the operands and their tags, and then executes the original instruction.
  *
  * <p>A guard constrains one counter. If the operands depend on two, the one that is added to more
  * often stays the counter and the other is read exactly.
@@ -12,19 +13,26 @@ public final class TagArithmetic {
   private TagArithmetic() {}
 
   /** Returns the tag of {@code left + right} as a {@code long}. */
-  public static @Nullable Tag add(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag add(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     if (leftTag == null && rightTag == null) {
       return null;
     }
-    return excludeOverflow(combineTags(leftTag, rightTag, site), left + right, Saturating.add(left, right), site);
+    return excludeOverflow(
+        combineTags(leftTag, rightTag, site), left + right, Saturating.add(left, right), site);
   }
 
   /** Returns the tag of {@code left - right} as a {@code long}. */
-  public static @Nullable Tag subtract(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag subtract(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     if (leftTag == null && rightTag == null) {
       return null;
     }
-    return excludeOverflow(combineTags(leftTag, negateTag(rightTag), site), left - right, Saturating.subtract(left, right), site);
+    return excludeOverflow(
+        combineTags(leftTag, negateTag(rightTag), site),
+        left - right,
+        Saturating.subtract(left, right),
+        site);
   }
 
   /** Returns the tag of {@code (int) value}. */
@@ -41,17 +49,20 @@ public final class TagArithmetic {
   }
 
   /** Returns the tag of {@code left + right} as an {@code int}. */
-  public static @Nullable Tag addInts(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag addInts(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     return convertToInt(left + right, add(left, leftTag, right, rightTag, site), site);
   }
 
   /** Returns the tag of {@code left - right} as an {@code int}. */
-  public static @Nullable Tag subtractInts(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag subtractInts(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     return convertToInt(left - right, subtract(left, leftTag, right, rightTag, site), site);
   }
 
   /** Narrows a guard so that {@code left < right} keeps its result. */
-  public static void preserveLess(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static void preserveLess(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     if (combineTags(leftTag, negateTag(rightTag), site) == null) {
       return;
     }
@@ -63,24 +74,28 @@ public final class TagArithmetic {
   }
 
   /** Narrows a guard so that {@code first > second} keeps its result. */
-  public static void preserveGreater(long first, @Nullable Tag firstTag, long second, @Nullable Tag secondTag, String site) {
+  public static void preserveGreater(
+      long first, @Nullable Tag firstTag, long second, @Nullable Tag secondTag, String site) {
     preserveLess(second, secondTag, first, firstTag, site);
   }
 
   /** Narrows a guard so that {@code left} stays below, equal to or above {@code right}. */
-  public static void preserveOrder(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static void preserveOrder(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     preserveLess(left, leftTag, right, rightTag, site);
     preserveGreater(left, leftTag, right, rightTag, site);
   }
 
   /** Returns the tag of {@code Math.min(left, right)}. */
-  public static @Nullable Tag selectMin(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag selectMin(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     preserveGreater(left, leftTag, right, rightTag, site);
     return left > right ? rightTag : leftTag;
   }
 
   /** Returns the tag of {@code Math.max(left, right)}. */
-  public static @Nullable Tag selectMax(long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
+  public static @Nullable Tag selectMax(
+      long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
     preserveLess(left, leftTag, right, rightTag, site);
     return left < right ? rightTag : leftTag;
   }
@@ -97,14 +112,18 @@ public final class TagArithmetic {
       return null;
     }
     // Twice the same tag makes its own counter exact, since the sum moves by twice the shift.
-    boolean isLeftKept = left.getCounter().getAdditionCount() >= right.getCounter().getAdditionCount();
+    boolean isLeftKept =
+        left.getCounter().getAdditionCount() >= right.getCounter().getAdditionCount();
     Tag.makeExact(isLeftKept ? right : left, site);
     return isLeftKept ? left : right;
   }
 
-  private static @Nullable Tag negateTag(@Nullable Tag tag) { return tag == null ? null : tag.negate(); }
+  private static @Nullable Tag negateTag(@Nullable Tag tag) {
+    return tag == null ? null : tag.negate();
+  }
 
-  private static @Nullable Tag excludeOverflow(@Nullable Tag tag, long wrappedResult, long saturatedResult, String site) {
+  private static @Nullable Tag excludeOverflow(
+      @Nullable Tag tag, long wrappedResult, long saturatedResult, String site) {
     if (tag == null || wrappedResult != saturatedResult) {
       Tag.makeExact(tag, site);
       return null;

@@ -1,12 +1,12 @@
 package dev.tenure.core.hook;
 
+import dev.tenure.core.schema.Schema;
 import java.util.List;
 import java.util.function.Function;
-import dev.tenure.core.schema.Schema;
 
 /**
- * The validated, rewritten and initialized classes of one application. It holds no state of any run,
- * so any number of nodes and threads may share it.
+ * The validated, rewritten and initialized classes of one application. It holds no state of any
+ * run, so any number of nodes and threads may share it.
  */
 public interface ApplicationCode {
   ClassLoader getClassLoader();
@@ -17,8 +17,9 @@ public interface ApplicationCode {
   List<Class<?>> getClasses();
 
   /**
-   * Returns a function that makes an object of the concrete {@code contextClass} for a state, without
-   * running application code. Callers keep the function, which is slow to create and fast to call.
+   * Returns a function that makes an object of the concrete {@code contextClass} for a state,
+   * without running application code. Callers keep the function, which is slow to create and fast
+   * to call.
    */
   Function<ContextState, ContextObject> createInstantiator(Class<?> contextClass);
 }

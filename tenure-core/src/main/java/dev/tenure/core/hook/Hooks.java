@@ -4,6 +4,7 @@ import dev.tenure.core.escrow.Counted;
 import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.escrow.Tag;
 import dev.tenure.core.escrow.TagChannel;
+import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import java.lang.reflect.Array;
 
 /** The static methods that rewritten application code calls. Nothing else should call them. */
 public final class Hooks {
@@ -26,7 +26,9 @@ public final class Hooks {
 
   private Hooks() {}
 
-  public static TagChannel getTagChannel() { return RunScope.getCurrent().getTagChannel(); }
+  public static TagChannel getTagChannel() {
+    return RunScope.getCurrent().getTagChannel();
+  }
 
   /** Called by the constructor of the topmost class that has fields of a context. */
   public static ContextState beginConstruction(ContextObject object) {
@@ -34,7 +36,9 @@ public final class Hooks {
   }
 
   /** Called with the result of each {@code new} expression for a context. */
-  public static void finishConstruction(ContextObject object) { object.tenure$getState().finishConstruction(); }
+  public static void finishConstruction(ContextObject object) {
+    object.tenure$getState().finishConstruction();
+  }
 
   /** Precedes each {@code catch} and {@code finally} block, and throws if the run is aborted. */
   public static void enterHandler(Throwable thrown, RunScope scope) {
@@ -75,7 +79,9 @@ public final class Hooks {
   }
 
   private static int getSize(Object collectionOrMap) {
-    return collectionOrMap instanceof Map<?, ?> map ? map.size() : ((Collection<?>) collectionOrMap).size();
+    return collectionOrMap instanceof Map<?, ?> map
+        ? map.size()
+        : ((Collection<?>) collectionOrMap).size();
   }
 
   /**
@@ -83,9 +89,14 @@ public final class Hooks {
    * and asking for its size would be a read.
    */
   private static int getUntrackedSize(Object operand) {
-    if (operand instanceof ArrayList || operand instanceof ArrayDeque || operand instanceof LinkedList
-        || operand instanceof HashSet || operand instanceof TreeSet || operand instanceof HashMap
-        || operand instanceof TreeMap || IMMUTABLE_LIST_CLASS.isInstance(operand)) {
+    if (operand instanceof ArrayList
+        || operand instanceof ArrayDeque
+        || operand instanceof LinkedList
+        || operand instanceof HashSet
+        || operand instanceof TreeSet
+        || operand instanceof HashMap
+        || operand instanceof TreeMap
+        || IMMUTABLE_LIST_CLASS.isInstance(operand)) {
       return getSize(operand);
     }
     return operand.getClass().isArray() ? Array.getLength(operand) : 0;

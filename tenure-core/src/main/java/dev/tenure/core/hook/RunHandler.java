@@ -9,5 +9,7 @@ public interface RunHandler {
   ContextState beginConstruction(ContextObject object);
 
   /** Returns whether nobody waits for the result any more. A long run polls this. */
-  default boolean isAbandoned() { return false; }
+  default boolean isAbandoned() {
+    return false;
+  }
 }

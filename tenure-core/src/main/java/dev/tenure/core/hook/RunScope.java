@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * or {@code finally} block of the application runs after it. One thread uses a scope.
  */
 public final class RunScope implements AutoCloseable {
+  /** The budget is spent in slices of this many steps. Between slices, the handler is polled. */
+  private static final int SLICE_STEPS = 1 << 16;
+
   private static final RunHandler NO_EVENT =
       object -> {
         throw new IllegalStateException(
@@ -28,7 +31,8 @@ public final class RunScope implements AutoCloseable {
   private final boolean isOnEventLoop;
   private final @Nullable RunScope enclosingScope;
   private final TagChannel tagChannel = new TagChannel();
-  private long remainingSteps;
+  private long stepsLeftInSlice;
+  private long stepsLeftAfterSlice;
   private @Nullable AbortReason abortReason;
   private String abortMessage = "";
 
@@ -41,7 +45,7 @@ public final class RunScope implements AutoCloseable {
     this.stepBudget = stepBudget;
     this.isOnEventLoop = isOnEventLoop;
     this.enclosingScope = enclosingScope;
-    this.remainingSteps = stepBudget;
+    startSlice(stepBudget);
   }
 
   /** Starts a run on the current thread, which must {@link #close} it. */
@@ -81,7 +85,7 @@ public final class RunScope implements AutoCloseable {
     if (abortReason == null && enclosingScope != null) {
       abortReason = reason;
       abortMessage = message;
-      remainingSteps = -1;
+      stepsLeftInSlice = -1;
     }
     return new RunAbortedError();
   }
@@ -99,9 +103,9 @@ public final class RunScope implements AutoCloseable {
 
   /** Takes {@code stepCount} steps from the budget, and aborts the run if that exhausts it. */
   public void countSteps(int stepCount) {
-    remainingSteps -= stepCount;
-    if (remainingSteps < 0) {
-      throw abortAtStepLimit();
+    stepsLeftInSlice -= stepCount;
+    if (stepsLeftInSlice < 0) {
+      finishSlice();
     }
   }
 
@@ -123,11 +127,24 @@ public final class RunScope implements AutoCloseable {
     return tagChannel;
   }
 
-  private RunAbortedError abortAtStepLimit() {
-    return abortAtLimit(
-        "the event exceeded its limit of "
-            + stepBudget
-            + " steps (loop iterations and method calls)");
+  private void startSlice(long remainingSteps) {
+    stepsLeftInSlice = Math.min(remainingSteps, SLICE_STEPS);
+    stepsLeftAfterSlice = remainingSteps - stepsLeftInSlice;
+  }
+
+  private void finishSlice() {
+    long remainingSteps = stepsLeftAfterSlice + stepsLeftInSlice;
+    if (abortReason != null) {
+      throw new RunAbortedError();
+    } else if (remainingSteps < 0) {
+      throw abortAtLimit(
+          "the event exceeded its limit of "
+              + stepBudget
+              + " steps (loop iterations and method calls)");
+    } else if (handler.isAbandoned()) {
+      throw abortAtLimit("the event was still running at its deadline");
+    }
+    startSlice(remainingSteps);
   }
 
   private RunAbortedError abortAtLimit(String message) {

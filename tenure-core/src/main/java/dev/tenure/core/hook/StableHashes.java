@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Replacements for the hash functions through which application code could observe an identity hash
  * code. The results equal those of the originals wherever no identity hash code is involved.
@@ -14,16 +15,17 @@ import org.jspecify.annotations.Nullable;
 public final class StableHashes {
   private static final int IDENTITY_HASH = 1;
 
-  private static final ClassValue<Boolean> HAS_IDENTITY_HASH = new ClassValue<>() {
-    @Override
-    protected Boolean computeValue(Class<?> type) {
-      try {
-        return type.getMethod("hashCode").getDeclaringClass() == Object.class;
-      } catch (NoSuchMethodException e) {
-        throw new LinkageError(type + " has no hashCode method", e);
-      }
-    }
-  };
+  private static final ClassValue<Boolean> HAS_IDENTITY_HASH =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return type.getMethod("hashCode").getDeclaringClass() == Object.class;
+          } catch (NoSuchMethodException e) {
+            throw new LinkageError(type + " has no hashCode method", e);
+          }
+        }
+      };
 
   private StableHashes() {}
 
@@ -32,18 +34,25 @@ public final class StableHashes {
     if (object instanceof Enum<?> constant) {
       return constant.name().hashCode();
     }
-    boolean isLibraryObject = object.getClass().getClassLoader() == null || object instanceof Counted;
+    boolean isLibraryObject =
+        object.getClass().getClassLoader() == null || object instanceof Counted;
     return isLibraryObject ? hashLibraryObject(object) : hashUnlessIdentity(object);
   }
 
   /** Replaces {@link Objects#hashCode(Object)}. */
-  public static int hashNullable(@Nullable Object object) { return object == null ? 0 : hashObject(object); }
+  public static int hashNullable(@Nullable Object object) {
+    return object == null ? 0 : hashObject(object);
+  }
 
   /** Replaces {@link Objects#hash} and {@link Arrays#hashCode(Object[])}. */
-  public static int hashArray(Object @Nullable [] elements) { return elements == null ? 0 : hashSequence(Arrays.asList(elements)); }
+  public static int hashArray(Object @Nullable [] elements) {
+    return elements == null ? 0 : hashSequence(Arrays.asList(elements));
+  }
 
   /** Replaces {@code super.hashCode()} where that is the method of {@code Object}. */
-  public static int hashIdentity(Object unusedObject) { return IDENTITY_HASH; }
+  public static int hashIdentity(Object unusedObject) {
+    return IDENTITY_HASH;
+  }
 
   private static int hashLibraryObject(Object object) {
     return switch (object) {

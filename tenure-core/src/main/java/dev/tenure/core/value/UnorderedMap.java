@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** A hash map that iterates deterministically, in an order that is not part of its stored value. */
-public final class UnorderedMap<K, V> extends LinkedHashMap<K, V> {
+public class UnorderedMap<K, V> extends LinkedHashMap<K, V> {
   private static final long serialVersionUID = 1L;
 
   public UnorderedMap() {}

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 
 /** A hash set that iterates deterministically, in an order that is not part of its stored value. */
-public final class UnorderedSet<E> extends LinkedHashSet<E> {
+public class UnorderedSet<E> extends LinkedHashSet<E> {
   private static final long serialVersionUID = 1L;
 
   public UnorderedSet() {}
