@@ -1,6 +1,6 @@
 package dev.tenure.instrument;
 
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
@@ -17,7 +17,7 @@ final class ApplicationRewriter {
   }
 
   /** Returns the class files by binary class name. */
-  SortedMap<String, byte[]> rewriteClasses() {
+  NavigableMap<String, byte[]> rewriteClasses() {
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
@@ -30,7 +30,7 @@ final class ApplicationRewriter {
     new MemberGenerator(hierarchy, layout).addMembers();
     TagAnalysis tagAnalysis = new TagAnalysis(hierarchy, layout);
     tagAnalysis.analyzeApplication();
-    SortedMap<String, byte[]> classFiles = new TreeMap<>();
+    NavigableMap<String, byte[]> classFiles = new TreeMap<>();
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(
           method -> new TagRewriter(tagAnalysis, layout, node, method).rewriteMethod());

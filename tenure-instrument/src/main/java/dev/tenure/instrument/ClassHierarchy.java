@@ -6,8 +6,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -21,10 +21,10 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class ClassHierarchy {
   static final String OBJECT = "java/lang/Object";
 
-  private final SortedMap<String, ClassNode> classes;
+  private final NavigableMap<String, ClassNode> classes;
   private final Map<String, List<String>> supertypesByName = new HashMap<>();
 
-  ClassHierarchy(SortedMap<String, ClassNode> classes) {
+  ClassHierarchy(NavigableMap<String, ClassNode> classes) {
     this.classes = classes;
   }
 

@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -32,7 +32,7 @@ final class ClassSelector {
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();
   private final List<ClassNode> candidates = new ArrayList<>();
-  private final SortedMap<String, ClassNode> selectedClasses = new TreeMap<>();
+  private final NavigableMap<String, ClassNode> selectedClasses = new TreeMap<>();
 
   ClassSelector(Function<String, byte @Nullable []> classFileFinder) {
     this.classFileFinder = classFileFinder;
@@ -53,7 +53,7 @@ final class ClassSelector {
     }
   }
 
-  SortedMap<String, ClassNode> selectClasses() {
+  NavigableMap<String, ClassNode> selectClasses() {
     int previousCount;
     do {
       previousCount = selectedClasses.size();

@@ -13,7 +13,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.function.Function;
 
 /** Defines and initializes rewritten classes, and applies the rules that need loaded classes. */
@@ -24,7 +24,7 @@ final class LoadedApplication implements ApplicationCode {
   private final List<Class<?>> classes;
   private final Schema schema;
 
-  LoadedApplication(SortedMap<String, byte[]> classFiles) {
+  LoadedApplication(NavigableMap<String, byte[]> classFiles) {
     classLoader = new ApplicationClassLoader(classFiles);
     classes =
         classFiles.keySet().stream()

@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
@@ -28,8 +28,8 @@ import org.objectweb.asm.tree.analysis.Frame;
  */
 final class ShadowVariables {
   private final MethodNode method;
-  private final SortedMap<Integer, Integer> shadowsByStackIndex = new TreeMap<>();
-  private final SortedMap<Integer, Integer> shadowsByVariable = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> shadowsByStackIndex = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> shadowsByVariable = new TreeMap<>();
 
   ShadowVariables(MethodNode method, Frame<AbstractValue>[] frames) {
     this.method = method;

@@ -4,9 +4,9 @@ import dev.tenure.core.escrow.TagChannel;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -72,8 +72,8 @@ final class TagAnalysis {
   }
 
   /** Returns the local variable of each parameter that may have a tag, by parameter index. */
-  SortedMap<Integer, Integer> getTaggedParameters(MethodNode method) {
-    SortedMap<Integer, Integer> variables = new TreeMap<>();
+  NavigableMap<Integer, Integer> getTaggedParameters(MethodNode method) {
+    NavigableMap<Integer, Integer> variables = new TreeMap<>();
     int variable = Bytecode.hasFlag(method.access, Opcodes.ACC_STATIC) ? 0 : 1;
     Type[] types = Type.getArgumentTypes(method.desc);
     for (int index = 0; index < types.length; index++) {
