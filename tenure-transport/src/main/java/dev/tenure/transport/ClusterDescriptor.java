@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +83,7 @@ public record ClusterDescriptor(List<NodeEntry> nodes, Path credentialsDirectory
         entry.put("data_directory", node.dataDirectory().toString());
       }
     }
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(temporaryFile, root.toPrettyString() + "\n");
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.replaceFile(file, root.toPrettyString() + "\n");
   }
 
   private static ClusterDescriptor parseDescriptor(JsonNode root, Path file) {

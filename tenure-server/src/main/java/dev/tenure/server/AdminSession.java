@@ -1,0 +1,91 @@
+package dev.tenure.server;
+
+import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.Role;
+import dev.tenure.transport.TcpNetwork;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to a cluster with the administrator's credential. Thread-safe. */
+public final class AdminSession implements AutoCloseable {
+  private static final long MAP_TIMEOUT_SECONDS = 10;
+
+  private final CompletableFuture<AdminResult> loopFailure = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> mapArrival = new CompletableFuture<>();
+  private final List<Address> seeds;
+  private final EventLoop loop;
+  private final AdminClient client;
+  private final ClusterRouter router;
+  private volatile @Nullable String lastRejection;
+
+  /** Starts to connect, without waiting. */
+  public AdminSession(ClusterDescriptor descriptor) {
+    Credentials credentials = descriptor.loadCredentials(Role.ADMIN);
+    SecureRandom random = new SecureRandom();
+    seeds = descriptor.getAddresses();
+    loop = new EventLoop("tenure-admin", loopFailure::completeExceptionally);
+    TcpNetwork network = TcpNetwork.createForClient(loop, credentials, new Counters());
+    network.setRejectionListener((node, reason) -> lastRejection = node + ": " + reason);
+    client = loop.callAndWait(() -> new AdminClient(loop, network, random));
+    router = loop.callAndWait(() -> ClusterRouter.connectToSeeds(loop, network, random, seeds));
+    loop.execute(() -> router.runWhenReady(() -> mapArrival.complete(true)));
+  }
+
+  /** Returns the newest map that this session has seen, waiting for the first one. */
+  public ClusterMap awaitMap() throws IOException {
+    if (!mapArrival.copy().completeOnTimeout(false, MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      throw new IOException(
+          "cannot connect to the cluster: "
+              + Objects.requireNonNullElse(
+                  lastRejection,
+                  "none of its %d nodes answered within %d s"
+                      .formatted(seeds.size(), MAP_TIMEOUT_SECONDS)));
+    }
+    return loop.callAndWait(router::getMap);
+  }
+
+  public CompletableFuture<AdminResult> sendToNode(
+      Address node, String name, Message arguments, Duration timeout) {
+    return startCall(callback -> client.sendToNode(node, name, arguments, timeout, callback));
+  }
+
+  /** Runs an idempotent command on the leader of {@code shard}. */
+  public CompletableFuture<AdminResult> sendToLeader(
+      int shard, String name, Message arguments, Duration timeout) throws IOException {
+    ClusterMap map = awaitMap();
+    if (!map.hasShard(shard)) {
+      throw new IllegalArgumentException(
+          "expected a shard from 0 to " + (map.getShardCount() - 1) + ", got " + shard);
+    }
+    return startCall(
+        callback -> client.sendToLeader(router, shard, name, arguments, timeout, callback));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private CompletableFuture<AdminResult> startCall(Consumer<Consumer<AdminResult>> call) {
+    CompletableFuture<AdminResult> result = new CompletableFuture<>();
+    loop.execute(() -> call.accept(result::complete));
+    return result.applyToEither(loopFailure, Function.identity());
+  }
+}

@@ -1,0 +1,25 @@
+package dev.tenure.server;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a node process is started with.
+ *
+ * @param address the node's identity, at which others reach it
+ * @param listenAddress the address to bind, which differs from {@code address} behind a proxy
+ * @param httpAddress null for no HTTP endpoint
+ * @param batchingDelay the minimum duration of a loop iteration under load
+ */
+public record NodeSettings(
+    Address address,
+    Address listenAddress,
+    @Nullable Address httpAddress,
+    Path dataDirectory,
+    Path applicationJar,
+    Path credentialsDirectory,
+    Duration batchingDelay,
+    NodeConfig config) {}

@@ -1,0 +1,93 @@
+package dev.tenure.server;
+
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Workers;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The {@link Workers} of a real node. Threads start on demand and end when idle.
+ *
+ * <p>A task that has run for {@link #SLOW_TASK_NS} stops counting against the parallelism: the pool
+ * grows by one thread for as long as it runs, so stuck application code cannot starve other events.
+ * The queue is bounded by its callers, since admission limits the events in flight.
+ */
+final class WorkerPool implements Workers, AutoCloseable {
+  private static final long SLOW_TASK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_SLOW_TASKS = 256;
+  private static final long IDLE_TIMEOUT_SECONDS = 30;
+
+  private final Scheduler scheduler;
+  private final int parallelism;
+  private final ThreadPoolExecutor executor;
+  private final Map<Thread, Long> taskStartTimesNs = new ConcurrentHashMap<>();
+  private int pendingTaskCount;
+  private boolean isResizeScheduled;
+
+  WorkerPool(Scheduler scheduler, int parallelism) {
+    this.scheduler = scheduler;
+    this.parallelism = parallelism;
+    executor =
+        new ThreadPoolExecutor(
+            parallelism,
+            parallelism + MAX_SLOW_TASKS,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("tenure-worker-", 0).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+  }
+
+  /** {@inheritDoc} Call it on the loop, where an exception of {@code task} is rethrown. */
+  @Override
+  public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+    pendingTaskCount++;
+    executor.execute(() -> runTask(task, callback));
+    scheduleResize();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private <T> void runTask(Supplier<T> task, Consumer<T> callback) {
+    taskStartTimesNs.put(Thread.currentThread(), System.nanoTime());
+    try {
+      T result = task.get();
+      scheduler.execute(() -> {
+        pendingTaskCount--;
+        callback.accept(result);
+      });
+    } catch (Throwable failure) {
+      scheduler.execute(() -> {
+        throw new IllegalStateException("a worker task threw " + failure, failure);
+      });
+    } finally {
+      taskStartTimesNs.remove(Thread.currentThread());
+    }
+  }
+
+  private void scheduleResize() {
+    if (!isResizeScheduled && pendingTaskCount > 0) {
+      isResizeScheduled = true;
+      scheduler.schedule(SLOW_TASK_NS / 2, this::resizePool);
+    }
+  }
+
+  private void resizePool() {
+    long nowNs = System.nanoTime();
+    long slowTaskCount =
+        taskStartTimesNs.values().stream()
+            .filter(startNs -> nowNs - startNs >= SLOW_TASK_NS)
+            .count();
+    executor.setCorePoolSize(parallelism + (int) Math.min(slowTaskCount, MAX_SLOW_TASKS));
+    isResizeScheduled = false;
+    scheduleResize();
+  }
+}

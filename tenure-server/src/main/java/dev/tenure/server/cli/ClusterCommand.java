@@ -1,0 +1,10 @@
+package dev.tenure.server.cli;
+
+import picocli.CommandLine.Command;
+
+/** {@code tenure cluster}. */
+@Command(
+    name = "cluster",
+    description = "Starts and stops a cluster on this machine.",
+    subcommands = {ClusterStopCommand.class})
+final class ClusterCommand {}

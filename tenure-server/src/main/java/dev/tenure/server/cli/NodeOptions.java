@@ -1,0 +1,111 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.placement.PlacementPolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options of {@code tenure node} that {@code tenure cluster start} passes to every node. */
+final class NodeOptions {
+  /** The options that have no effect once a cluster has been founded. */
+  static final List<String> FOUNDING_OPTIONS = List.of("--placement", "--shards", "--replicas");
+
+  private static final long MAX_BATCHING_DELAY_US = 20_000;
+
+  @Option(names = "--app", required = true, paramLabel = "JAR", description = "The application.")
+  Path applicationJar;
+
+  @Option(
+      names = "--placement",
+      paramLabel = "ownership|scatter",
+      description = "How contexts are assigned to shards. Default: ownership.")
+  PlacementPolicy placement = PlacementPolicy.OWNERSHIP;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description = "The number of shards. Default: 2 per initial node.")
+  int shardCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "3|5",
+      description = "Replicas per shard. Default: ${DEFAULT-VALUE}.")
+  int replicationFactor = 3;
+
+  @Option(
+      names = "--disable",
+      split = ",",
+      paramLabel = "FEATURE",
+      description =
+          "Protocol features to switch off: shared-admission, parallel-prepare, own-units-last,"
+              + " escrow, hand-down, standing-access.")
+  List<String> disabledFeatures = new ArrayList<>();
+
+  @Option(
+      names = "--failure-timeout-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node may be silent before its replicas are rebuilt elsewhere. Default:"
+              + " ${DEFAULT-VALUE}.")
+  long failureTimeoutSeconds = NodeConfig.DEFAULT_FAILURE_TIMEOUT.toSeconds();
+
+  @Option(
+      names = "--balancer",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether leaders, replicas and data are evened out. Default: true.")
+  boolean isBalancerEnabled = true;
+
+  @Option(
+      names = "--split-threshold-bytes",
+      paramLabel = "BYTES",
+      description =
+          "The shard size above which the balancer may move contexts. Default: ${DEFAULT-VALUE}.")
+  long splitThresholdBytes = NodeConfig.DEFAULT_SPLIT_THRESHOLD_BYTES;
+
+  @Option(
+      names = "--batching-delay-us",
+      paramLabel = "MICROSECONDS",
+      description =
+          "The minimum duration of an event loop iteration under load. It saves CPU and adds"
+              + " latency. Default: ${DEFAULT-VALUE}.")
+  long batchingDelayUs;
+
+  @Spec CommandSpec mixin;
+
+  /** Returns those of these options that appear on the command line. */
+  List<OptionSpec> getGivenOptions() {
+    return mixin.options().stream()
+        .filter(option -> !option.originalStringValues().isEmpty())
+        .toList();
+  }
+
+  NodeConfig.Builder createConfigBuilder(List<Address> seeds, int initialNodeCount) {
+    return NodeConfig.builder(seeds)
+        .setInitialNodeCount(initialNodeCount)
+        .setPlacement(placement)
+        .setShardCount(shardCount)
+        .setReplicationFactor(replicationFactor)
+        .setDisabledFeatures(disabledFeatures.stream().filter(name -> !name.isEmpty()).toList())
+        .setFailureTimeout(Duration.ofSeconds(failureTimeoutSeconds))
+        .setBalancerEnabled(isBalancerEnabled)
+        .setSplitThresholdBytes(splitThresholdBytes);
+  }
+
+  Duration getBatchingDelay() {
+    if (batchingDelayUs < 0 || batchingDelayUs > MAX_BATCHING_DELAY_US) {
+      throw new IllegalArgumentException(
+          "--batching-delay-us must be from 0 to %d, got %d"
+              .formatted(MAX_BATCHING_DELAY_US, batchingDelayUs));
+    }
+    return Duration.ofNanos(batchingDelayUs * 1_000);
+  }
+}

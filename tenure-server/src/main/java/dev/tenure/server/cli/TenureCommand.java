@@ -1,0 +1,52 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.environment.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/tenure}. */
+@Command(
+    name = "tenure",
+    description = "Runs and administers Tenure clusters.",
+    subcommands = {
+      ClusterCommand.class,
+      CredentialsCommand.class,
+    })
+public final class TenureCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new TenureCommand())
+        .registerConverter(Address.class, Address::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  /** Bad input and I/O failures get their message alone. Anything else is a bug. */
+  private static int reportFailure(Exception failure, CommandLine command) {
+    switch (failure) {
+      case FileSystemException _ -> command.getErr().println("tenure: " + failure);
+      case IOException _, UncheckedIOException _, IllegalArgumentException _ ->
+          command.getErr().println("tenure: " + failure.getMessage());
+      default -> failure.printStackTrace(command.getErr());
+    }
+    command.getErr().flush();
+    return ExitCode.SOFTWARE;
+  }
+}

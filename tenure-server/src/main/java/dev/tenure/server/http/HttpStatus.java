@@ -1,0 +1,26 @@
+package dev.tenure.server.http;
+
+/** The HTTP status codes that a node answers with. */
+public enum HttpStatus {
+  OK(200),
+  BAD_REQUEST(400),
+  UNAUTHORIZED(401),
+  FORBIDDEN(403),
+  NOT_FOUND(404),
+  METHOD_NOT_ALLOWED(405),
+  CONFLICT(409),
+  CONTENT_TOO_LARGE(413),
+  INTERNAL_SERVER_ERROR(500),
+  SERVICE_UNAVAILABLE(503),
+  GATEWAY_TIMEOUT(504);
+
+  private final int code;
+
+  HttpStatus(int code) {
+    this.code = code;
+  }
+
+  public int getCode() {
+    return code;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tenure.server.http;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The answer to an HTTP request. */
+public record RouteResponse(HttpStatus status, String contentType, byte[] body) {
+  public static RouteResponse ofText(HttpStatus status, String text) {
+    return new RouteResponse(
+        status, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Encodes {@code value}, which consists of maps, lists, records, scalars and JSON nodes. */
+  public static RouteResponse ofJson(HttpStatus status, Object value) {
+    String line = JsonMapper.shared().writeValueAsString(value) + "\n";
+    return new RouteResponse(status, "application/json", line.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static RouteResponse ofError(HttpStatus status, String message) {
+    return ofJson(status, Map.of("error", message));
+  }
+}

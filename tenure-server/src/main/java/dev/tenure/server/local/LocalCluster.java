@@ -1,0 +1,219 @@
+package dev.tenure.server.local;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.server.security.CredentialsGenerator;
+import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.ClusterDescriptor.NodeEntry;
+import dev.tenure.transport.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A cluster of real node processes on this machine's loopback interface, for {@code tenure cluster}
+ * and for tests. One thread at a time may start or stop nodes.
+ *
+ * <p>The cluster's directory holds its descriptor, its launch settings, its credentials, and the
+ * data directory and log file of each node. A later process can therefore open the same cluster.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.start(directory, LaunchSettings.of(3, jar))) {
+ *   cluster.getNode(0).kill();
+ *   cluster.startStoppedNodes();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String SETTINGS_FILE = "launch.json";
+  private static final int MAX_SEED_COUNT = 3;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Path directory;
+  private final LaunchSettings settings;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+
+  private LocalCluster(Path directory, LaunchSettings settings) {
+    this.directory = directory.toAbsolutePath().normalize();
+    this.settings = settings;
+  }
+
+  /** Opens or creates the cluster in {@code directory}, and waits until all its nodes serve. */
+  public static LocalCluster start(Path directory, LaunchSettings settings) throws IOException {
+    LocalCluster cluster = open(directory, settings);
+    cluster.startStoppedNodes();
+    return cluster;
+  }
+
+  /** Opens or creates the cluster in {@code directory}, and starts no process. */
+  public static LocalCluster open(Path directory, LaunchSettings settings) throws IOException {
+    LocalCluster cluster = new LocalCluster(directory, settings);
+    if (Files.exists(cluster.getDescriptorFile())) {
+      for (NodeEntry entry : ClusterDescriptor.read(cluster.getDescriptorFile()).nodes()) {
+        cluster.nodes.add(new LocalNode(cluster.directory, entry));
+      }
+    } else {
+      Files.createDirectories(directory);
+      CredentialsGenerator.createCredentials(
+          cluster.getCredentialsDirectory(),
+          settings.usesTls() ? List.of(PortReservations.HOST, "localhost") : List.of());
+      cluster.defineNodes(settings.initialNodeCount());
+    }
+    return cluster;
+  }
+
+  /** Returns the settings that the cluster in {@code directory} last used, if there is one. */
+  public static Optional<LaunchSettings> readSettings(Path directory) {
+    Path file = directory.resolve(SETTINGS_FILE);
+    return Files.exists(file)
+        ? Optional.of(JsonMapper.shared().readValue(file, LaunchSettings.class))
+        : Optional.empty();
+  }
+
+  public Path getDescriptorFile() {
+    return directory.resolve(ClusterDescriptor.FILE_NAME);
+  }
+
+  public Path getCredentialsDirectory() {
+    return directory.resolve("credentials");
+  }
+
+  public ClusterDescriptor getDescriptor() {
+    return new ClusterDescriptor(
+        nodes.stream().map(LocalNode::toEntry).toList(), getCredentialsDirectory());
+  }
+
+  /** Returns every node, running or not. A node's id is its index. */
+  public List<LocalNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public LocalNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  public LocalNode getNode(Address address) {
+    return nodes.stream()
+        .filter(node -> node.getAddress().equals(address))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("no node has the address " + address));
+  }
+
+  /** Assigns ids and addresses to {@code count} further nodes, without starting them. */
+  public List<LocalNode> defineNodes(int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      Address address = PortReservations.reserveAddress(directory);
+      Address httpAddress = PortReservations.reserveAddress(directory);
+      nodes.add(
+          new LocalNode(directory, new NodeEntry(nodes.size(), address, httpAddress, 0, null)));
+    }
+    saveConfiguration();
+    return getNodes().subList(nodes.size() - count, nodes.size());
+  }
+
+  /** Starts {@code count} new nodes, and waits until they have joined the cluster. */
+  public List<LocalNode> addNodes(int count) throws IOException {
+    List<LocalNode> newNodes = defineNodes(count);
+    startNodes(newNodes);
+    return newNodes;
+  }
+
+  /** Starts every node that is not running, waits until those serve, and returns them. */
+  public List<LocalNode> startStoppedNodes() throws IOException {
+    List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
+    startNodes(stoppedNodes);
+    return stoppedNodes;
+  }
+
+  /** Starts a stopped node and waits until it serves. */
+  public void startNode(LocalNode node) throws IOException {
+    startNodes(List.of(node));
+  }
+
+  /** Starts stopped nodes without waiting, for when they may be unable to serve yet. */
+  public void launchNodes(List<LocalNode> stoppedNodes) throws IOException {
+    try {
+      for (LocalNode node : stoppedNodes) {
+        if (node.isRunning()) {
+          throw new IllegalStateException(node + " is already running");
+        }
+        node.launchProcess(settings, createClusterArguments(node));
+      }
+    } finally {
+      saveConfiguration();
+    }
+  }
+
+  /** Waits until every running node serves. */
+  public void awaitReadiness() throws IOException {
+    ReadinessProbe.awaitNodes(
+        getDescriptor(), nodes.stream().filter(LocalNode::isRunning).toList());
+  }
+
+  /** Sends SIGTERM, on which the node hands over its leadership, and waits for it to end. */
+  public void stopNode(LocalNode node) {
+    node.requestStop();
+    if (!node.awaitExit(System.nanoTime() + STOP_TIMEOUT.toNanos())) {
+      node.kill();
+    }
+  }
+
+  /** Sends SIGKILL to all nodes at once and waits for them. Nothing acknowledged is lost. */
+  public void killAllNodes() {
+    killNodes(nodes);
+  }
+
+  /** Ends every process, and keeps all files. */
+  @Override
+  public void close() {
+    killAllNodes();
+  }
+
+  private void startNodes(List<LocalNode> stoppedNodes) throws IOException {
+    boolean isWholeCluster = nodes.stream().noneMatch(LocalNode::isRunning);
+    try {
+      launchNodes(stoppedNodes);
+      ReadinessProbe.awaitNodes(getDescriptor(), stoppedNodes);
+    } catch (IOException | RuntimeException e) {
+      if (isWholeCluster) {
+        killNodes(stoppedNodes);
+      }
+      throw e;
+    }
+  }
+
+  private static void killNodes(List<LocalNode> targets) {
+    targets.forEach(LocalNode::requestKill);
+    targets.forEach(LocalNode::kill);
+  }
+
+  private List<String> createClusterArguments(LocalNode node) {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--credentials=" + getCredentialsDirectory());
+    boolean isInitial = node.getId() < settings.initialNodeCount();
+    if (isInitial) {
+      arguments.add("--initial-nodes=" + settings.initialNodeCount());
+    }
+    // A later node lists all earlier ones, because the first seeds may have left the cluster.
+    int seedCount =
+        isInitial ? Math.min(MAX_SEED_COUNT, settings.initialNodeCount()) : node.getId();
+    arguments.add(
+        nodes.stream()
+            .limit(seedCount)
+            .map(seed -> seed.getAddress().toString())
+            .collect(Collectors.joining(",", "--seeds=", "")));
+    return arguments;
+  }
+
+  private void saveConfiguration() throws IOException {
+    getDescriptor().write(getDescriptorFile());
+    PrivateFiles.replaceFile(
+        directory.resolve(SETTINGS_FILE), JsonMapper.shared().writeValueAsString(settings));
+  }
+}

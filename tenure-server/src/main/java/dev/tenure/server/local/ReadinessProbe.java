@@ -1,0 +1,83 @@
+package dev.tenure.server.local;
+
+import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.server.AdminSession;
+import dev.tenure.transport.ClusterDescriptor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** Waits for launched nodes to serve, and explains a failure with the node's own report. */
+final class ReadinessProbe {
+  /** Runs from the last time that a node became ready, so it suits any cluster size. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private ReadinessProbe() {}
+
+  static void awaitNodes(ClusterDescriptor descriptor, List<LocalNode> nodes) throws IOException {
+    try (AdminSession session = new AdminSession(descriptor)) {
+      List<LocalNode> pendingNodes = nodes;
+      long lastProgressNs = System.nanoTime();
+      while (!pendingNodes.isEmpty()) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        requireRunning(nodes);
+        Map<LocalNode, String> problems = queryProblems(session, pendingNodes);
+        if (problems.size() < pendingNodes.size()) {
+          lastProgressNs = System.nanoTime();
+        } else if (System.nanoTime() - lastProgressNs > PROGRESS_TIMEOUT.toNanos()) {
+          LocalNode node = pendingNodes.getFirst();
+          throw new IOException(
+              "%d nodes are not ready after %d s; %s: %s; see %s"
+                  .formatted(
+                      problems.size(),
+                      PROGRESS_TIMEOUT.toSeconds(),
+                      node,
+                      problems.get(node),
+                      node.getLogFile()));
+        }
+        pendingNodes = List.copyOf(problems.keySet());
+      }
+    }
+  }
+
+  private static void requireRunning(List<LocalNode> nodes) throws IOException {
+    for (LocalNode node : nodes) {
+      if (!node.isRunning()) {
+        throw new IOException(
+            "%s exited; %s ends with:%n%s"
+                .formatted(node, node.getLogFile(), node.readLogExcerpt()));
+      }
+    }
+  }
+
+  private static Map<LocalNode, String> queryProblems(AdminSession session, List<LocalNode> nodes) {
+    List<CompletableFuture<AdminResult>> results =
+        nodes.stream()
+            .map(node ->
+                session.sendToNode(
+                    node.getAddress(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, QUERY_TIMEOUT))
+            .toList();
+    Map<LocalNode, String> problems = new LinkedHashMap<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      AdminResult result = results.get(index).join();
+      String problem =
+          result.isSuccess()
+              ? NodeStatus.readFrom(new ByteReader(result.body())).problem()
+              : result.getText();
+      if (!problem.isEmpty()) {
+        problems.put(nodes.get(index), problem);
+      }
+    }
+    return problems;
+  }
+}
