@@ -34,4 +34,19 @@ public final class AliasDetector {
               + "; store a copy in each location, or make it a @Context to share it");
     }
   }
+
+  /** Like {@link #registerObject} for a collection or map, unless it is unmodifiable. */
+  public void registerContainer(Object container, String fieldName) {
+    if (!isUnmodifiable(container.getClass().getName())) {
+      registerObject(container, fieldName);
+    }
+  }
+
+  /** The JDK has no type for its unmodifiable collections, so they are recognized by name. */
+  private static boolean isUnmodifiable(String className) {
+    return className.startsWith("java.util.ImmutableCollections$")
+        || className.startsWith("java.util.Collections$Unmodifiable")
+        || className.startsWith("java.util.Collections$Empty")
+        || className.startsWith("java.util.Collections$Singleton");
+  }
 }

@@ -59,7 +59,7 @@ final class CollectionCodec extends ValueCodec {
     writer.registerContainer(value);
     int tag =
         value instanceof Set
-            ? Ordering.classifyContainer(value, getType(), writer.purpose).setTag
+            ? Ordering.selectOrdering(value, getType(), writer.purpose).setTag
             : Tag.LIST;
     writer.output.writeByte(tag).writeVarInt(collection.size());
     if (tag == Tag.UNORDERED_SET && writer.purpose != ValueWriter.Purpose.RESULT) {

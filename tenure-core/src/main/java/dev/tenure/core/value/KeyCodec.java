@@ -5,7 +5,10 @@ import dev.tenure.core.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Month;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +81,20 @@ public final class KeyCodec {
     return Scalars.findScalar(type) instanceof Scalar.Ordered ordered ? ordered : null;
   }
 
-  /** Returns whether the order of the unit keys is the natural order of the keys. */
-  public boolean isOrderPreserving() {
-    return form != Form.CANONICAL;
+  /**
+   * Returns false if {@code container} promises an order that a field with these keys would lose.
+   */
+  public boolean preservesOrderOf(Object container) {
+    if (container instanceof PriorityQueue || Ordering.hasComparator(container)) {
+      return false;
+    }
+    return switch (Ordering.classifyContainer(container)) {
+      case UNORDERED -> true;
+      case LINKED -> false;
+      // An EnumMap or EnumSet is usually chosen for its speed, not for its order.
+      case SORTED ->
+          form != Form.CANONICAL || container instanceof EnumMap || container instanceof EnumSet;
+    };
   }
 
   /** Returns false if {@code key} has a type that this collection cannot contain. */

@@ -39,7 +39,7 @@ final class MapCodec extends ValueCodec {
   void writeValue(Object value, ValueWriter writer) {
     Map<?, ?> map = (Map<?, ?>) value;
     writer.registerContainer(map);
-    int tag = Ordering.classifyContainer(map, getType(), writer.purpose).mapTag;
+    int tag = Ordering.selectOrdering(map, getType(), writer.purpose).mapTag;
     writer.output.writeByte(tag).writeVarInt(map.size());
     if (tag == Tag.UNORDERED_MAP && writer.purpose != ValueWriter.Purpose.RESULT) {
       writer.writeCanonically(map.entrySet(), entry -> writeEntry(entry, writer));

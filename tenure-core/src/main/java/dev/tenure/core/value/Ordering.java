@@ -24,32 +24,31 @@ enum Ordering {
   /**
    * Returns the ordering with which {@code container}, a set or map of {@code type}, is written.
    */
-  static Ordering classifyContainer(Object container, ValueType type, ValueWriter.Purpose purpose) {
-    boolean hasComparator =
-        (container instanceof SortedSet<?> set && set.comparator() != null)
-            || (container instanceof SortedMap<?, ?> map && map.comparator() != null);
-    if (hasComparator) {
-      boolean isDeclaredSorted =
-          SortedSet.class.isAssignableFrom(type.rawClass())
-              || SortedMap.class.isAssignableFrom(type.rawClass());
-      if (purpose == ValueWriter.Purpose.RESULT && !isDeclaredSorted) {
-        return LINKED;
-      }
-      throw new InvalidValueException(
-          "a " + type + " with a comparator is not a value; use the natural order or a List");
+  static Ordering selectOrdering(Object container, ValueType type, ValueWriter.Purpose purpose) {
+    if (!hasComparator(container)) {
+      return purpose == ValueWriter.Purpose.KEY ? UNORDERED : classifyContainer(container);
     }
-    if (purpose == ValueWriter.Purpose.KEY
-        || container instanceof UnorderedSet
-        || container instanceof UnorderedMap) {
-      return UNORDERED;
-    } else if (container instanceof SortedSet
-        || container instanceof SortedMap
-        || container instanceof EnumSet
-        || container instanceof EnumMap) {
-      return SORTED;
+    boolean isDeclaredSorted =
+        SortedSet.class.isAssignableFrom(type.rawClass())
+            || SortedMap.class.isAssignableFrom(type.rawClass());
+    if (purpose == ValueWriter.Purpose.RESULT && !isDeclaredSorted) {
+      return LINKED;
     }
-    return container instanceof SequencedSet || container instanceof SequencedMap
-        ? LINKED
-        : UNORDERED;
+    throw new InvalidValueException(
+        "a " + type + " with a comparator is not a value; use the natural order or a List");
+  }
+
+  static boolean hasComparator(Object container) {
+    return (container instanceof SortedSet<?> set && set.comparator() != null)
+        || (container instanceof SortedMap<?, ?> map && map.comparator() != null);
+  }
+
+  static Ordering classifyContainer(Object container) {
+    return switch (container) {
+      case UnorderedSet<?> _, UnorderedMap<?, ?> _ -> UNORDERED;
+      case SortedSet<?> _, SortedMap<?, ?> _, EnumSet<?> _, EnumMap<?, ?> _ -> SORTED;
+      case SequencedSet<?> _, SequencedMap<?, ?> _ -> LINKED;
+      default -> UNORDERED;
+    };
   }
 }

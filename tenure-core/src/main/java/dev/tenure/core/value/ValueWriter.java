@@ -79,17 +79,9 @@ final class ValueWriter {
   /** Notes that the output contains {@code container}, a collection or map. */
   void registerContainer(Object container) {
     BuiltInClasses.checkContainerClass(container);
-    if (aliases != null && !isUnmodifiable(container.getClass().getName())) {
-      registerMutable(container);
+    if (aliases != null) {
+      aliases.registerContainer(container, fieldName);
     }
-  }
-
-  /** The JDK has no type for its unmodifiable collections, so they are recognized by name. */
-  private static boolean isUnmodifiable(String className) {
-    return className.startsWith("java.util.ImmutableCollections$")
-        || className.startsWith("java.util.Collections$Unmodifiable")
-        || className.startsWith("java.util.Collections$Empty")
-        || className.startsWith("java.util.Collections$Singleton");
   }
 
   /**

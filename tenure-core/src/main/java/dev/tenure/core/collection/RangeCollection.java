@@ -1,0 +1,54 @@
+package dev.tenure.core.collection;
+
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A collection with one element per entry of a range: the values of a map, or the base of a set.
+ */
+class RangeCollection<E extends @Nullable Object> extends AbstractCollection<E>
+    implements RangeView {
+  final EntryRange range;
+  final EntryStore store;
+  private final EntryDecoder<E> decoder;
+
+  RangeCollection(EntryRange range, EntryDecoder<E> decoder) {
+    this.range = range;
+    this.store = range.getStore();
+    this.decoder = decoder;
+  }
+
+  @Override
+  public EntryRange getRange() {
+    return range;
+  }
+
+  @Override
+  public int size() {
+    return range.countEntries();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return range.isEmpty();
+  }
+
+  @Override
+  public Iterator<E> iterator() {
+    return range.iterateEntries(decoder);
+  }
+
+  /** Omits the size, so that a stream that ends early claims only what it has read. */
+  @Override
+  public Spliterator<E> spliterator() {
+    return Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED);
+  }
+
+  @Override
+  public void clear() {
+    range.removeEntries();
+  }
+}

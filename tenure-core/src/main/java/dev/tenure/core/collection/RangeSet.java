@@ -1,0 +1,33 @@
+package dev.tenure.core.collection;
+
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RangeCollection} whose elements are distinct. */
+abstract class RangeSet<E extends @Nullable Object> extends RangeCollection<E> implements Set<E> {
+  RangeSet(EntryRange range, EntryDecoder<E> decoder) {
+    super(range, decoder);
+  }
+
+  /** Takes time in proportion to {@code elements}, however large this set is. */
+  @Override
+  public boolean removeAll(Collection<?> elements) {
+    boolean isChanged = false;
+    for (Object element : elements.toArray()) {
+      isChanged |= remove(element);
+    }
+    return isChanged;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Set<?> set && set.size() == size() && containsAll(set);
+  }
+
+  @Override
+  public int hashCode() {
+    return stream().mapToInt(Objects::hashCode).sum();
+  }
+}
