@@ -16,6 +16,7 @@
     <module>tenure-instrument</module>
     <module>tenure-transport</module>
     <module>tenure-client</module>
+    <module>tenure-load</module>
     <module>tenure-server</module>
     <module>tenure-testkit</module>
     <module>examples/registration</module>
@@ -57,6 +58,11 @@
       <dependency>
         <groupId>dev.tenure</groupId>
         <artifactId>tenure-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-load</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

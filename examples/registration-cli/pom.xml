@@ -24,6 +24,10 @@
       <artifactId>tenure-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-load</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -32,8 +36,9 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.1.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -56,6 +61,7 @@
                 <include>io.netty</include>
                 <include>dev.tenure:tenure-transport</include>
                 <include>dev.tenure:tenure-client</include>
+                <include>dev.tenure:tenure-load</include>
                 <include>dev.tenure:registration</include>
               </includes>
             </bannedDependencies>

@@ -71,7 +71,7 @@ public final class ClientProtocol {
               shard, new LeaderContact(shard, network, router), homeShards, random, counters);
     }
     network.registerHandler(Channel.CLIENT, this::handleReply);
-    router.addLeaderListener(this::handleLeaderChange);
+    router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
   }
 
   /**
@@ -83,7 +83,7 @@ public final class ClientProtocol {
     List<LeaderContact> contacts = new ArrayList<>();
     for (ShardClient shard : shards) {
       contacts.add(shard.getContact());
-      shard.getContact().startMonitoring(nowNs);
+      shard.getContact().discoverLeader(nowNs);
     }
     pollContacts(contacts, nowNs + PROBE_TIMEOUT_NS, onDone);
   }
@@ -210,13 +210,6 @@ public final class ClientProtocol {
               + shards.length);
     }
     shards[shard].handleReply(sender, reply, scheduler.getNowNs());
-  }
-
-  private void handleLeaderChange(int shard) {
-    // The router also reports the metadata group, whose id is negative.
-    if (shard >= 0) {
-      shards[shard].handleLeaderChange(scheduler.getNowNs());
-    }
   }
 
   private void scheduleTick() {

@@ -68,9 +68,16 @@ final class LeaderContact {
   /** Suspects and probes a silent leader. Called periodically while answers are expected. */
   void checkSilence(long nowNs) {
     if (nowNs - nextProbeNs >= 0) {
-      router.suspectLeader(shard);
-      sendProbe(nowNs);
+      discoverLeader(nowNs);
     }
+  }
+
+  /**
+   * Probes the presumed leader, and has the router ask the replicas for the leader and its term.
+   */
+  void discoverLeader(long nowNs) {
+    router.suspectLeader(shard);
+    sendProbe(nowNs);
   }
 
   /** Probes at once if contact has gone stale since the last probe. */

@@ -1,0 +1,103 @@
+package dev.tenure.examples.registration.cli;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The cells of one row, by column name. Getters throw {@link InputException} for invalid cells. */
+final class CsvRow {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final char NO_BREAK_SPACE = 0xA0;
+
+  /** A whole number with thousands separators or a zero fraction, such as 1,200 or 30.00. */
+  private static final Pattern FORMATTED_INTEGER =
+      Pattern.compile(
+          "(?<digits>-?(?:[1-9]\\d{0,2}(?<grouping>[.,'’\\h])\\d{3}(?:\\k<grouping>\\d{3})*|\\d+))(?:[.,]0+)?");
+
+  private static final Pattern AMBIGUOUS_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}[.,]\\d{3}");
+  private static final Pattern TIME =
+      Pattern.compile(
+          "(?<hour>\\d{1,2}):(?<minute>[0-5]\\d)(?::00)?(?:\\h*(?<half>[ap])\\.?m\\.?)?",
+          Pattern.CASE_INSENSITIVE);
+
+  private final CsvRecord record;
+  private final Map<String, Integer> columnIndexes;
+  private final char separator;
+
+  CsvRow(CsvRecord record, Map<String, Integer> columnIndexes, char separator) {
+    this.record = record;
+    this.columnIndexes = columnIndexes;
+    this.separator = separator;
+  }
+
+  /** Returns the cell without surrounding white space. Spreadsheets omit trailing empty cells. */
+  String getText(String column) {
+    int index = Objects.requireNonNull(columnIndexes.get(column), column);
+    String text = index < record.getFieldCount() ? record.getField(index) : "";
+    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new InputException(
+          column + " '" + text + "' is not valid UTF-8; save the file as \"CSV UTF-8\"");
+    }
+    return text.replace(NO_BREAK_SPACE, ' ').strip();
+  }
+
+  String getRequiredText(String column) {
+    String text = getText(column);
+    if (text.isEmpty()) {
+      throw new InputException(column + " is empty");
+    }
+    return text;
+  }
+
+  int getCount(String column) {
+    long count = getInteger(column);
+    if (count < 0 || count > Integer.MAX_VALUE) {
+      throw new InputException(
+          column + " must be from 0 to " + Integer.MAX_VALUE + ", got " + count);
+    }
+    return (int) count;
+  }
+
+  long getInteger(String column) {
+    String text = getRequiredText(column);
+    Matcher matcher = FORMATTED_INTEGER.matcher(text);
+    if (!matcher.matches()) {
+      throw new InputException(column + " must be a whole number, got '" + text + "'");
+    }
+    String digits = matcher.group("digits");
+    String grouping = matcher.group("grouping");
+    if (grouping != null) {
+      // A locale that separates fields with commas has no decimal comma.
+      if (grouping.charAt(0) != separator && AMBIGUOUS_INTEGER.matcher(text).matches()) {
+        throw new InputException(
+            column + " '" + text + "' is ambiguous; write it without '" + grouping + "'");
+      }
+      digits = digits.replace(grouping, "");
+    }
+    try {
+      return Long.parseLong(digits);
+    } catch (NumberFormatException e) {
+      throw new InputException(column + " '" + text + "' is too large", e);
+    }
+  }
+
+  /** Returns a time such as 09:00, 9:00, 09:00:00 or 9:00 AM as minutes since midnight. */
+  int getMinuteOfDay(String column) {
+    String text = getRequiredText(column);
+    Matcher matcher = TIME.matcher(text);
+    if (matcher.matches()) {
+      int hour = Integer.parseInt(matcher.group("hour"));
+      int minute = Integer.parseInt(matcher.group("minute"));
+      String half = matcher.group("half");
+      if (half == null && hour * 60 + minute <= 24 * 60) {
+        return hour * 60 + minute;
+      }
+      if (half != null && hour >= 1 && hour <= 12) {
+        return (hour % 12 + (half.equalsIgnoreCase("p") ? 12 : 0)) * 60 + minute;
+      }
+    }
+    throw new InputException(column + " must be a time of day as HH:MM, got '" + text + "'");
+  }
+}

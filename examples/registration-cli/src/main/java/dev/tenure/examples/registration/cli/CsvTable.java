@@ -1,0 +1,172 @@
+package dev.tenure.examples.registration.cli;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Writes CSV files, plain or gzipped, and reads them as spreadsheets save them.
+ *
+ * <p>The header is the first row that names every expected column, in any order and letter case. It
+ * also determines the separator. Rows above it, blank rows and other columns are ignored.
+ */
+final class CsvTable {
+  private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  private static final int MAX_HEADER_LINE = 20;
+  private static final int MAX_ERROR_COUNT = 20;
+
+  private record Header(char separator, long line, List<String> names) {}
+
+  private CsvTable() {}
+
+  /**
+   * Passes each row of {@code file} to {@code handler}.
+   *
+   * @throws InputException listing the rows for which {@code handler} threw one, by file and line
+   */
+  static void readRows(Path file, List<String> columns, Consumer<CsvRow> handler) {
+    if (!Files.isRegularFile(file)) {
+      throw new InputException(file + ": no such file");
+    }
+    try {
+      List<String> errors = readBody(file, findHeader(file, columns), columns, handler);
+      if (!errors.isEmpty()) {
+        throw new InputException(String.join("\n", errors));
+      }
+    } catch (IOException | UncheckedIOException | CsvParseException e) {
+      throw new InputException(
+          file + ": " + e.getMessage() + ": " + Objects.requireNonNullElse(e.getCause(), e), e);
+    }
+  }
+
+  /** Writes a header and {@code rows} to {@code file}, in the format of RFC 4180. */
+  static void writeRows(Path file, List<String> columns, Stream<? extends List<?>> rows)
+      throws IOException {
+    try (CsvWriter writer = CsvWriter.builder().build(OutputFiles.createStream(file))) {
+      writer.writeRecord(columns);
+      rows.forEachOrdered(
+          cells -> writer.writeRecord(cells.stream().map(Object::toString).toList()));
+    }
+  }
+
+  private static List<String> readBody(
+      Path file, Header header, List<String> columns, Consumer<CsvRow> handler) throws IOException {
+    Map<String, Integer> columnIndexes = findColumnIndexes(file, header, columns);
+    List<String> errors = new ArrayList<>();
+    try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
+      for (CsvRecord record : reader) {
+        if (record.getStartingLineNumber() <= header.line() || isBlankFrom(record, 0)) {
+          continue;
+        }
+        try {
+          checkFieldCount(record, header);
+          handler.accept(new CsvRow(record, columnIndexes, header.separator()));
+        } catch (InputException e) {
+          errors.add(file + ":" + record.getStartingLineNumber() + ": " + e.getMessage());
+        }
+        if (errors.size() == MAX_ERROR_COUNT) {
+          errors.add(file + ": stopped after " + MAX_ERROR_COUNT + " errors");
+          break;
+        }
+      }
+    }
+    return errors;
+  }
+
+  private static Header findHeader(Path file, List<String> columns) throws IOException {
+    List<String> fewestMissing = columns;
+    long closestLine = 1;
+    for (char separator : SEPARATORS) {
+      try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+        for (CsvRecord record : reader.stream().limit(MAX_HEADER_LINE).toList()) {
+          List<String> names = record.getFields().stream().map(CsvTable::normalizeName).toList();
+          List<String> missing =
+              columns.stream().filter(column -> !names.contains(normalizeName(column))).toList();
+          if (missing.isEmpty()) {
+            return new Header(separator, record.getStartingLineNumber(), names);
+          }
+          if (missing.size() < fewestMissing.size()) {
+            fewestMissing = missing;
+            closestLine = record.getStartingLineNumber();
+          }
+        }
+      }
+    }
+    throw new InputException(
+        file
+            + ":"
+            + closestLine
+            + ": the header lacks "
+            + String.join(", ", fewestMissing)
+            + "; expected the columns "
+            + String.join(", ", columns));
+  }
+
+  private static Map<String, Integer> findColumnIndexes(
+      Path file, Header header, List<String> columns) {
+    Map<String, Integer> columnIndexes = new HashMap<>();
+    for (String column : columns) {
+      int index = header.names().indexOf(normalizeName(column));
+      if (index != header.names().lastIndexOf(normalizeName(column))) {
+        throw new InputException(
+            file + ":" + header.line() + ": the header has column " + column + " more than once");
+      }
+      columnIndexes.put(column, index);
+    }
+    return columnIndexes;
+  }
+
+  private static void checkFieldCount(CsvRecord record, Header header) {
+    if (!isBlankFrom(record, header.names().size())) {
+      throw new InputException(
+          "the row has "
+              + record.getFieldCount()
+              + " fields and the header has "
+              + header.names().size()
+              + "; quote values that contain '"
+              + header.separator()
+              + "'");
+    }
+  }
+
+  private static boolean isBlankFrom(CsvRecord record, int firstIndex) {
+    for (int index = firstIndex; index < record.getFieldCount(); index++) {
+      if (!record.getField(index).isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\h_-]", "");
+  }
+
+  private static CsvReader<CsvRecord> openReader(Path file, char separator) throws IOException {
+    InputStream stream = Files.newInputStream(file);
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .detectBomHeader(true)
+        .allowExtraFields(true)
+        .allowMissingFields(true)
+        // A file with quoted fields must survive being tried with the wrong separator.
+        .allowExtraCharsAfterClosingQuote(true)
+        .ofCsvRecord(
+            file.toString().endsWith(".gz") ? new GZIPInputStream(stream, 1 << 16) : stream);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tenure.examples.registration.cli;
+
+import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.MethodReference.Function0;
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.examples.registration.Course;
+import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Quota;
+import dev.tenure.examples.registration.Section;
+import dev.tenure.examples.registration.Student;
+import dev.tenure.examples.registration.University;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * Reads the whole state back from a cluster, by walking down from the university. Each context is
+ * read by its own event, so the files agree with each other only if nothing writes meanwhile.
+ */
+final class Exporter {
+  static final List<String> STUDENT_COLUMNS =
+      List.of("student_id", "version", "department_ids", "section_ids");
+  static final List<String> SECTION_COLUMNS =
+      List.of("section_id", "capacity", "enrolled", "student_ids");
+  static final List<String> COURSE_COLUMNS = List.of("course_id", "enrolled");
+  static final List<String> DEPARTMENT_COLUMNS = List.of("department_id", "quota_used");
+
+  private static final int MAX_PENDING_COUNT = 2048;
+  private static final int PAGE_SIZE = 2000;
+
+  private final TenureClient client;
+  private final Path directory;
+  private final RequestPipeline pipeline = new RequestPipeline(MAX_PENDING_COUNT);
+
+  Exporter(TenureClient client, Path directory) {
+    this.client = client;
+    this.directory = directory;
+  }
+
+  void exportState() throws IOException {
+    List<String> departmentIds =
+        pipeline.call(() -> client.submit(UNIVERSITY, University::getDepartmentIds));
+    List<String> courseIds =
+        listMemberIds(Department.class, departmentIds, Department::getCourseIds);
+    List<String> sectionIds = listMemberIds(Course.class, courseIds, Course::getSectionIds);
+    writeFile(
+        "departments.csv",
+        DEPARTMENT_COLUMNS,
+        callEach(Quota.class, departmentIds, Quota::getUsed),
+        (id, used) -> List.of(id, used));
+    writeFile(
+        "courses.csv",
+        COURSE_COLUMNS,
+        callEach(Course.class, courseIds, Course::getEnrolled),
+        (id, enrolled) -> List.of(id, enrolled));
+    exportSections(sectionIds);
+    exportStudents(listStudentIds(departmentIds));
+  }
+
+  private void exportSections(List<String> sectionIds) throws IOException {
+    Map<String, List<String>> rosters = callEach(Section.class, sectionIds, Section::getRoster);
+    writeFile(
+        "sections.csv",
+        SECTION_COLUMNS,
+        callEach(Section.class, sectionIds, Section::getSeats),
+        (id, seats) ->
+            List.of(
+                id,
+                seats.capacity(),
+                seats.enrolled(),
+                String.join(" ", requireNonNull(rosters.get(id)))));
+  }
+
+  private void exportStudents(Set<String> studentIds) throws IOException {
+    writeFile(
+        "students.csv",
+        STUDENT_COLUMNS,
+        callEach(Student.class, studentIds, Student::getSchedule),
+        (id, schedule) ->
+            List.of(
+                id,
+                schedule.version(),
+                String.join(" ", schedule.departmentIds()),
+                String.join(" ", schedule.sectionIds())));
+  }
+
+  /** Reads one page from every department at a time, until each has returned a short page. */
+  private Set<String> listStudentIds(List<String> departmentIds) {
+    Set<String> studentIds = ConcurrentHashMap.newKeySet();
+    Map<Ref<Department>, String> cursors = new ConcurrentHashMap<>();
+    departmentIds.forEach(id -> cursors.put(Ref.of(Department.class, id), ""));
+    while (!cursors.isEmpty()) {
+      Map.copyOf(cursors)
+          .forEach((department, cursor) ->
+              pipeline.submit(
+                  () -> client.submit(department, Department::getStudentIds, cursor, PAGE_SIZE),
+                  outcome -> {
+                    List<String> page = outcome.getOrThrow();
+                    studentIds.addAll(page);
+                    cursors.compute(
+                        department, (_, _) -> page.size() < PAGE_SIZE ? null : page.getLast());
+                  }));
+      pipeline.awaitCompletion();
+    }
+    return studentIds;
+  }
+
+  private <T> List<String> listMemberIds(
+      Class<T> ownerType, List<String> ownerIds, Function0<T, List<String>> method) {
+    return callEach(ownerType, ownerIds, method).values().stream().flatMap(List::stream).toList();
+  }
+
+  private <T, R> Map<String, R> callEach(
+      Class<T> type, Collection<String> ids, Function0<T, R> method) {
+    Map<String, R> results = new ConcurrentHashMap<>(ids.size());
+    for (String id : ids) {
+      pipeline.submit(
+          () -> client.submit(Ref.of(type, id), method),
+          outcome -> results.put(id, outcome.getOrThrow()));
+    }
+    pipeline.awaitCompletion();
+    return results;
+  }
+
+  private <R> void writeFile(
+      String fileName,
+      List<String> columns,
+      Map<String, R> resultsById,
+      BiFunction<String, R, List<?>> toCells)
+      throws IOException {
+    CsvTable.writeRows(
+        directory.resolve(fileName),
+        columns,
+        new TreeMap<>(resultsById)
+            .entrySet().stream().map(entry -> toCells.apply(entry.getKey(), entry.getValue())));
+  }
+}

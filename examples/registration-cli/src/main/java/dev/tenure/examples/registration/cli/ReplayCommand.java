@@ -1,0 +1,114 @@
+package dev.tenure.examples.registration.cli;
+
+import dev.tenure.load.ClusterLoad;
+import dev.tenure.load.OpenLoopDriver;
+import dev.tenure.load.Recording;
+import dev.tenure.load.Summary;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code replay} subcommand. */
+@Command(
+    name = "replay",
+    description = "Send a trace open loop, record its history, and print rate and latency.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required options.
+final class ReplayCommand implements Callable<Integer> {
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "FILE",
+      description = RegistrationCommand.CLUSTER_DESCRIPTION)
+  Path descriptor;
+
+  @Parameters(paramLabel = "TRACE", description = "A trace.csv or trace.csv.gz file.")
+  Path traceFile;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description =
+          "Write every request and its outcome as JSON Lines; gzipped if FILE ends in .gz.")
+  @Nullable Path historyFile;
+
+  @Option(
+      names = "--summary",
+      paramLabel = "FILE",
+      description = "Write the figures, also for each second, as JSON.")
+  @Nullable Path summaryFile;
+
+  @Option(names = "--exclusive", description = "Use exclusive admission for every request.")
+  boolean isExclusive;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "The number of clients. By default, one for each 100,000 requests/s.")
+  @Nullable Integer requestedClientCount;
+
+  @Option(
+      names = "--resolve-timeout",
+      paramLabel = "SECONDS",
+      description = "How long to look up unknown outcomes after the run.")
+  int resolveTimeoutSeconds = 300;
+
+  private final PrintWriter out;
+  private final PrintWriter err;
+
+  ReplayCommand(PrintWriter out, PrintWriter err) {
+    this.out = out;
+    this.err = err;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Trace trace = Trace.readTrace(traceFile);
+    int clientCount =
+        requestedClientCount == null
+            ? OpenLoopDriver.computeSenderCount(trace)
+            : requestedClientCount;
+    RegistrationCommand.requireAtLeast("--clients", clientCount, 1);
+    // The files are opened first, so that an unwritable path fails before any event is sent.
+    try (ClusterLoad load = ClusterLoad.connect(descriptor, clientCount);
+        OutputStream history = historyFile == null ? null : OutputFiles.createStream(historyFile);
+        OutputStream summaryJson =
+            summaryFile == null ? null : OutputFiles.createStream(summaryFile)) {
+      Recording recording =
+          load.run(
+              trace,
+              (client, index) ->
+                  trace.submitRequest(
+                      isExclusive ? client.withExclusiveAdmission() : client, index),
+              Duration.ofSeconds(resolveTimeoutSeconds),
+              err);
+      if (history != null) {
+        HistoryWriter.writeHistory(history, trace, recording);
+      }
+      Summary summary = Summary.of(recording);
+      summary.printTo(out);
+      if (summaryJson != null) {
+        summaryJson.write(summary.toJson().getBytes(StandardCharsets.UTF_8));
+      }
+      return reportUnresolved(recording);
+    }
+  }
+
+  private int reportUnresolved(Recording recording) {
+    if (recording.getUnresolvedCount() == 0) {
+      return ExitCode.OK;
+    }
+    err.printf(
+        "error: %,d outcomes were still unknown after %d s%n",
+        recording.getUnresolvedCount(), resolveTimeoutSeconds);
+    return ExitCode.SOFTWARE;
+  }
+}

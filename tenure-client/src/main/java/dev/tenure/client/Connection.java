@@ -1,0 +1,28 @@
+package dev.tenure.client;
+
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.request.RequestId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Carries a {@link TenureClient}'s encoded requests to a cluster, over sockets or in a simulation.
+ */
+public interface Connection {
+  /** Submits an event, and calls {@code callback} exactly once. */
+  void submit(Submission submission, Consumer<Completion> callback);
+
+  /** Looks up the outcome of a request, and calls {@code callback} exactly once. */
+  void lookUpOutcome(RequestId id, Consumer<Completion> callback);
+
+  /** Throws {@link IllegalStateException} if the current thread must not call {@link #await}. */
+  default void requireBlockingAllowed() {}
+
+  /** Blocks until {@code future} is complete. A simulation overrides this to advance its clock. */
+  default <T> T await(CompletableFuture<T> future) {
+    return future.join();
+  }
+
+  void close();
+}

@@ -1,0 +1,94 @@
+package dev.tenure.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a request.
+ *
+ * @param <R> the result type of the event's method
+ */
+public sealed interface Outcome<R extends @Nullable Object> {
+  /**
+   * Returns the result of a committed event, or throws the exception that rejected it, checked or
+   * not.
+   *
+   * @throws RefusedException if the event was refused
+   * @throws UnknownOutcomeException if the outcome is unknown
+   */
+  R getOrThrow();
+
+  /**
+   * The event took effect exactly once, and is durable.
+   *
+   * @param shardCount how many shards the event touched, or 0 if the outcome was read from the log
+   */
+  record Committed<R extends @Nullable Object>(R result, int shardCount) implements Outcome<R> {
+    @Override
+    public R getOrThrow() {
+      return result;
+    }
+  }
+
+  /**
+   * The application threw {@code exception} on a consistent state, and the event changed nothing.
+   *
+   * @param shardCount as for {@link Committed}
+   */
+  record Rejected<R extends @Nullable Object>(Throwable exception, int shardCount)
+      implements Outcome<R> {
+    @Override
+    public R getOrThrow() {
+      // The caller's stack is of more use than that of the thread which decoded the exception.
+      throw Rejected.<RuntimeException>throwUnchecked(exception.fillInStackTrace());
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Throwable> RuntimeException throwUnchecked(Throwable exception)
+        throws E {
+      throw (E) exception;
+    }
+  }
+
+  /** The event has not taken effect and never will, so it is safe to submit it again. */
+  record Refused<R extends @Nullable Object>(String reason) implements Outcome<R> {
+    @Override
+    public R getOrThrow() {
+      throw new RefusedException(reason);
+    }
+  }
+
+  /**
+   * Contact was lost while the event was in flight. It may have taken effect, or may still, so
+   * resolve it with {@link TenureClient#lookUpOutcome(Unknown)} before submitting it again.
+   */
+  final class Unknown<R extends @Nullable Object> implements Outcome<R> {
+    private final String requestId;
+    private final String reason;
+    final OutcomeDecoder<R> decoder;
+
+    Unknown(String requestId, String reason, OutcomeDecoder<R> decoder) {
+      this.requestId = requestId;
+      this.reason = reason;
+      this.decoder = decoder;
+    }
+
+    /** Returns the id by which any client of the cluster can look the request up. */
+    public String requestId() {
+      return requestId;
+    }
+
+    public String reason() {
+      return reason;
+    }
+
+    @Override
+    public R getOrThrow() {
+      throw new UnknownOutcomeException(requestId, reason);
+    }
+
+    @Override
+    public String toString() {
+      return "Unknown[requestId=" + requestId + ", reason=" + reason + "]";
+    }
+  }
+}

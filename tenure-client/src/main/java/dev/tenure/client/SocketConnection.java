@@ -1,0 +1,156 @@
+package dev.tenure.client;
+
+import dev.tenure.core.client.ClientProtocol;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.Role;
+import dev.tenure.transport.TcpNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link ClientProtocol} on its own event loop, over TCP. Thread-safe. */
+final class SocketConnection implements Connection {
+  private static final int CONNECT_TIMEOUT_SECONDS = 10;
+
+  private final EventLoop loop = new EventLoop("tenure-client", this::handleLoopFailure);
+
+  /** Complete by the time that {@link #open} returns. */
+  private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
+
+  // Guarded by this, so that no request is queued behind the task that closes the protocol.
+  private boolean isClosed;
+  private @Nullable Throwable loopFailure;
+
+  private SocketConnection() {}
+
+  static SocketConnection open(Path descriptorFile) throws IOException {
+    ClusterDescriptor descriptor;
+    Credentials credentials;
+    try {
+      descriptor = ClusterDescriptor.read(descriptorFile);
+      credentials = descriptor.loadCredentials(Role.CLIENT);
+    } catch (UncheckedIOException | IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    SocketConnection connection = new SocketConnection();
+    connection.loop.execute(
+        () -> connection.connectToSeeds(descriptor.getAddresses(), credentials));
+    try {
+      connection.protocol.join();
+      return connection;
+    } catch (CompletionException e) {
+      connection.loop.close();
+      throw new IOException(
+          "cannot connect to the cluster of "
+              + descriptorFile
+              + ": "
+              + connection.protocol.exceptionNow().getMessage(),
+          e);
+    }
+  }
+
+  @Override
+  public void submit(Submission submission, Consumer<Completion> callback) {
+    executeIfOpen(() -> protocol.resultNow().submit(submission, callback));
+  }
+
+  @Override
+  public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+    executeIfOpen(() -> protocol.resultNow().lookUpOutcome(id, callback));
+  }
+
+  @Override
+  public void requireBlockingAllowed() {
+    if (loop.isCurrentThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's own thread would deadlock; use submit, or an ...Async stage of the future");
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!markClosed(null)) {
+      return;
+    }
+    CompletableFuture<Void> closed =
+        CompletableFuture.runAsync(() -> protocol.resultNow().close(), loop::execute)
+            // A second task, so that the refusals which the protocol has queued are delivered
+            // first.
+            .thenRunAsync(loop::close, loop::execute);
+    if (!loop.isCurrentThread()) {
+      closed.join();
+    }
+  }
+
+  private void connectToSeeds(List<Address> seeds, Credentials credentials) {
+    // Session ids must not collide among all clients that ever connect.
+    RandomGenerator random = new SecureRandom();
+    Counters counters = new Counters();
+    TcpNetwork network = TcpNetwork.createForClient(loop, credentials, counters);
+    network.setRejectionListener(
+        (node, reason) -> failToConnect("the handshake with " + node + " failed: " + reason));
+    var timeout =
+        loop.schedule(
+            TimeUnit.SECONDS.toNanos(CONNECT_TIMEOUT_SECONDS),
+            () ->
+                failToConnect(
+                    "none of its "
+                        + seeds.size()
+                        + " nodes answered within "
+                        + CONNECT_TIMEOUT_SECONDS
+                        + " s"));
+    ClusterRouter router = ClusterRouter.connectToSeeds(loop, network, random, seeds);
+    router.runWhenReady(() -> {
+      timeout.cancel();
+      ClientProtocol created =
+          new ClientProtocol(
+              loop, network, random, counters, router, router.getMap().getShardCount());
+      created.probeShards(() -> protocol.complete(created));
+    });
+  }
+
+  private void failToConnect(String reason) {
+    protocol.completeExceptionally(new ConnectException(reason));
+  }
+
+  private synchronized void executeIfOpen(Runnable task) {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed", loopFailure);
+    }
+    loop.execute(task);
+  }
+
+  /** Returns whether the connection was open. */
+  private synchronized boolean markClosed(@Nullable Throwable failure) {
+    if (isClosed) {
+      return false;
+    }
+    isClosed = true;
+    loopFailure = failure;
+    return true;
+  }
+
+  private void handleLoopFailure(Throwable failure) {
+    markClosed(failure);
+    protocol.completeExceptionally(failure);
+    var _ = protocol.thenAccept(ClientProtocol::close);
+    loop.close();
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tenure.core.client;
+
+import static dev.tenure.core.client.Completion.Status.COMMITTED;
+import static dev.tenure.core.client.Completion.Status.REFUSED;
+import static dev.tenure.core.client.Completion.Status.REJECTED;
+import static dev.tenure.core.client.Completion.Status.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.Request.Kind;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClientProtocolTest {
+  private static final int SHARD_COUNT = 8;
+  private static final ContextKey CONTEXT = new ContextKey(1000, "context");
+  private static final int SHARD = CONTEXT.getHashShard(SHARD_COUNT);
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final ClientProtocol client =
+      new ClientProtocol(
+          cluster, cluster, new SplittableRandom(1), new Counters(), cluster, SHARD_COUNT);
+  private final List<Completion> completions = new ArrayList<>();
+
+  @Test
+  void unloggedAnswerToTheOnlyCopyIsFinal() {
+    submitEvent();
+    assertThat(cluster.getRequest(0).kind()).isEqualTo(Kind.ONLY_COPY);
+    cluster.replyUnlogged(0, Reply.Status.REJECTED);
+    assertStatuses(REJECTED);
+    cluster.advanceMs(100);
+    assertThat(cluster.hasScheduledTasks()).isFalse();
+  }
+
+  @Test
+  void unloggedRefusalOfARetryIsIgnoredWhileTheFirstCopyIsLive() {
+    submitEvent();
+    cluster.advanceMs(600);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    assertStatuses();
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void unloggedRejectionOfTheFirstCopyIsIgnoredWhileARetryIsLive() {
+    submitEvent();
+    Address newLeader = cluster.changeLeader(SHARD);
+    assertThat(cluster.sent.get(1).destination()).isEqualTo(newLeader);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    assertThat(cluster.getRequest(1).id()).isEqualTo(cluster.getRequest(0).id());
+    cluster.replyUnlogged(0, Reply.Status.REJECTED);
+    assertStatuses();
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void copyThatWasNotAdmittedIsResentAsTheOnlyCopy() {
+    submitEvent();
+    cluster.replyUnlogged(0, Reply.Status.NOT_LEADER);
+    assertThat(cluster.suspicionCount).isPositive();
+    cluster.advanceMs(50);
+    assertThat(cluster.sent).hasSize(2);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.ONLY_COPY);
+  }
+
+  @Test
+  void silentLeaderIsSuspectedAfter100Milliseconds() {
+    submitEvent();
+    cluster.isAnsweringProbes = false;
+    cluster.advanceMs(90);
+    assertThat(cluster.suspicionCount).isZero();
+    cluster.advanceMs(30);
+    assertThat(cluster.suspicionCount).isPositive();
+  }
+
+  @Test
+  void slowRequestIsResentWithBackoffAndEndsAsUnknown() {
+    submitEvent();
+    cluster.advanceMs(490);
+    assertThat(cluster.sent).hasSize(1);
+    cluster.advanceMs(9_000);
+    assertThat(cluster.sent)
+        .extracting(copy -> copy.request().timeoutMs())
+        .containsExactly(8_000, 7_500, 6_500, 4_500, 2_500, 500);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void requestAfterContactIsLostIsHeldAndThenRefused() {
+    submitEvent();
+    cluster.isAnsweringProbes = false;
+    cluster.advanceMs(500);
+    submitEvent();
+    cluster.advanceMs(9_000);
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(REFUSED, UNKNOWN);
+    assertThat(completions.getFirst().getReason()).startsWith("no majority");
+  }
+
+  @Test
+  void heldRequestIsSentWithAFreshEpochWhenContactReturns() {
+    submitEvent();
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    cluster.advanceMs(600_000);
+    cluster.epoch = 99;
+    cluster.isAnsweringProbes = false;
+    submitEvent();
+    cluster.advanceMs(3_000);
+    assertThat(cluster.sent).hasSize(1);
+    cluster.isAnsweringProbes = true;
+    cluster.advanceMs(120);
+    assertThat(cluster.getRequest(1).id().epoch()).isEqualTo(99);
+  }
+
+  @Test
+  void acknowledgmentStopsAtTheOldestPendingRequest() {
+    submitEvent();
+    submitEvent();
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    submitEvent();
+    assertThat(cluster.getRequest(2).acknowledgedBelow())
+        .isEqualTo(cluster.getRequest(0).id().sequence());
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    submitEvent();
+    assertThat(cluster.getRequest(3).acknowledgedBelow())
+        .isEqualTo(cluster.getRequest(2).id().sequence());
+  }
+
+  @Test
+  void unknownOutcomeIsNeverAcknowledgedAndCanBeLookedUp() {
+    submitEvent();
+    cluster.advanceMs(9_500);
+    RequestId id = completions.getFirst().id();
+    cluster.sent.clear();
+
+    submitEvent();
+    assertThat(cluster.getRequest(0).id().session()).isNotEqualTo(id.session());
+    client.lookUpOutcome(id, completions::add);
+    assertThat(cluster.getRequest(1))
+        .extracting(Request::kind, Request::id, Request::acknowledgedBelow)
+        .containsExactly(Kind.LOOK_UP, id, 0L);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    assertStatuses(UNKNOWN);
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    assertStatuses(UNKNOWN, COMMITTED);
+  }
+
+  @Test
+  void expiredOrForeignRequestIdStaysUnknown() {
+    client.lookUpOutcome(new RequestId(SHARD, new UUID(1, 2), 3, 1), completions::add);
+    client.lookUpOutcome(new RequestId(SHARD_COUNT, new UUID(1, 2), 3, 1), completions::add);
+    cluster.advanceMs(0);
+    cluster.replyUnlogged(0, Reply.Status.EXPIRED);
+    assertStatuses(UNKNOWN, UNKNOWN);
+  }
+
+  @Test
+  void submissionsWithOneIdempotencyKeyAreOneRequest() {
+    submitKeyedEvent("key");
+    submitKeyedEvent("key");
+    assertThat(cluster.sent).hasSize(1);
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED, COMMITTED);
+    submitKeyedEvent("key");
+    submitKeyedEvent("other key");
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    assertThat(cluster.getRequest(1).id())
+        .isEqualTo(cluster.getRequest(0).id())
+        .isNotEqualTo(cluster.getRequest(2).id());
+  }
+
+  @Test
+  void requestWithAnIdempotencyKeyIsNeverRefusedByTheClient() {
+    cluster.isAnsweringProbes = false;
+    submitKeyedEvent("another client may have sent this");
+    cluster.advanceMs(9_500);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void homeShardHintRoutesLaterRequests() {
+    int homeShard = (SHARD + 1) % SHARD_COUNT;
+    submitEvent();
+    cluster.deliverReply(cluster.sent.getFirst(), Reply.Status.COMMITTED, true, homeShard);
+    submitEvent();
+    assertThat(cluster.sent)
+        .extracting(copy -> copy.request().id().shard())
+        .containsExactly(SHARD, homeShard);
+  }
+
+  @Test
+  void requestsBeyondTheLimitsAreRefusedWithoutSending() {
+    client.submit(
+        new Submission(CONTEXT, new byte[Request.MAX_PAYLOAD_BYTES + 1], false, null),
+        completions::add);
+    for (int count = 0; count <= ClientProtocol.MAX_PENDING_COUNT_PER_SHARD; count++) {
+      submitEvent();
+    }
+    assertThat(cluster.sent).hasSize(ClientProtocol.MAX_PENDING_COUNT_PER_SHARD);
+    assertStatuses(REFUSED, REFUSED);
+    assertThat(completions.get(0).getReason()).startsWith("too large");
+    assertThat(completions.get(1).getReason()).startsWith("overloaded");
+  }
+
+  @Test
+  void closingCompletesSentRequestsAsUnknownAndRefusesLaterOnes() {
+    submitEvent();
+    client.close();
+    submitEvent();
+    assertStatuses(UNKNOWN, REFUSED);
+  }
+
+  private void submitEvent() {
+    submitKeyedEvent(null);
+  }
+
+  private void submitKeyedEvent(String idempotencyKey) {
+    client.submit(new Submission(CONTEXT, new byte[] {1}, false, idempotencyKey), completions::add);
+    cluster.advanceMs(0);
+  }
+
+  private void assertStatuses(Completion.Status... expected) {
+    assertThat(completions).extracting(Completion::status).containsExactly(expected);
+  }
+}

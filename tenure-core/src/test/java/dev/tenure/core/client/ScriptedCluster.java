@@ -1,0 +1,154 @@
+package dev.tenure.core.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.routing.ShardRouter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntConsumer;
+
+/** Everything around one client, in virtual time. It answers probes; tests answer the requests. */
+final class ScriptedCluster implements Scheduler, Network, ShardRouter {
+  record Sent(Address destination, Request request) {}
+
+  private record Task(long dueNs, long order, Runnable action) {}
+
+  /** The requests other than probes, in the order in which they were sent. */
+  final List<Sent> sent = new ArrayList<>();
+
+  boolean isAnsweringProbes = true;
+  long epoch = 7;
+  int suspicionCount;
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::order));
+  private Address leader = new Address("node", 1);
+  private Handler handler;
+  private IntConsumer leaderListener;
+  private long nowNs = -123_456_789;
+  private long taskCount;
+
+  void advanceMs(long durationMs) {
+    long endNs = nowNs + MILLISECONDS.toNanos(durationMs);
+    while (!tasks.isEmpty() && tasks.peek().dueNs() <= endNs) {
+      Task task = tasks.remove();
+      nowNs = task.dueNs();
+      task.action().run();
+    }
+    nowNs = endNs;
+  }
+
+  boolean hasScheduledTasks() {
+    return !tasks.isEmpty();
+  }
+
+  Request getRequest(int index) {
+    return sent.get(index).request();
+  }
+
+  void replyLogged(int index, Reply.Status status) {
+    deliverReply(sent.get(index), status, true, -1);
+  }
+
+  void replyUnlogged(int index, Reply.Status status) {
+    deliverReply(sent.get(index), status, false, -1);
+  }
+
+  void deliverReply(Sent copy, Reply.Status status, boolean isLogged, int homeShard) {
+    ByteWriter writer = new ByteWriter();
+    long replyEpoch = status == Reply.Status.NOT_LEADER ? 0 : epoch;
+    new Reply(
+            status,
+            copy.request().id(),
+            copy.request().copy(),
+            isLogged,
+            replyEpoch,
+            1,
+            homeShard,
+            new byte[0])
+        .writeTo(writer);
+    handler.handleMessage(copy.destination(), new ByteReader(writer.toByteArray()));
+  }
+
+  /** Moves every shard to another node, and reports the change for {@code shard}. */
+  Address changeLeader(int shard) {
+    leader = new Address("node", leader.port() + 1);
+    leaderListener.accept(shard);
+    advanceMs(0);
+    return leader;
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    Sent copy = new Sent(destination, (Request) message);
+    if (copy.request().kind() != Request.Kind.PROBE) {
+      sent.add(copy);
+    } else if (isAnsweringProbes) {
+      execute(() -> deliverReply(copy, Reply.Status.READY, false, -1));
+    }
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return new Address("client", 0);
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    this.handler = handler;
+  }
+
+  @Override
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    throw new AssertionError("the client must not depend on the wall clock");
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNs, Runnable action) {
+    Task task = new Task(nowNs + delayNs, taskCount++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    execute(task);
+  }
+
+  @Override
+  public Address getLeader(int shard) {
+    return leader;
+  }
+
+  @Override
+  public void suspectLeader(int shard) {
+    suspicionCount++;
+  }
+
+  @Override
+  public void addLeaderListener(IntConsumer listener) {
+    leaderListener = listener;
+  }
+}

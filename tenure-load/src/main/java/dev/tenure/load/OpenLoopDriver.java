@@ -1,0 +1,155 @@
+package dev.tenure.load;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tenure.client.Outcome;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each request of a workload when it is due, whether or not earlier ones have been answered,
+ * and records what happens. Latency runs from the scheduled time, so the driver's own delays count.
+ *
+ * <p>Each sender has a thread and an equal share of the requests. It wakes at most once per
+ * <em>send interval</em> and sends all that are due, so that requests to one node share a system
+ * call.
+ */
+public final class OpenLoopDriver {
+  static final long SECOND_US = 1_000_000;
+
+  private static final long START_DELAY_US = 50_000;
+  private static final int REQUESTS_PER_SECOND_PER_SENDER = Integer.getInteger("r", 100_000);
+  private static final long MAX_SEND_INTERVAL_US = 1_000;
+
+  /**
+   * The rate at which the send interval, which is proportional to the rate, reaches its maximum.
+   */
+  private static final double FULL_BATCHING_REQUESTS_PER_SECOND = 200_000;
+
+  private final Workload workload;
+  private final Recording recording;
+  private final ProgressDisplay progress;
+  private final CountDownLatch pendingRequests;
+  private final long sendIntervalUs;
+  private final long zeroNs;
+
+  private volatile @Nullable Throwable failure;
+
+  private OpenLoopDriver(Workload workload, PrintWriter progressOutput) {
+    this.workload = workload;
+    this.recording = new Recording(workload);
+    this.progress = new ProgressDisplay(progressOutput, workload.getRequestCount());
+    this.pendingRequests = new CountDownLatch(workload.getRequestCount());
+    this.sendIntervalUs =
+        (long)
+            (MAX_SEND_INTERVAL_US
+                * Math.min(1, computeMeanRate(workload) / FULL_BATCHING_REQUESTS_PER_SECOND));
+    // Collect what loading the workload left behind now, and not during the run.
+    System.gc();
+    long startUs = workload.getRequestCount() == 0 ? 0 : Math.min(0, workload.getScheduledUs(0));
+    this.zeroNs = System.nanoTime() + MICROSECONDS.toNanos(START_DELAY_US - startUs);
+  }
+
+  /**
+   * Returns how many senders, each with a client of its own, the rate of {@code workload} needs.
+   */
+  public static int computeSenderCount(Workload workload) {
+    return Math.clamp(
+        Math.round(computeMeanRate(workload) / REQUESTS_PER_SECOND_PER_SENDER),
+        1,
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Runs {@code workload} until every request has an outcome, and prints a line each second. */
+  public static Recording run(
+      Workload workload, List<RequestSender> senders, PrintWriter progressOutput)
+      throws InterruptedException {
+    if (senders.isEmpty()) {
+      throw new IllegalArgumentException("senders must not be empty");
+    }
+    OpenLoopDriver driver = new OpenLoopDriver(workload, progressOutput);
+    for (int index = 0; index < senders.size(); index++) {
+      driver.startSender(senders.get(index), index, senders.size());
+    }
+    driver.awaitCompletion();
+    return driver.recording;
+  }
+
+  private static double computeMeanRate(Workload workload) {
+    int requestCount = workload.getRequestCount();
+    long durationUs =
+        requestCount == 0
+            ? 0
+            : workload.getScheduledUs(requestCount - 1) - workload.getScheduledUs(0);
+    return (double) requestCount * SECOND_US / Math.max(SECOND_US, durationUs);
+  }
+
+  private void startSender(RequestSender sender, int firstIndex, int stride) {
+    Thread.ofPlatform()
+        .name("load-sender-" + firstIndex)
+        .daemon()
+        .uncaughtExceptionHandler((_, exception) -> failure = exception)
+        .start(() -> sendRequests(sender, firstIndex, stride));
+  }
+
+  private void sendRequests(RequestSender sender, int firstIndex, int stride) {
+    long wakeUs = getNowUs();
+    for (int index = firstIndex;
+        index < workload.getRequestCount() && failure == null;
+        index += stride) {
+      long scheduledUs = workload.getScheduledUs(index);
+      if (scheduledUs > wakeUs) {
+        wakeUs = sleepUntil(Math.max(scheduledUs, wakeUs + sendIntervalUs));
+      }
+      sendRequest(sender, index);
+    }
+  }
+
+  private void sendRequest(RequestSender sender, int index) {
+    recording.recordSend(index, getNowUs());
+    var _ =
+        sender
+            .sendRequest(index)
+            .thenAccept(outcome -> handleOutcome(index, outcome))
+            .exceptionally(exception -> {
+              failure = exception;
+              return null;
+            });
+  }
+
+  private void handleOutcome(int index, Outcome<?> outcome) {
+    long nowUs = getNowUs();
+    recording.recordCompletion(index, nowUs, outcome);
+    progress.recordCompletion(
+        recording.getReportedKind(index), nowUs - workload.getScheduledUs(index));
+    pendingRequests.countDown();
+  }
+
+  private void awaitCompletion() throws InterruptedException {
+    long second = Math.floorDiv(getNowUs() + START_DELAY_US, SECOND_US) + 1;
+    while (!pendingRequests.await(second * SECOND_US - getNowUs(), MICROSECONDS)) {
+      if (failure != null) {
+        throw new IllegalStateException("a request could not be sent or decoded", failure);
+      }
+      progress.printLine(second++);
+    }
+  }
+
+  /** Returns the time of waking, which is not before {@code timeUs}. */
+  private long sleepUntil(long timeUs) {
+    long nowUs = getNowUs();
+    while (nowUs < timeUs) {
+      LockSupport.parkNanos(MICROSECONDS.toNanos(timeUs - nowUs));
+      nowUs = getNowUs();
+    }
+    return nowUs;
+  }
+
+  private long getNowUs() {
+    return Math.floorDiv(System.nanoTime() - zeroNs, NANOSECONDS.convert(1, MICROSECONDS));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tenure.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times and outcome of every request of a run, on the workload's clock.
+ *
+ * <p>The arrays are allocated before the run, and equal reasons share one string, so that recording
+ * creates almost nothing that survives a garbage collection. Each index is written by one thread at
+ * a time, and is read only after the run.
+ */
+public final class Recording {
+  private static final OutcomeKind[] KINDS = OutcomeKind.values();
+  private static final int MAX_CONCURRENT_LOOK_UPS = 2048;
+  private static final Duration LOOK_UP_INTERVAL = Duration.ofMillis(200);
+
+  private final Workload workload;
+  private final long[] sentUs;
+  private final long[] completedUs;
+  private final byte[] reportedKinds;
+  private final byte[] resolvedKinds;
+  private final int[] shardCounts;
+  private final @Nullable Object[] resultsOrReasons;
+  private final Map<String, String> distinctReasons = new ConcurrentHashMap<>();
+  private final Map<Integer, Outcome.Unknown<?>> unresolved = new ConcurrentHashMap<>();
+
+  Recording(Workload workload) {
+    int requestCount = workload.getRequestCount();
+    this.workload = workload;
+    this.sentUs = new long[requestCount];
+    this.completedUs = new long[requestCount];
+    this.reportedKinds = new byte[requestCount];
+    this.resolvedKinds = new byte[requestCount];
+    this.shardCounts = new int[requestCount];
+    this.resultsOrReasons = new Object[requestCount];
+  }
+
+  public long getSentUs(int index) {
+    return sentUs[index];
+  }
+
+  public long getCompletedUs(int index) {
+    return completedUs[index];
+  }
+
+  /** Returns the outcome that the client reported at {@link #getCompletedUs}. */
+  public OutcomeKind getReportedKind(int index) {
+    return KINDS[reportedKinds[index]];
+  }
+
+  /** Returns the outcome after look-ups. The result and the reason belong to this one. */
+  public OutcomeKind getResolvedKind(int index) {
+    return KINDS[resolvedKinds[index]];
+  }
+
+  /** Returns the result of a request that committed. */
+  public @Nullable Object getResult(int index) {
+    return resultsOrReasons[index];
+  }
+
+  /** Returns the reason of a request that did not commit. */
+  public String getReason(int index) {
+    return (String) requireNonNull(resultsOrReasons[index]);
+  }
+
+  public int getUnresolvedCount() {
+    return unresolved.size();
+  }
+
+  /** Looks up the unknown outcomes repeatedly, until none is left or {@code timeout} has passed. */
+  public void resolveUnknownOutcomes(TenureClient client, Duration timeout)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (!unresolved.isEmpty() && System.nanoTime() - deadlineNs < 0) {
+      Map.copyOf(unresolved).entrySet().stream()
+          .gather(Gatherers.windowFixed(MAX_CONCURRENT_LOOK_UPS))
+          .takeWhile(_ -> System.nanoTime() - deadlineNs < 0)
+          .forEach(batch -> lookUpOutcomes(client, batch));
+      Thread.sleep(LOOK_UP_INTERVAL);
+    }
+  }
+
+  Workload getWorkload() {
+    return workload;
+  }
+
+  int getShardCount(int index) {
+    return shardCounts[index];
+  }
+
+  void recordSend(int index, long nowUs) {
+    sentUs[index] = nowUs;
+  }
+
+  void recordCompletion(int index, long nowUs, Outcome<?> outcome) {
+    completedUs[index] = nowUs;
+    recordOutcome(index, outcome);
+    reportedKinds[index] = resolvedKinds[index];
+  }
+
+  private void lookUpOutcomes(
+      TenureClient client, List<Map.Entry<Integer, Outcome.Unknown<?>>> batch) {
+    List<CompletableFuture<Void>> lookUps =
+        batch.stream()
+            .map(entry ->
+                client
+                    .lookUpOutcome(entry.getValue())
+                    .thenAccept(outcome -> {
+                      unresolved.remove(entry.getKey());
+                      recordOutcome(entry.getKey(), outcome);
+                    }))
+            .toList();
+    lookUps.forEach(CompletableFuture::join);
+  }
+
+  private void recordOutcome(int index, Outcome<?> outcome) {
+    resolvedKinds[index] = (byte) OutcomeKind.of(outcome).ordinal();
+    switch (outcome) {
+      case Outcome.Committed<?> committed -> {
+        shardCounts[index] = committed.shardCount();
+        resultsOrReasons[index] = committed.result();
+      }
+      case Outcome.Rejected<?> rejected -> {
+        shardCounts[index] = rejected.shardCount();
+        recordReason(index, workload.describeRejection(rejected.exception()));
+      }
+      case Outcome.Refused<?> refused -> recordReason(index, refused.reason());
+      case Outcome.Unknown<?> unknown -> {
+        recordReason(index, unknown.reason());
+        unresolved.put(index, unknown);
+      }
+    }
+  }
+
+  private void recordReason(int index, String reason) {
+    resultsOrReasons[index] = distinctReasons.computeIfAbsent(reason, same -> same);
+  }
+}
