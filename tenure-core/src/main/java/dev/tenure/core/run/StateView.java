@@ -46,4 +46,11 @@ public interface StateView {
 
   /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
   void prefetchContext(ContextKey context);
+
+  /**
+   * Returns whether the event has ended. A long run polls this, and then aborts with any result.
+   */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

@@ -1,6 +1,8 @@
 package dev.tenure.core.unit;
 
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's claims on one context at one shard.
@@ -10,4 +12,20 @@ import java.util.List;
  *     may overlap anything. Except in a system context, the first is on the header, with an exact
  *     or absent guard
  */
-public record ContextClaims(int shard, ContextKey context, long level, List<Claim> claims) {}
+public record ContextClaims(int shard, ContextKey context, long level, List<Claim> claims) {
+  public boolean hasEffect() {
+    for (Claim claim : claims) {
+      if (claim.hasEffect()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a claim that starts at {@code key}, or null if there is none. */
+  public @Nullable Claim findClaim(byte[] key) {
+    int index =
+        Collections.binarySearch(claims, new Claim(key, Guard.ANY, Effect.NONE), Claim.KEY_ORDER);
+    return index < 0 ? null : claims.get(index);
+  }
+}

@@ -3,6 +3,7 @@ package dev.tenure.core.unit;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * The keys of a context's units. Keys sort as unsigned bytes, and the first byte is the kind.
@@ -15,11 +16,13 @@ public final class UnitKeys {
   /** The lower bound of all keys. */
   public static final byte[] MIN = {};
 
+  /** The exclusive upper bound of all keys. */
+  public static final byte[] MAX = {(byte) 0xFF};
+
+  public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+
   /** The {@link Header}. It sorts first, so access to a context starts with its level. */
   public static final byte[] HEADER = {0};
-
-  /** Never stored. An exclusively admitted event holds this unit of its dominator. */
-  public static final byte[] ADMISSION = {1};
 
   /** The prefix of the units that dominator maintenance keeps. */
   public static final byte[] DOMINANCE = {2};

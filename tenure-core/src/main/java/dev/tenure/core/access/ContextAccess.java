@@ -1,0 +1,210 @@
+package dev.tenure.core.access;
+
+import dev.tenure.core.unit.AccessMode;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The holders of one context's units, and the queue of requests that wait for any of them. */
+final class ContextAccess {
+  /** A holder is presumed stalled after this long. */
+  private static final long STALL_TIMEOUT_NS = 30_000_000;
+
+  private static final long REPORT_INTERVAL_NS = 10_000_000;
+
+  final ContextKey context;
+
+  /** Exclusively admitted events by rank, then the others in order of arrival. */
+  final List<ContextRequest> waiters = new ArrayList<>();
+
+  private final AccessTable table;
+  private final TreeMap<byte[], UnitAccess> units = new TreeMap<>(UnitKeys.ORDER);
+  private final List<Hold> rangeHolds = new ArrayList<>();
+  private final List<ContextRequest> rankedHolders = new ArrayList<>();
+
+  ContextAccess(AccessTable table, ContextKey context) {
+    this.table = table;
+    this.context = context;
+  }
+
+  boolean isUnused() {
+    return units.isEmpty() && rangeHolds.isEmpty() && waiters.isEmpty();
+  }
+
+  boolean isHeld(byte[] key) {
+    return units.containsKey(key);
+  }
+
+  /** Decides whether {@code request} can be granted, and records in it why it has to wait. */
+  Verdict evaluateRequest(ContextRequest request, long nowNs) {
+    if (request.blocker != null && request.blocker.isBlockingQueue()) {
+      return Verdict.WAIT;
+    }
+    // A request that assumed another level would wait, or hold, at the wrong position in the order.
+    if (!GuardValidator.isHeaderValid(table.store, request.claims)) {
+      return Verdict.TURN_BACK;
+    }
+    request.isStalled = false;
+    request.blocker = request.isRetained ? null : findBlockingWaiter(request);
+    request.contendedKey = request.blocker == null ? null : request.blocker.contendedKey;
+    if (request.blocker != null) {
+      return Verdict.WAIT;
+    }
+    Verdict verdict = Verdict.GRANT;
+    if (!units.isEmpty() || !rangeHolds.isEmpty()) {
+      for (Claim claim : request.claims.claims()) {
+        Verdict next =
+            claim.guard() instanceof Guard.Range range
+                ? evaluateRange(request, claim.key(), range.end(), nowNs)
+                : evaluateUnit(request, claim, nowNs);
+        verdict = next.compareTo(verdict) > 0 ? next : verdict;
+      }
+    }
+    return verdict;
+  }
+
+  /**
+   * Returns whether another request here has at least the rank of {@code request}, and is not
+   * shared.
+   */
+  boolean isOutranked(ContextRequest request) {
+    for (ContextRequest holder : rankedHolders) {
+      if (holder.demand.rank() >= request.demand.rank()) {
+        return true;
+      }
+    }
+    ContextRequest first = waiters.getFirst();
+    return first != request && first.demand.rank() != Demand.SHARED_RANK;
+  }
+
+  void addWaiter(ContextRequest request) {
+    int index = waiters.size();
+    while (index > 0 && !waiters.get(index - 1).isQueuedBefore(request)) {
+      index--;
+    }
+    waiters.add(index, request);
+  }
+
+  void addHolds(ContextRequest request) {
+    for (Claim claim : request.claims.claims()) {
+      Hold hold;
+      if (claim.guard() instanceof Guard.Range) {
+        hold = new Hold(request, claim, null);
+        rangeHolds.add(hold);
+      } else {
+        UnitAccess unit =
+            units.computeIfAbsent(
+                claim.key(), _ -> new UnitAccess(request.demand.getMode(claim), request.sinceNs));
+        hold = new Hold(request, claim, unit);
+        unit.addHold(hold);
+      }
+      request.holds.add(hold);
+    }
+    if (request.demand.rank() != Demand.SHARED_RANK) {
+      rankedHolders.add(request);
+    }
+  }
+
+  void removeHolds(ContextRequest request) {
+    for (Hold hold : request.holds) {
+      if (hold.unit != null) {
+        hold.unit.removeHold(hold);
+        if (hold.unit.getOldestHold() == null) {
+          units.remove(hold.claim.key());
+        }
+      }
+    }
+    if (!rangeHolds.isEmpty()) {
+      rangeHolds.removeIf(hold -> hold.request == request);
+    }
+    rankedHolders.remove(request);
+  }
+
+  private @Nullable ContextRequest findBlockingWaiter(ContextRequest request) {
+    for (int index = waiters.size() - 1; index >= 0; index--) {
+      ContextRequest waiter = waiters.get(index);
+      if (waiter.isBlockingQueue()
+          && waiter.isQueuedBefore(request)
+          && waiter.conflictsWith(request)) {
+        return waiter;
+      }
+    }
+    return null;
+  }
+
+  private Verdict evaluateUnit(ContextRequest request, Claim claim, long nowNs) {
+    AccessMode mode = request.demand.getMode(claim);
+    Verdict verdict = Verdict.GRANT;
+    UnitAccess unit = units.get(claim.key());
+    if (unit != null && (mode != AccessMode.SHARED || unit.mode != AccessMode.SHARED)) {
+      verdict =
+          mode == AccessMode.ESCROW && unit.mode == AccessMode.ESCROW
+              ? unit.evaluateEscrow(
+                  claim, CounterCodec.decode(table.store.getValue(context, claim.key())))
+              : Verdict.WAIT;
+      if (verdict == Verdict.WAIT) {
+        findStalledHolders(request, unit, nowNs);
+        if (mode != AccessMode.SHARED && unit.mode != AccessMode.SHARED) {
+          request.contendedKey = claim.key();
+        }
+      }
+    }
+    if (verdict != Verdict.TURN_BACK && claim.hasEffect()) {
+      for (Hold hold : rangeHolds) {
+        if (UnitKeys.compare(hold.claim.key(), claim.key()) <= 0
+            && UnitKeys.compare(claim.key(), ((Guard.Range) hold.claim.guard()).end()) < 0) {
+          verdict = Verdict.WAIT;
+          if (isStalled(hold, request, nowNs)) {
+            request.isStalled = true;
+            table.reportStalledHolder(hold.request.acquisition);
+          }
+        }
+      }
+    }
+    return verdict;
+  }
+
+  private Verdict evaluateRange(ContextRequest request, byte[] from, byte[] to, long nowNs) {
+    Verdict verdict = Verdict.GRANT;
+    if (UnitKeys.compare(from, to) < 0) {
+      for (UnitAccess unit : units.subMap(from, to).values()) {
+        if (unit.mode != AccessMode.SHARED) {
+          verdict = Verdict.WAIT;
+          findStalledHolders(request, unit, nowNs);
+        }
+      }
+    }
+    return verdict;
+  }
+
+  private void findStalledHolders(ContextRequest request, UnitAccess unit, long nowNs) {
+    Hold hold = unit.getOldestHold();
+    if (hold == null || !isStalled(hold, request, nowNs)) {
+      return;
+    }
+    request.isStalled = true;
+    if (nowNs - unit.lastReportNs >= REPORT_INTERVAL_NS) {
+      unit.lastReportNs = nowNs;
+      for (; hold != null && isStalled(hold, request, nowNs); hold = hold.next) {
+        table.reportStalledHolder(hold.request.acquisition);
+      }
+    }
+  }
+
+  private static boolean isStalled(Hold hold, ContextRequest waiter, long nowNs) {
+    // A holder that overtook the waiter gets more time the later it came. Otherwise, when every
+    // hold
+    // outlasts the timeout, each overtaker would let in the next and the waiter would starve.
+    long overtakenNs =
+        waiter.state == ContextRequest.State.WAITING
+            ? Math.max(0, hold.request.sinceNs - waiter.sinceNs)
+            : 0;
+    return nowNs - hold.request.sinceNs > STALL_TIMEOUT_NS + overtakenNs / 2;
+  }
+}

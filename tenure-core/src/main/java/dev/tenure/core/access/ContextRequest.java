@@ -1,0 +1,100 @@
+package dev.tenure.core.access;
+
+import dev.tenure.core.unit.AccessMode;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt's claims on one context, which are granted all together or not at all. */
+final class ContextRequest {
+  enum State {
+    IDLE,
+    WAITING,
+    HELD,
+    TURNED_BACK
+  }
+
+  final Acquisition acquisition;
+  final Demand demand;
+  final ContextClaims claims;
+  final List<Hold> holds;
+
+  State state = State.IDLE;
+
+  /** The context's entry in the table, while this request is waiting or held. */
+  @Nullable ContextAccess access;
+
+  /** Whether the attempt's previous plan held this context, so that it need not queue again. */
+  boolean isRetained;
+
+  /** The position in the first-come, first-served order; 0 until it first waits. */
+  long ticket;
+
+  /** When it began to wait or, once held, when it was granted. */
+  long sinceNs;
+
+  /** The earlier waiter behind which it waits, or null if it waits for holders. */
+  @Nullable ContextRequest blocker;
+
+  /** Whether it waits for a stalled holder, so that later requests may overtake it. */
+  boolean isStalled;
+
+  boolean isOutranked;
+
+  /** The unit on which the head of this request's queue waits to write after another writer. */
+  byte @Nullable [] contendedKey;
+
+  ContextRequest(Acquisition acquisition, Demand demand, ContextClaims claims) {
+    this.acquisition = acquisition;
+    this.demand = demand;
+    this.claims = claims;
+    this.holds = new ArrayList<>(claims.claims().size());
+  }
+
+  boolean isBlockingQueue() {
+    return state == State.WAITING && !isStalled;
+  }
+
+  boolean isQueuedBefore(ContextRequest other) {
+    if (demand.rank() != other.demand.rank()) {
+      return demand.rank() > other.demand.rank();
+    }
+    return other.ticket == 0 || ticket < other.ticket;
+  }
+
+  /** Returns whether granting this request could make {@code other} wait longer. */
+  boolean conflictsWith(ContextRequest other) {
+    return hasWriteNeededBy(other) || other.hasWriteNeededBy(this);
+  }
+
+  private boolean hasWriteNeededBy(ContextRequest other) {
+    List<Claim> otherClaims = other.claims.claims();
+    int otherIndex = 0;
+    byte[] rangeEnd = UnitKeys.MIN;
+    for (Claim claim : claims.claims()) {
+      if (demand.getMode(claim) == AccessMode.SHARED) {
+        continue;
+      }
+      for (; otherIndex < otherClaims.size(); otherIndex++) {
+        Claim otherClaim = otherClaims.get(otherIndex);
+        int order = UnitKeys.compare(otherClaim.key(), claim.key());
+        if (order == 0) {
+          return true;
+        } else if (order > 0) {
+          break;
+        } else if (otherClaim.guard() instanceof Guard.Range range
+            && UnitKeys.compare(range.end(), rangeEnd) > 0) {
+          rangeEnd = range.end();
+        }
+      }
+      if (UnitKeys.compare(claim.key(), rangeEnd) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tenure.core.access;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an attempt is queued on one shard.
+ *
+ * @param isOutranked whether an exclusively admitted event that is older than this one, or any such
+ *     event if this one is shared, holds or awaits the context. This one must then give up all else
+ * @param contendedKey the unit for which writers queue behind other writers, if that is the cause
+ */
+public record Wait(OwnershipOrder position, boolean isOutranked, byte @Nullable [] contendedKey) {
+  public static Wait readFrom(ByteReader reader) {
+    return new Wait(
+        new OwnershipOrder(reader.readVarLong(), ContextKey.readFrom(reader), reader.readVarInt()),
+        reader.readBoolean(),
+        reader.readNullableBytes());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    position.context().writeTo(writer.writeVarLong(position.level()));
+    writer.writeVarInt(position.shard()).writeBoolean(isOutranked).writeNullableBytes(contendedKey);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.store.UnitMap;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Effect;
+import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node has seen of one context at one remote shard. The event loop writes; workers read.
+ */
+final class CachedContext {
+  /** Returned for a unit about which nothing is known. Compared by identity. */
+  static final byte[] UNKNOWN = {};
+
+  private static final int BYTES_PER_CONTEXT = 300;
+  private static final int BYTES_PER_RANGE = 100;
+
+  final int shard;
+  final ContextKey context;
+
+  /** Whether it was read since eviction last considered it. A race on this flag is harmless. */
+  boolean isReferenced;
+
+  /** The size that the cache has accounted for. Event loop only. */
+  long accountedBytes;
+
+  private final UnitMap units = new UnitMap();
+  private final KeyRanges knownKeys = new KeyRanges();
+
+  CachedContext(int shard, ContextKey context) {
+    this.shard = shard;
+    this.context = context;
+  }
+
+  /** Returns the unit's value, null if it is known to be absent, or else {@code fallback}. */
+  synchronized byte @Nullable [] getValue(byte[] key, byte @Nullable [] fallback) {
+    return knownKeys.findEnd(key) == null ? fallback : units.getValue(key);
+  }
+
+  /** Returns the result of a scan, or null if the known keys do not determine it. */
+  synchronized @Nullable List<Unit> scanUnits(
+      byte[] from, byte[] to, boolean isDescending, int limit) {
+    byte[] knownFrom = isDescending ? knownKeys.findStart(to) : from;
+    byte[] knownTo = isDescending ? to : knownKeys.findEnd(from);
+    if (knownFrom == null || knownTo == null) {
+      return null;
+    }
+    if (UnitKeys.compare(knownFrom, from) <= 0 && UnitKeys.compare(to, knownTo) <= 0) {
+      return units.scanUnits(from, to, isDescending, limit);
+    }
+    List<Unit> found = units.scanUnits(knownFrom, knownTo, isDescending, limit);
+    return found.size() == limit ? found : null;
+  }
+
+  synchronized void putSlice(Slice slice) {
+    removeUnits(slice.from(), slice.to());
+    for (Unit unit : slice.units()) {
+      units.putValue(unit.key(), unit.value());
+    }
+    knownKeys.addRange(slice.from(), slice.to());
+  }
+
+  /** Applies a committed effect, if the unit is known. */
+  synchronized void applyEffect(Claim claim) {
+    if (knownKeys.findEnd(claim.key()) == null) {
+      return;
+    }
+    byte[] value = units.getValue(claim.key());
+    // The cached value may have changed since the plan, to one at which the addition overflows.
+    if (!(claim.effect() instanceof Effect.Add) || Guard.holdsFor(claim.guard(), value)) {
+      units.putValue(claim.key(), Effect.applyTo(claim.effect(), value));
+    }
+  }
+
+  synchronized void forgetRange(byte[] from, byte[] to) {
+    removeUnits(from, to);
+    knownKeys.removeRange(from, to);
+  }
+
+  synchronized long estimateBytes() {
+    return BYTES_PER_CONTEXT
+        + (long) BYTES_PER_RANGE * knownKeys.getRangeCount()
+        + units.getByteCount() * 3 / 2;
+  }
+
+  private void removeUnits(byte[] from, byte[] to) {
+    for (Unit unit : units.scanUnits(from, to, false, Integer.MAX_VALUE)) {
+      units.putValue(unit.key(), null);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.unit.UnitKeys;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A set of keys, kept as disjoint half-open ranges that do not touch. */
+final class KeyRanges {
+  /** The end of the range that starts at the least key. Most cached contexts have no other. */
+  private byte[] firstEnd = UnitKeys.MIN;
+
+  /** The other ranges, from start to end. */
+  private final TreeMap<byte[], byte[]> ranges = new TreeMap<>(UnitKeys.ORDER);
+
+  int getRangeCount() {
+    return ranges.size() + 1;
+  }
+
+  /** Returns the end of the range that contains {@code key}, or null if none does. */
+  byte @Nullable [] findEnd(byte[] key) {
+    if (UnitKeys.compare(key, firstEnd) < 0) {
+      return firstEnd;
+    }
+    Map.Entry<byte[], byte[]> range = ranges.floorEntry(key);
+    return range != null && UnitKeys.compare(key, range.getValue()) < 0 ? range.getValue() : null;
+  }
+
+  /** Returns the start of the range that contains the keys just below {@code end}, or null. */
+  byte @Nullable [] findStart(byte[] end) {
+    if (UnitKeys.compare(end, firstEnd) <= 0) {
+      return UnitKeys.MIN;
+    }
+    Map.Entry<byte[], byte[]> range = ranges.lowerEntry(end);
+    return range != null && UnitKeys.compare(end, range.getValue()) <= 0 ? range.getKey() : null;
+  }
+
+  void addRange(byte[] from, byte[] to) {
+    byte[] start = Objects.requireNonNullElse(findStart(from), from);
+    byte[] end = Objects.requireNonNullElse(findEnd(to), to);
+    if (!ranges.isEmpty()) {
+      ranges.subMap(start, end).clear();
+    }
+    putRange(start, end);
+  }
+
+  void removeRange(byte[] from, byte[] to) {
+    byte[] start = findStart(from);
+    byte[] end = findEnd(to);
+    ranges.subMap(from, to).clear();
+    if (start != null) {
+      putRange(start, from);
+    }
+    if (end != null) {
+      putRange(to, end);
+    }
+  }
+
+  private void putRange(byte[] start, byte[] end) {
+    if (start.length == 0) {
+      firstEnd = end;
+    } else {
+      ranges.put(start, end);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
+
+/** A request for the first or last {@code limit} units of a context in {@code [from, to)}. */
+public record RangeRead(
+    ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+  private static final int SUMMARY_LIMIT = 256;
+
+  public static RangeRead ofSummary(ContextKey context) {
+    return new RangeRead(context, UnitKeys.MIN, UnitKeys.ENTRIES, false, SUMMARY_LIMIT);
+  }
+
+  public static RangeRead readFrom(ByteReader reader) {
+    return new RangeRead(
+        ContextKey.readFrom(reader),
+        reader.readBytes(),
+        reader.readBytes(),
+        reader.readBoolean(),
+        reader.readVarInt());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    context.writeTo(writer);
+    writer.writeBytes(from).writeBytes(to).writeBoolean(isDescending).writeVarInt(limit);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one fetch from a shard's store, adding what the run is likely to miss next. */
+public final class SliceReader {
+  /** A collection with fewer entries than this is sent whole when one entry is asked for. */
+  private static final int SMALL_COLLECTION_ENTRIES = 64;
+
+  private static final int SMALL_CONTEXT_BYTES = 16 << 10;
+  private static final int MAX_OWNER_DEPTH = 2;
+
+  /** Reads that would make the reply larger are left out, and the next run asks for them again. */
+  private static final int MAX_REPLY_BYTES = 8 << 20;
+
+  private final UnitStore store;
+  private final List<Slice> slices = new ArrayList<>();
+  private final Set<ContextKey> includedOwners = new HashSet<>();
+  private long byteCount;
+
+  private SliceReader(UnitStore store) {
+    this.store = store;
+  }
+
+  public static List<Slice> readSlices(UnitStore store, List<RangeRead> reads) {
+    SliceReader reader = new SliceReader(store);
+    for (int index = 0; index < reads.size() && reader.byteCount < MAX_REPLY_BYTES; index++) {
+      reader.answerRead(reads.get(index));
+    }
+    return reader.slices;
+  }
+
+  private void answerRead(RangeRead read) {
+    Slice slice = addSlice(widenToSmallCollection(read));
+    for (int depth = 0; depth < MAX_OWNER_DEPTH; depth++) {
+      ContextKey owner = findLocalOwner(slice);
+      if (owner == null || !includedOwners.add(owner)) {
+        return;
+      }
+      slice = addSlice(RangeRead.ofSummary(owner));
+    }
+  }
+
+  private RangeRead widenToSmallCollection(RangeRead read) {
+    boolean isEntry =
+        !read.context().isSystem()
+            && read.from().length > UnitKeys.ENTRY_PREFIX_LENGTH
+            && UnitKeys.hasPrefix(read.from(), UnitKeys.ENTRIES);
+    if (!isEntry || store.getByteCount(read.context()) > SMALL_CONTEXT_BYTES) {
+      return read;
+    }
+    byte[] from = Arrays.copyOf(read.from(), UnitKeys.ENTRY_PREFIX_LENGTH);
+    byte[] to = UnitKeys.getPrefixEnd(from);
+    boolean isSmall =
+        UnitKeys.compare(read.to(), to) <= 0
+            && store.scanUnits(read.context(), from, to, false, SMALL_COLLECTION_ENTRIES).size()
+                < SMALL_COLLECTION_ENTRIES;
+    return isSmall
+        ? new RangeRead(read.context(), from, to, false, SMALL_COLLECTION_ENTRIES)
+        : read;
+  }
+
+  private Slice addSlice(RangeRead read) {
+    int limit = Math.max(1, read.limit());
+    List<Unit> units =
+        store.scanUnits(read.context(), read.from(), read.to(), read.isDescending(), limit);
+    int count = 0;
+    while (count < units.size() && (count == 0 || byteCount < MAX_REPLY_BYTES)) {
+      Unit unit = units.get(count++);
+      byteCount += unit.key().length + unit.value().length;
+    }
+    boolean isComplete = count == units.size() && count < limit;
+    List<Unit> sent = units.subList(0, count);
+    Slice slice =
+        read.isDescending()
+            ? new Slice(
+                read.context(),
+                isComplete ? read.from() : sent.getLast().key(),
+                read.to(),
+                sent.reversed())
+            : new Slice(
+                read.context(),
+                read.from(),
+                isComplete ? read.to() : UnitKeys.getSuccessor(sent.getLast().key()),
+                sent);
+    slices.add(slice);
+    return slice;
+  }
+
+  /**
+   * Returns an owner that lives on this shard, if {@code slice} is a summary that ends with one.
+   */
+  private @Nullable ContextKey findLocalOwner(Slice slice) {
+    if (slice.findHeader() == null
+        || !UnitKeys.hasPrefix(slice.units().getLast().key(), UnitKeys.OWNERS)) {
+      return null;
+    }
+    ContextKey owner = UnitKeys.parseOwnerKey(slice.units().getLast().key());
+    byte[] header = store.getValue(owner, UnitKeys.HEADER);
+    return header != null && Header.decode(header) instanceof Header.Resident ? owner : null;
+  }
+}
