@@ -15,7 +15,7 @@ public record Correction(Kind kind, ContextKey context, byte[] key, byte @Nullab
     VALUE,
     /** The units from {@code key} up to {@code value} differ. */
     RANGE,
-    /** The context was created, deleted, moved or raised, so nothing known about it holds. */
+    /** The header is {@code value}: the context was created, deleted, moved or raised. */
     HEADER,
     /**
      * The plan writes a unit without recalling the standing access that the holder unit {@code key}

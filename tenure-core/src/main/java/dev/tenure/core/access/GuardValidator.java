@@ -14,8 +14,7 @@ import java.util.List;
 
 /** Checks what a plan assumed against a shard's state. */
 public final class GuardValidator {
-  /** Larger values are not sent with a correction: the coordinator fetches those that it needs. */
-  private static final int MAX_CORRECTION_BYTES = 1024;
+  
 
   private GuardValidator() {}
 
@@ -26,7 +25,7 @@ public final class GuardValidator {
       UnitStore store, ContextClaims claims, List<Correction> corrections) {
     ContextKey context = claims.context();
     if (!isHeaderValid(store, claims)) {
-      corrections.add(new Correction(Correction.Kind.HEADER, context, UnitKeys.HEADER, null));
+      corrections.add(new Correction(Correction.Kind.HEADER, context, UnitKeys.HEADER, store.getValue(context, UnitKeys.HEADER)));
       return;
     }
     for (int index = context.isSystem() ? 0 : 1; index < claims.claims().size(); index++) {
@@ -55,11 +54,7 @@ public final class GuardValidator {
     }
     byte[] value = store.getValue(context, claim.key());
     if (!Guard.holdsFor(claim.guard(), value)) {
-      corrections.add(
-          value == null || value.length <= MAX_CORRECTION_BYTES
-              ? new Correction(Correction.Kind.VALUE, context, claim.key(), value)
-              : new Correction(
-                  Correction.Kind.RANGE, context, claim.key(), UnitKeys.getSuccessor(claim.key())));
+      corrections.add(new Correction(Correction.Kind.VALUE, context, claim.key(), value));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One run's view of {@link NodeState}. It records what the run missed. */
+@SuppressWarnings("ReferenceEquality") // CachedContext.UNKNOWN is a sentinel.
 public final class PlanningView implements StateView {
   private static final int MAX_SCAN_READ_AHEAD = 1 << 16;
 
@@ -168,8 +169,7 @@ public final class PlanningView implements StateView {
 
   private boolean addSummaryMiss(int shard, ContextKey context) {
     boolean isMissing =
-        !context.isSystem()
-            && readUnitOrAssume(shard, context, UnitKeys.HEADER, CachedContext.UNKNOWN)
+        !context.isSystem() && readUnitOrAssume(shard, context, UnitKeys.MIN, CachedContext.UNKNOWN)
                 == CachedContext.UNKNOWN;
     if (isMissing) {
       misses.add(new Miss(shard, RangeRead.ofSummary(context)));

@@ -115,15 +115,12 @@ final class Page {
       return;
     }
     int total = size + newSize - oldSize;
-    byte[] target = data;
+    byte[] source = data;
     if (total > data.length || total < data.length / 4 - UnitMap.MAX_PAGE_BYTES) {
-      target = new byte[total + Math.min(total / 2, UnitMap.MAX_PAGE_BYTES / 4)];
-      System.arraycopy(data, 0, target, 0, offset);
+      data = new byte[total + Math.min(total / 2, UnitMap.MAX_PAGE_BYTES / 4)];
+      System.arraycopy(source, 0, data, 0, offset);
     }
-    System.arraycopy(data, offset + oldSize, target, offset + newSize, size - offset - oldSize);
-    if (target != data) {
-      data = target;
-    }
+    System.arraycopy(source, offset + oldSize, data, offset + newSize, size - offset - oldSize);
     size = total;
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.core.unit;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The runtime's own tables. Every shard has its own instance of each, with no header and level 0.
  */
@@ -25,5 +27,12 @@ public final class SystemContexts {
   /** The deployed application. */
   public static final ContextKey APPLICATION = new ContextKey(7, "");
 
+  private static final int ADMISSION_QUEUE_CLASS_ID = 255;
+
   private SystemContexts() {}
+
+  /** Returns the unstored context at which events queue for {@code dominator}; null is the implicit root. */
+  public static ContextKey createAdmissionQueue(@Nullable ContextKey dominator) {
+    return new ContextKey(ADMISSION_QUEUE_CLASS_ID, dominator == null ? "" : dominator.toString());
+  }
 }

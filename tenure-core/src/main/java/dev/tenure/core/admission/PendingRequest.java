@@ -1,0 +1,57 @@
+package dev.tenure.core.admission;
+
+import java.util.List;
+import java.util.ArrayList;
+import dev.tenure.core.request.RequestId;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Request;
+import java.util.concurrent.TimeUnit;
+
+/** A request that its shard has admitted and not yet answered. Later copies join it. */
+final class PendingRequest {
+  private static final int MAX_COPIES = 64;
+
+  record Copy(Address client, RequestId id, int number) {}
+
+  final Request request;
+  final byte[] outcomeKey;
+  final long deadlineNs;
+
+  /** The copies to answer. Callers that share an idempotency key each send their own. */
+  final List<Copy> copies = new ArrayList<>(1);
+
+  boolean isAnswered;
+
+  /** Whether another copy may be alive, so that the outcome is final only once it is logged. */
+  boolean needsLoggedOutcome;
+
+  /** Whether it counts toward the shard's load. */
+  boolean isCounted;
+
+  /** Whether another shard has ever been asked to coordinate it, and so may claim its outcome. */
+  boolean wasHandedDown;
+
+  /** The shard whose answer it awaits, or -1. */
+  int handedToShard = -1;
+
+  long handedDownNs;
+
+  PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
+    
+    this.request = request;
+    this.outcomeKey = outcomeKey;
+    this.copies.add(new Copy(client, request.id(), request.copy()));
+    this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
+    this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
+  }
+
+  void addCopy(PendingRequest other) {
+    needsLoggedOutcome = true;
+    if (copies.size() == MAX_COPIES) { copies.removeFirst(); }
+    copies.addAll(other.copies);
+  }
+
+  static long computeDeadline(long nowNs, int timeoutMs) { return nowNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS); }
+}

@@ -1,0 +1,88 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.environment.Address;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Applied;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+
+/** The attempts that a shard's leader coordinates: creates them, and passes them messages and time. */
+public final class Coordinator {
+  final DecisionLog decisions;
+
+  private final LeaderTerm leader;
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private long lastAttemptNumber;
+  private int blockedCount;
+
+  public Coordinator(LeaderTerm leader) {
+    this.leader = leader;
+    this.decisions = new DecisionLog(leader);
+  }
+
+  /** Starts an attempt with the {@code rank} of its demands, which fails at {@code deadlineNs}. */
+  public Attempt startAttempt(long rank, long deadlineNs, Attempt.Listener listener) {
+    AttemptId id = new AttemptId(leader.getShard(), leader.getTerm(), ++lastAttemptNumber);
+    Attempt attempt = new Attempt(this, leader, id, rank, deadlineNs, listener);
+    attempts.put(id, attempt);
+    leader.requestTick();
+    return attempt;
+  }
+
+  public int getAttemptCount() { return attempts.size(); }
+
+  /** Returns how many attempts waited for a silent shard at the last tick. */
+  public int getBlockedCount() { return blockedCount; }
+
+  public void handleAnswer(int shard, Answer answer) {
+    Attempt attempt = attempts.get(answer.attempt());
+    if (attempt != null) {
+      attempt.handleAnswer(shard, answer);
+    }
+  }
+
+  public void handleConfirmed(int shard, Confirmed confirmed) {
+    Attempt attempt = attempts.get(confirmed.attempt());
+    if (attempt != null) {
+      attempt.handleConfirmed(shard, confirmed.wasHeld());
+    }
+  }
+
+  public void handleApplied(int shard, Applied applied) { decisions.handleApplied(shard, applied.attempt()); }
+
+  public void handleInquiry(Address sender, int shard, Inquire inquiry) {
+    Attempt attempt = attempts.get(inquiry.attempt());
+    if (attempt != null) {
+      attempt.handleInquiry(shard, inquiry);
+    } else if (inquiry.attempt().term() <= leader.getTerm()) {
+      // A deposed leader knows nothing of later terms, so it must not call their attempts aborted.
+      decisions.answerInquiry(sender, shard, inquiry.attempt());
+    }
+  }
+
+  public void onLeaderChanged(int shard) {
+    attempts.values().forEach(attempt -> attempt.onLeaderChanged(shard));
+    decisions.onLeaderChanged(shard);
+  }
+
+  /** Resends and refuses as time requires, and returns whether anything is still pending. */
+  public boolean checkTimeouts(long nowNs) {
+    blockedCount = 0;
+    for (Attempt attempt : new ArrayList<>(attempts.values())) {
+      blockedCount += attempt.checkTimeouts(nowNs) ? 1 : 0;
+    }
+    return decisions.checkTimeouts(nowNs) || !attempts.isEmpty();
+  }
+
+  public void close() {
+    for (Attempt attempt : new ArrayList<>(attempts.values())) {
+      attempt.failAttempt(Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");
+    }
+  }
+
+  void removeAttempt(Attempt attempt) { attempts.remove(attempt.id); }
+}

@@ -1,0 +1,140 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Release;
+
+/**
+ * A shard's commit decisions, each kept until every participant has durably applied it.
+ *
+ * <p>Aborts are not recorded. A leader has applied every entry of earlier terms, so an attempt of
+ * such a term that has no record here will never commit. That is how one change of term revokes all
+ * the access that a paused coordinator held.
+ */
+final class DecisionLog {
+  /** A participant applies and acknowledges lazily, so the first resend waits this much longer. */
+  private static final long APPLY_DELAY_NS = 300_000_000;
+
+  /** What to tell one participant. */
+  record Notice(int shard, GrantId grant, byte @Nullable [] outcome) {
+    static Notice readFrom(ByteReader reader) { return new Notice(reader.readVarInt(), GrantId.readFrom(reader), reader.readNullableBytes()); }
+
+    void writeTo(ByteWriter writer) { grant.writeTo(writer.writeVarInt(shard)).writeNullableBytes(outcome); }
+  }
+
+  private static final class Decision {
+    final AttemptId attempt;
+    final List<Notice> unapplied;
+
+    /** Null until the decision is committed. No participant may hear of it before. */
+    @Nullable RetryTimer retryTimer;
+
+    Decision(AttemptId attempt, List<Notice> unapplied) {
+      this.attempt = attempt;
+      this.unapplied = unapplied;
+    }
+  }
+
+  private final LeaderTerm leader;
+  private final Map<AttemptId, Decision> decisions = new LinkedHashMap<>();
+  private long lastCheckNs;
+
+  DecisionLog(LeaderTerm leader) {
+    this.leader = leader;
+    this.lastCheckNs = leader.getNowNs();
+    for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
+      Decision decision = new Decision(AttemptId.readFrom(new ByteReader(record.key())), new ByteReader(record.value()).readList(Notice::readFrom));
+      decisions.put(decision.attempt, decision);
+      leader.incrementCounter("coordinator.recovered_decisions");
+      announceDecision(decision, Urgency.IMMEDIATE);
+    }
+  }
+
+  /** Logs a decision. Once it is committed, tells the participants and runs {@code onCommitted}. */
+  void logDecision(AttemptId attempt, List<Notice> notices, Urgency urgency, Runnable onCommitted) {
+    if (notices.isEmpty()) {
+      leader.getLog().runAfterCommit(onCommitted);
+      return;
+    }
+    Decision decision = new Decision(attempt, notices);
+    decisions.put(attempt, decision);
+    leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), new ByteWriter().writeList(notices, Notice::writeTo).toByteArray());
+    leader.getLog().runAfterCommit(() -> {
+      announceDecision(decision, urgency);
+      onCommitted.run();
+    });
+  }
+
+  void handleApplied(int shard, AttemptId attempt) {
+    Decision decision = decisions.get(attempt);
+    if (decision != null && decision.unapplied.removeIf(notice -> notice.shard() == shard) && decision.unapplied.isEmpty()) {
+      decisions.remove(attempt);
+      leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), null);
+    }
+  }
+
+  /** Answers an inquiry about an attempt of this term or an earlier one that is not running. */
+  void answerInquiry(Address sender, int shard, AttemptId attempt) {
+    Decision decision = decisions.get(attempt);
+    if (decision != null) {
+      for (Notice notice : decision.unapplied) {
+        if (notice.shard() == shard) {
+          if (decision.retryTimer != null) {
+            leader.sendReply(sender, shard, new Commit(attempt, notice.grant(), notice.outcome()), Urgency.IMMEDIATE);
+          }
+          return;
+        }
+      }
+    }
+    leader.incrementCounter(attempt.term() < leader.getTerm() ? "coordinator.revoked_grants" : "coordinator.orphaned_grants");
+    leader.sendReply(sender, shard, new Release(attempt, Release.FINAL), Urgency.IMMEDIATE);
+  }
+
+  void onLeaderChanged(int shard) {
+    for (Decision decision : decisions.values()) {
+      for (Notice notice : decision.unapplied) {
+        if (notice.shard() == shard && decision.retryTimer != null) {
+          sendCommit(decision, notice, Urgency.IMMEDIATE);
+        }
+      }
+    }
+  }
+
+  boolean checkTimeouts(long nowNs) {
+    if (nowNs - lastCheckNs > ShardLinks.SILENCE_TIMEOUT_NS) {
+      for (Decision decision : decisions.values()) {
+        if (decision.retryTimer != null && decision.retryTimer.pollDue(nowNs)) {
+          for (Notice notice : decision.unapplied) {
+            leader.getLinks().checkSilence(notice.shard(), lastCheckNs, nowNs);
+            sendCommit(decision, notice, Urgency.SOON);
+          }
+        }
+      }
+      lastCheckNs = nowNs;
+    }
+    return !decisions.isEmpty();
+  }
+
+  private void announceDecision(Decision decision, Urgency urgency) {
+    decision.retryTimer = new RetryTimer(leader.getNowNs() + APPLY_DELAY_NS);
+    for (Notice notice : decision.unapplied) {
+      // The shard that gets the outcome answers the client.
+      sendCommit(decision, notice, notice.outcome() == null ? urgency : Urgency.IMMEDIATE);
+    }
+    leader.requestTick();
+  }
+
+  private void sendCommit(Decision decision, Notice notice, Urgency urgency) {
+    leader.sendMessage(notice.shard(), new Commit(decision.attempt, notice.grant(), notice.outcome()), urgency);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.AccessTable;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.UnitStore;
+
+/** What the components of one shard's leader share during one term. Event loop only. */
+public final class LeaderTerm {
+  private static final long TICK_INTERVAL_NS = 15_000_000;
+
+  /** The parts of the leader that lie above the commit protocol. */
+  public interface Hooks {
+    /** Checks timeouts, and returns whether any are still pending. */
+    boolean onTick(long nowNs);
+
+    /** Returns whether an attempt, coordinated here or not, may still write an outcome unit. */
+    boolean isOutcomeOpen(byte[] outcomeKey, boolean isCoordinatedHere);
+
+    /** Stores a decided outcome, in the same log entry as the event's effects. */
+    void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere);
+
+    void onOutboxChanged();
+  }
+
+  private final int shard;
+  private final long term;
+  private final Environment environment;
+  private final ShardLinks links;
+  private final ProtocolOptions options;
+  private final ShardLog log;
+  private final AccessTable accessTable;
+  private final Hooks hooks;
+  private boolean isTickScheduled;
+  private boolean isEnded;
+
+  public LeaderTerm(int shard, long term, Environment environment, ShardLinks links, ProtocolOptions options, ShardLog log, Hooks hooks) {
+    this.shard = shard;
+    this.term = term;
+    this.environment = environment;
+    this.links = links;
+    this.options = options;
+    this.log = log;
+    this.hooks = hooks;
+    this.accessTable = new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
+  }
+
+  public int getShard() { return shard; }
+
+  public long getTerm() { return term; }
+
+  public Environment getEnvironment() { return environment; }
+
+  public ShardLinks getLinks() { return links; }
+
+  public ProtocolOptions getOptions() { return options; }
+
+  public ShardLog getLog() { return log; }
+
+  public UnitStore getStore() { return log.getStore(); }
+
+  public AccessTable getAccessTable() { return accessTable; }
+
+  public long getNowNs() { return environment.scheduler().getNowNs(); }
+
+  public void incrementCounter(String name) { environment.counters().increment(name); }
+
+  public void sendMessage(int toShard, ShardMessage message, Urgency urgency) { links.sendToLeader(new Envelope(shard, toShard, message), urgency); }
+
+  /** Sends to the node from which {@code toShard} last wrote, which is more certain than the router. */
+  public void sendReply(Address node, int toShard, ShardMessage message, Urgency urgency) { links.sendToNode(node, new Envelope(shard, toShard, message), urgency); }
+
+  /** Runs {@code task} after {@code delayNs}, unless the term has ended by then. */
+  public Scheduler.Cancellable scheduleTask(long delayNs, Runnable task) {
+    return environment.scheduler().schedule(delayNs, () -> {
+      if (!isEnded) {
+        task.run();
+      }
+    });
+  }
+
+  /** Starts ticking, which continues while timeouts are pending. An idle shard has no tick. */
+  public void requestTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      scheduleTask(TICK_INTERVAL_NS, () -> {
+        isTickScheduled = false;
+        if (hooks.onTick(getNowNs())) {
+          requestTick();
+        }
+      });
+    }
+  }
+
+  public void endTerm() { isEnded = true; }
+
+  Hooks getHooks() { return hooks; }
+}

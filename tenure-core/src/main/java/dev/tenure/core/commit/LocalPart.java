@@ -1,0 +1,79 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Acquisition;
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.unit.ContextClaims;
+import java.util.List;
+
+/** The coordinator's own shard's part, which needs no message and no prepare record. */
+final class LocalPart extends Part implements Acquisition.Listener {
+  private final LeaderTerm leader;
+  private final Attempt attempt;
+  private final Acquisition acquisition;
+
+  LocalPart(LeaderTerm leader, Attempt attempt) {
+    super(leader.getShard());
+    this.leader = leader;
+    this.attempt = attempt;
+    this.acquisition = new Acquisition(leader.getAccessTable(), this);
+  }
+
+  @Override
+  void requestAccess(Demand demand, boolean isLogged) {
+    if (!isAsked() || !contexts.equals(demand.contexts())) {
+      contexts = demand.contexts();
+      acquisition.requestAccess(demand);
+      updateState();
+    }
+  }
+
+  /**
+   * Grants the planned access without entering it in the table, if nobody else uses its contexts and
+   * it is valid. That is sound only if the attempt is decided before the current task ends.
+   */
+  boolean tryGrantInstantly() {
+    if (state != State.IDLE) {
+      return false;
+    }
+    for (ContextClaims claims : planned) {
+      if (!leader.getAccessTable().isUnused(claims.context())) {
+        return false;
+      }
+    }
+    if (!ShardUnits.validateClaims(leader, planned, true).isEmpty()) {
+      return false;
+    }
+    contexts = planned;
+    state = State.GRANTED;
+    return true;
+  }
+
+  @Override
+  void releaseAccess() {
+    super.releaseAccess();
+    acquisition.releaseAccess();
+  }
+
+  @Override
+  public void onProgress() {
+    if (state == State.PENDING) {
+      updateState();
+      attempt.onPartChanged();
+    }
+  }
+
+  @Override
+  public void onContention() { attempt.onContention(); }
+
+  private void updateState() {
+    queuedAt = acquisition.getWait();
+    if (queuedAt != null) {
+      state = State.PENDING;
+      return;
+    }
+    List<Correction> corrections = ShardUnits.validateClaims(leader, contexts, true);
+    state = acquisition.isTurnedBack() || !corrections.isEmpty() ? State.STALE : State.GRANTED;
+    attempt.reportCorrections(shard, corrections);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.routing.ShardRouter;
+
+/** One node's contact with the leaders of all shards: sends to them, and notices which are silent. */
+public final class ShardLinks {
+  /** After this long without an answer, a shard's leader is looked up again. */
+  static final long SILENCE_TIMEOUT_NS = 100_000_000;
+
+  /** A shard that has been silent for this long has failed to elect a leader many times over. */
+  private static final long UNREACHABLE_TIMEOUT_NS = 4_000_000_000L;
+
+  /** How long an event waits for an unreachable shard, in case it has just returned. */
+  private static final long MIN_WAIT_NS = 400_000_000;
+
+  private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
+
+  private static final class Link {
+    long lastHeardNs;
+    long lastReportNs;
+    long silentSinceNs;
+    boolean isSilent;
+  }
+
+  private final Environment environment;
+  private final ShardRouter router;
+  private final Link[] links;
+
+  public ShardLinks(Environment environment, ShardRouter router, int shardCount) {
+    this.environment = environment;
+    this.router = router;
+    this.links = new Link[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      links[shard] = new Link();
+      recordContact(shard);
+    }
+  }
+
+  /** Notes a message from the leader of {@code shard}. */
+  public void recordContact(int shard) {
+    links[shard].lastHeardNs = environment.scheduler().getNowNs();
+    links[shard].isSilent = false;
+  }
+
+  /**
+   * Reports that an answer from {@code shard} has been due since {@code sinceNs}, and returns whether
+   * the shard is silent. Called on every tick while the answer is due.
+   */
+  public boolean checkSilence(int shard, long sinceNs, long nowNs) {
+    Link link = links[shard];
+    if (nowNs - sinceNs < SILENCE_TIMEOUT_NS || nowNs - link.lastHeardNs < SILENCE_TIMEOUT_NS) {
+      return false;
+    }
+    // After a gap nobody was asking, or this node was itself paused, so the silence proves nothing.
+    if (!link.isSilent || nowNs - link.lastReportNs > MAX_REPORT_GAP_NS) {
+      link.isSilent = true;
+      link.silentSinceNs = nowNs;
+    }
+    link.lastReportNs = nowNs;
+    router.suspectLeader(shard);
+    return true;
+  }
+
+  /** Returns whether to refuse an event that has waited for a silent {@code shard} since {@code sinceNs}. */
+  boolean isUnreachable(int shard, long sinceNs, long nowNs) {
+    return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS && nowNs - sinceNs > MIN_WAIT_NS;
+  }
+
+  static String describeUnreachable(int shard) { return "no majority: shard " + shard + " has no reachable leader"; }
+
+  void sendToLeader(Envelope envelope, Urgency urgency) { sendToNode(router.getLeader(envelope.toShard()), envelope, urgency); }
+
+  void sendToNode(Address node, Envelope envelope, Urgency urgency) { environment.network().send(node, Channel.COMMIT, envelope, urgency); }
+}

@@ -1,0 +1,70 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.Slice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between the leaders of two shards. {@link Envelope} addresses and encodes it. */
+public sealed interface ShardMessage {
+  /** A participant's answer to the prepare numbered {@code sequence}. */
+  sealed interface Answer extends ShardMessage {
+    AttemptId attempt();
+
+    int sequence();
+  }
+
+  /**
+   * Replaces the attempt's access on a shard, unless the shard has seen a higher {@code sequence}.
+   *
+   * @param isLogged whether the grant must be durable, because a commit may depend on it
+   */
+  record Prepare(AttemptId attempt, int sequence, boolean isLogged, byte[] demand) implements ShardMessage {}
+
+  /** All access is held and every guard holds. */
+  record Granted(AttemptId attempt, int sequence, GrantId grant) implements Answer {}
+
+  /** The prepare is queued, and another answer follows. */
+  record Waiting(AttemptId attempt, int sequence, Wait queuedAt) implements Answer {}
+
+  /** The plan was stale. The access that could be granted is kept for the next plan. */
+  record Stale(AttemptId attempt, int sequence, List<Correction> corrections) implements Answer {}
+
+  /** Gives up the access of every prepare with a lower {@code sequence}. */
+  record Release(AttemptId attempt, int sequence) implements ShardMessage {
+    /** The sequence number that ends an attempt. */
+    public static final int FINAL = Integer.MAX_VALUE;
+  }
+
+  /** A durable decision. Only the shard that stores the request's outcome is sent {@code outcome}. */
+  record Commit(AttemptId attempt, GrantId grant, byte @Nullable [] outcome) implements ShardMessage {}
+
+  /** The participant has durably applied the decision. */
+  record Applied(AttemptId attempt) implements ShardMessage {}
+
+  /** Ends a grant of an event that writes nothing, and asks whether it was held throughout. */
+  record Confirm(AttemptId attempt, GrantId grant) implements ShardMessage {}
+
+  /** Answers {@link Confirm}; positively only after a majority has confirmed the participant's term. */
+  record Confirmed(AttemptId attempt, boolean wasHeld) implements ShardMessage {}
+
+  /** Asks the coordinator about a grant that has grown old, or that others wait for. */
+  record Inquire(AttemptId attempt, int sequence, boolean isContended) implements ShardMessage {}
+
+  /** Reads units to plan on, without taking access. */
+  record Fetch(long fetchId, List<RangeRead> reads) implements ShardMessage {}
+
+  /** Answers {@link Fetch}. */
+  record Fetched(long fetchId, List<Slice> slices) implements ShardMessage {}
+
+  /** Asks the shard of a contended unit to coordinate a request that the sender admitted. */
+  record HandDown(byte[] outcomeKey, int timeoutMs, byte[] payload) implements ShardMessage {}
+
+  /** Returns the outcome of a handed-down event that wrote nothing. */
+  record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
+
+  /** The node does not lead the shard to which a message was addressed. */
+  record NotLeader() implements ShardMessage {}
+}

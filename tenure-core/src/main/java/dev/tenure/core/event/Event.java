@@ -1,0 +1,221 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import dev.tenure.core.commit.ProtocolOptions.Feature;
+
+/**
+ * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping the
+ * access that it has. Only the last, validated run counts. Event loop only.
+ */
+final class Event implements Attempt.Listener {
+  /** An event that writes moves to exclusive admission after this many stale plans. */
+  private static final int MAX_STALE_PLANS = 16;
+
+  /** Plans that follow each other on the loop nest on the stack, so every so many are deferred. */
+  private static final int MAX_NESTED_PLANS = 8;
+
+  private final EventCoordinator events;
+  private final LeaderTerm leader;
+  private final EventSpec spec;
+  private final Consumer<EventEnd> onEnd;
+  private final Planner planner;
+  private boolean isExclusive;
+  private Attempt attempt;
+  private @Nullable ExclusiveAdmission admission;
+  private @Nullable Recalls recalls;
+  private @Nullable RunResult run;
+  private @Nullable Plan plan;
+  private int stalePlanCount;
+  private boolean isSuperseded;
+
+  Event(EventCoordinator events, EventSpec spec, Consumer<EventEnd> onEnd) {
+    this.events = events;
+    this.leader = events.leader;
+    this.spec = spec;
+    this.onEnd = onEnd;
+    this.planner = new Planner(events, spec, this::refuseEvent);
+    this.isExclusive = spec.isExclusive() || !leader.getOptions().isEnabled(Feature.SHARED_ADMISSION);
+    this.attempt = startAttempt();
+  }
+
+  void start() {
+    if (isExclusive && admission == null) {
+      leader.incrementCounter("event.exclusive_admissions");
+      admission = new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
+      planner.findAdmissionClaim(admission::awaitTurn);
+    } else {
+      planEvent();
+    }
+  }
+
+  @Override
+  public void onPrepared() {
+    Plan validated = Objects.requireNonNull(plan);
+    if (run instanceof RunResult.Planned planned) {
+      EventOutcome outcome = new EventOutcome(planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED, attempt.getShardCount(), planned.result());
+      if (validated.hasEffect()) {
+        commitEvent(validated, outcome);
+      } else {
+        attempt.confirmPlan(() -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
+      }
+      events.standingAccess.recordReads(validated);
+    } else if (planner.raiseStepBudget()) {
+      restartEvent();
+    } else {
+      refuseEvent(((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason());
+    }
+  }
+
+  @Override
+  public void onCorrections(int shard, List<Correction> corrections) {
+    UnitCache cache = events.nodeState.getCache();
+    for (Correction correction : corrections) {
+      ContextKey context = correction.context();
+      if (context.equals(SystemContexts.OUTCOMES)) {
+        isSuperseded = true;
+      } else if (correction.kind() == Correction.Kind.RECALL) {
+        leader.incrementCounter("standing.recalls");
+        recalls = recalls == null ? new Recalls() : recalls;
+        recalls.addRecall(shard, correction);
+      } else if (correction.kind() == Correction.Kind.HEADER) {
+        cache.forgetContext(shard, context);
+        cache.putValue(shard, context, UnitKeys.HEADER, correction.value());
+      } else if (correction.kind() == Correction.Kind.RANGE) {
+        cache.forgetRange(shard, context, correction.key(), Objects.requireNonNull(correction.value()));
+      } else if (shard != leader.getShard()) {
+        cache.putValue(shard, context, correction.key(), correction.value());
+      }
+    }
+  }
+
+  @Override
+  public void onStale() {
+    leader.incrementCounter("event.stale_plans");
+    stalePlanCount++;
+    if (isSuperseded) {
+      endEvent(EventEnd.Aborted.SUPERSEDED);
+    } else if (!isExclusive && stalePlanCount >= MAX_STALE_PLANS && plan != null && plan.hasEffect()) {
+      leader.incrementCounter("event.escalations");
+      isExclusive = true;
+      restartEvent();
+    } else if (stalePlanCount % MAX_NESTED_PLANS == 0) {
+      leader.scheduleTask(1, this::planEvent);
+    } else {
+      planEvent();
+    }
+  }
+
+  @Override
+  public void onWaiting(Wait wait) {
+    byte[] contendedKey = wait.contendedKey();
+    if (contendedKey != null && !wait.position().context().isSystem()) {
+      events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
+      if (canHandDown()) {
+        endEvent(new EventEnd.HandedDown(wait.position().shard()));
+      }
+    }
+  }
+
+  @Override
+  public void onFailed(Attempt.Failure failure, String reason) {
+    switch (failure) {
+      case REFUSED -> refuseEvent(run instanceof RunResult.LimitExceeded exceeded ? reason + ": " + exceeded.reason() : reason);
+      case ACCESS_LOST -> restartEvent();
+      case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
+    }
+  }
+
+  private Attempt startAttempt() {
+    return events.coordinator.startAttempt(isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
+  }
+
+  private void restartEvent() {
+    attempt.abortAttempt();
+    attempt = startAttempt();
+    start();
+  }
+
+  private void planEvent() {
+    if (planner.isFinished()) {
+      return;
+    }
+    planner.planEvent(this::prepareRun);
+    if (planner.isFetching()) {
+      attempt.releaseOwnUnits();
+    }
+  }
+
+  private void prepareRun(RunResult result) {
+    run = result;
+    plan = buildPlan(result instanceof RunResult.Planned planned ? planned.footprint() : ((RunResult.LimitExceeded) result).footprint());
+    int contendedShard = canHandDown() ? events.contendedUnits.findContendedShard(plan, leader) : -1;
+    if (contendedShard >= 0 && contendedShard != leader.getShard()) {
+      endEvent(new EventEnd.HandedDown(contendedShard));
+    } else {
+      attempt.preparePlan(plan);
+    }
+  }
+
+  private Plan buildPlan(Footprint footprint) {
+    List<ContextClaims> contexts = new ArrayList<>(footprint.contexts().size() + 2);
+    contexts.addAll(footprint.contexts());
+    if (recalls != null) {
+      recalls.addClaims(contexts);
+    } else if (!isExclusive) {
+      events.standingAccess.substituteCopies(contexts);
+    }
+    if (spec.outcomeClaim() != null && Plan.hasAnyEffect(contexts)) {
+      contexts.add(spec.outcomeClaim());
+    }
+    return Plan.of(contexts);
+  }
+
+  private boolean canHandDown() { return spec.canHandDown() && !isExclusive && leader.getOptions().isEnabled(Feature.HAND_DOWN); }
+
+  private void commitEvent(Plan validated, EventOutcome outcome) {
+    // From here on nothing may refuse the event, so everything that has a deadline ends first.
+    releaseResources();
+    attempt.commitPlan(outcome.encode(), () -> onEnd.accept(new EventEnd.Completed(outcome, true, planner.getRoutingShard())));
+    for (ContextClaims claims : validated.contexts()) {
+      if (claims.shard() != leader.getShard()) {
+        events.nodeState.getCache().applyEffects(claims);
+      }
+    }
+  }
+
+  private void refuseEvent(String reason) { endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1)); }
+
+  private void endEvent(EventEnd end) {
+    if (!planner.isFinished()) {
+      releaseResources();
+      attempt.abortAttempt();
+      onEnd.accept(end);
+    }
+  }
+
+  private void releaseResources() {
+    planner.finishPlanning();
+    if (admission != null) {
+      admission.endTurn();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.run.EventRunner;
+import java.util.function.Consumer;
+
+/** Starts the events that one shard's leader coordinates, and holds what they share. */
+public final class EventCoordinator {
+  final LeaderTerm leader;
+  final Coordinator coordinator;
+  final Fetcher fetcher;
+  final NodeState nodeState;
+  final EventRunner runner;
+  final ContendedUnits contendedUnits;
+  final StandingAccess standingAccess;
+  final Counters.Counter runCounter;
+
+  public EventCoordinator(LeaderTerm leader, Coordinator coordinator, Fetcher fetcher, NodeState nodeState, EventRunner runner, ContendedUnits contendedUnits) {
+    this.leader = leader;
+    this.coordinator = coordinator;
+    this.fetcher = fetcher;
+    this.nodeState = nodeState;
+    this.runner = runner;
+    this.contendedUnits = contendedUnits;
+    this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
+    this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
+  }
+
+  /**
+   * Coordinates an event. {@code onEnd} runs at most once, possibly before this method returns. It
+   * does not run if leadership ends after the decision is appended and before it is committed.
+   */
+  public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) { new Event(this, spec, onEnd).start(); }
+
+  /** Returns how many events wait for a silent shard, and so cause no load. */
+  public int getBlockedCount() { return coordinator.getBlockedCount() + fetcher.getBlockedCount(); }
+}

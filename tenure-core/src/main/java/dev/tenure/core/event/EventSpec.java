@@ -1,0 +1,21 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.unit.ContextClaims;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event to coordinate.
+ *
+ * @param outcomeClaim the claim on the request's outcome unit, or null if the event has no request id
+ * @param canHandDown whether the event may end by asking to be coordinated elsewhere
+ */
+public record EventSpec(EventInput.Origin origin, byte[] payload, @Nullable ContextClaims outcomeClaim, long deadlineNs, boolean isExclusive, boolean canHandDown) {
+  /** The longest that a coordinator tries, which leaves time to report a refusal within 10 seconds. */
+  public static final long MAX_TIMEOUT_NS = 9_000_000_000L;
+
+  /** Describes an event that the runtime starts at {@code nowNs}. */
+  public static EventSpec createInternal(EventInput.Origin origin, byte[] payload, long nowNs) {
+    return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false);
+  }
+}

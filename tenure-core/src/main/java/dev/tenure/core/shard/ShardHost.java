@@ -1,0 +1,163 @@
+package dev.tenure.core.shard;
+
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ShardLinks;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.event.ContendedUnits;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.replication.StateMachine;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.store.ReplicatedStore;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.UnitStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The shards of one node: creates their state machines, and routes messages to those that it leads. */
+public final class ShardHost {
+  final Environment environment;
+  final ShardLinks links;
+  final ProtocolOptions options;
+  final NodeState nodeState;
+  final EventRunner runner;
+  final ContendedUnits contendedUnits = new ContendedUnits();
+
+  private final ShardRouter router;
+  private final @Nullable ShardLeader[] leaders;
+  private final Map<Integer, UnitStore> stores = new HashMap<>();
+  private final long[] messageCounts;
+
+  /** Registers the handlers of the commit and client channels. */
+  public ShardHost(Environment environment, ShardRouter router, EventRunner runner, int shardCount, boolean isPlacedByOwnership, ProtocolOptions options) {
+    this.environment = environment;
+    this.router = router;
+    this.runner = runner;
+    this.options = options;
+    this.links = new ShardLinks(environment, router, shardCount);
+    this.nodeState = new NodeState(shardCount, isPlacedByOwnership, options.cacheCapacityBytes());
+    this.leaders = new ShardLeader[shardCount];
+    this.messageCounts = new long[shardCount];
+    environment.network().registerHandler(Channel.COMMIT, this::handleEnvelope);
+    environment.network().registerHandler(Channel.CLIENT, this::handleRequest);
+    // The router may report a change from within suspectLeader, while a shard iterates over its work.
+    router.addLeaderListener(shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
+  }
+
+  /** Creates the state machine of this node's replica of {@code shard}. */
+  public StateMachine createStateMachine(int shard) {
+    ReplicatedStore stateMachine = new ReplicatedStore(environment.scheduler(), new Leadership(shard));
+    stores.put(shard, stateMachine.getStore());
+    return stateMachine;
+  }
+
+  /** Forgets a replica that has been removed, and so no longer leads. */
+  public void removeShard(int shard) { stores.remove(shard); }
+
+  /** Returns the store of this node's replica of {@code shard}, or null if it has none. */
+  public @Nullable UnitStore getStore(int shard) { return stores.get(shard); }
+
+  /** Returns the leader of {@code shard} if it is on this node, else null. */
+  public @Nullable ShardLeader getLeader(int shard) { return leaders[shard]; }
+
+  /** Returns how many requests and messages this node has handled as leader of {@code shard}: its load. */
+  public long getMessageCount(int shard) { return messageCounts[shard]; }
+
+  /**
+   * Runs a system event on {@code shard}. The reply, which comes in a later task, is NOT_LEADER if the
+   * event did nothing because this node does not lead the shard, and EXPIRED if its outcome is unknown.
+   */
+  public void submitSystemEvent(int shard, byte[] payload, Consumer<Reply> callback) {
+    RequestId id = new RequestId(shard, new UUID(0, 0), 0, 0);
+    Consumer<EventOutcome> onOutcome = outcome -> environment.scheduler().execute(() -> callback.accept(new Reply(outcome.status(), id, 0, false, 0, outcome.shardCount(), -1, outcome.body())));
+    ShardLeader leader = leaders[shard];
+    if (leader == null) {
+      onOutcome.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+    } else {
+      leader.submitSystemEvent(payload, onOutcome);
+    }
+  }
+
+  private void handleRequest(Address sender, ByteReader reader) {
+    Request request = Request.readFrom(reader);
+    int shard = checkShard(request.id().shard());
+    ShardLeader leader = leaders[shard];
+    if (leader == null) {
+      environment.network().send(sender, Channel.CLIENT, new Reply(Reply.Status.NOT_LEADER, request.id(), request.copy(), false, 0, 0, -1, new byte[0]));
+    } else {
+      messageCounts[shard]++;
+      leader.admission.handleRequest(sender, request);
+    }
+  }
+
+  private void handleEnvelope(Address sender, ByteReader reader) {
+    Envelope envelope = Envelope.readFrom(reader);
+    int fromShard = checkShard(envelope.fromShard());
+    int toShard = checkShard(envelope.toShard());
+    if (envelope.message() instanceof ShardMessage.NotLeader) {
+      router.suspectLeader(fromShard);
+      return;
+    }
+    if (sender.equals(router.getLeader(fromShard))) {
+      links.recordContact(fromShard);
+    } else {
+      router.suspectLeader(fromShard);
+    }
+    ShardLeader leader = leaders[toShard];
+    if (leader == null) {
+      environment.network().send(sender, Channel.COMMIT, new Envelope(toShard, fromShard, new ShardMessage.NotLeader()));
+    } else {
+      messageCounts[toShard]++;
+      leader.handleMessage(sender, fromShard, envelope.message());
+    }
+  }
+
+  private int checkShard(int shard) {
+    if (shard >= leaders.length) {
+      throw new MalformedDataException("shard " + shard + " is not below the shard count " + leaders.length);
+    }
+    return shard;
+  }
+
+  private void onLeaderChanged(int shard) {
+    for (ShardLeader leader : leaders) {
+      if (leader != null) {
+        leader.onLeaderChanged(shard);
+      }
+    }
+  }
+
+  private final class Leadership implements ReplicatedStore.LeadershipListener {
+    private final int shard;
+
+    Leadership(int shard) { this.shard = shard; }
+
+    @Override
+    public void onLeadershipAcquired(ShardLog log, long term) {
+      nodeState.setLedStore(shard, log.getStore());
+      leaders[shard] = new ShardLeader(ShardHost.this, shard, term, log);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      ShardLeader leader = Objects.requireNonNull(leaders[shard]);
+      leaders[shard] = null;
+      nodeState.setLedStore(shard, null);
+      leader.close();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.tenure.core.shard;
+
+import dev.tenure.core.admission.Outbox;
+import dev.tenure.core.admission.RequestAdmission;
+import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Participant;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.store.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Applied;
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Confirm;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Fetch;
+import dev.tenure.core.commit.ShardMessage.Fetched;
+import dev.tenure.core.commit.ShardMessage.HandBack;
+import dev.tenure.core.commit.ShardMessage.HandDown;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.NotLeader;
+import dev.tenure.core.commit.ShardMessage.Prepare;
+import dev.tenure.core.commit.ShardMessage.Release;
+
+/** Wires together the components that lead one shard for one term, and dispatches to them. */
+public final class ShardLeader implements LeaderTerm.Hooks {
+  final RequestAdmission admission;
+
+  private final LeaderTerm leader;
+  private final Participant participant;
+  private final Coordinator coordinator;
+  private final Fetcher fetcher;
+  private final EventCoordinator events;
+  private final Outbox outbox;
+  private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
+
+  ShardLeader(ShardHost host, int shard, long term, ShardLog log) {
+    this.leader = new LeaderTerm(shard, term, host.environment, host.links, host.options, log, this);
+    this.participant = new Participant(leader);
+    this.coordinator = new Coordinator(leader);
+    this.fetcher = new Fetcher(leader, host.nodeState.getCache());
+    this.events = new EventCoordinator(leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
+    this.admission = new RequestAdmission(leader, coordinator, events);
+    this.outbox = new Outbox(leader, events);
+  }
+
+  public LeaderTerm getLeaderTerm() { return leader; }
+
+  /** Returns whether no request, attempt, grant or access remains on this shard. */
+  public boolean isIdle() {
+    return admission.getPendingCount() == 0 && coordinator.getAttemptCount() == 0 && participant.getGrantCount() == 0 && leader.getAccessTable().getContextCount() == 0;
+  }
+
+  @Override
+  public boolean onTick(long nowNs) {
+    leader.getAccessTable().reviewWaiters();
+    boolean isPending = participant.checkTimeouts(nowNs);
+    isPending |= coordinator.checkTimeouts(nowNs);
+    isPending |= fetcher.checkTimeouts(nowNs);
+    isPending |= admission.checkTimeouts(nowNs);
+    return isPending;
+  }
+
+  @Override
+  public boolean isOutcomeOpen(byte[] outcomeKey, boolean isCoordinatedHere) { return admission.isOutcomeOpen(outcomeKey, isCoordinatedHere); }
+
+  @Override
+  public void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere) { admission.storeOutcome(outcomeKey, outcome, isCoordinatedHere); }
+
+  @Override
+  public void onOutboxChanged() { outbox.scheduleScan(); }
+
+  void handleMessage(Address sender, int fromShard, ShardMessage message) {
+    switch (message) {
+      case Prepare prepare -> participant.handlePrepare(sender, prepare);
+      case Commit commit -> participant.handleCommit(sender, commit);
+      case Applied applied -> coordinator.handleApplied(fromShard, applied);
+      case Answer answer -> coordinator.handleAnswer(fromShard, answer);
+      case Fetch fetch -> leader.sendReply(sender, fromShard, new Fetched(fetch.fetchId(), SliceReader.readSlices(leader.getStore(), fetch.reads())), Urgency.IMMEDIATE);
+      case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
+      case Release release -> participant.handleRelease(release);
+      case Confirm confirm -> participant.handleConfirm(sender, confirm);
+      case Confirmed confirmed -> coordinator.handleConfirmed(fromShard, confirmed);
+      case Inquire inquiry -> coordinator.handleInquiry(sender, fromShard, inquiry);
+      case HandDown handDown -> admission.handleHandDown(sender, fromShard, handDown);
+      case HandBack handBack -> admission.handleHandBack(handBack);
+      case NotLeader _ -> throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
+    }
+  }
+
+  void onLeaderChanged(int shard) {
+    participant.onLeaderChanged(shard);
+    coordinator.onLeaderChanged(shard);
+    fetcher.onLeaderChanged(shard);
+    admission.onLeaderChanged(shard);
+  }
+
+  void submitSystemEvent(byte[] payload, Consumer<EventOutcome> callback) {
+    systemCallbacks.add(callback);
+    events.startEvent(EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()), end -> {
+      systemCallbacks.remove(callback);
+      callback.accept(end instanceof EventEnd.Completed completed ? completed.outcome() : EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+    });
+  }
+
+  void close() {
+    leader.endTerm();
+    coordinator.close();
+    participant.close();
+    // These events are decided, and only the next leader knows whether the decision survives.
+    systemCallbacks.forEach(callback -> callback.accept(EventOutcome.ofStatus(Reply.Status.EXPIRED)));
+  }
+}
