@@ -14,7 +14,6 @@ import java.util.List;
 
 /** Checks what a plan assumed against a shard's state. */
 public final class GuardValidator {
-  
 
   private GuardValidator() {}
 
@@ -25,7 +24,12 @@ public final class GuardValidator {
       UnitStore store, ContextClaims claims, List<Correction> corrections) {
     ContextKey context = claims.context();
     if (!isHeaderValid(store, claims)) {
-      corrections.add(new Correction(Correction.Kind.HEADER, context, UnitKeys.HEADER, store.getValue(context, UnitKeys.HEADER)));
+      corrections.add(
+          new Correction(
+              Correction.Kind.HEADER,
+              context,
+              UnitKeys.HEADER,
+              store.getValue(context, UnitKeys.HEADER)));
       return;
     }
     for (int index = context.isSystem() ? 0 : 1; index < claims.claims().size(); index++) {

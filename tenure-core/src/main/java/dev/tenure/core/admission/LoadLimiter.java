@@ -40,7 +40,9 @@ final class LoadLimiter {
   boolean tryAdmit(byte[] payload) {
     int maxCount = leader.getOptions().maxEventsInFlight();
     boolean isLong = eventCount - events.getBlockedCount() > maxCount / OVERLOAD_LIMIT_DIVISOR;
-    if ((isLong && recordLongQueue()) || eventCount >= maxCount || payloadBytes > MAX_PAYLOAD_BYTES) {
+    if ((isLong && recordLongQueue())
+        || eventCount >= maxCount
+        || payloadBytes > MAX_PAYLOAD_BYTES) {
       leader.incrementCounter("admission.overload_refusals");
       return false;
     }
@@ -54,7 +56,10 @@ final class LoadLimiter {
     payloadBytes -= payload.length;
   }
 
-  EventOutcome createRefusal() { return EventOutcome.createRefusal("overloaded: shard " + leader.getShard() + " has " + eventCount + " events in flight"); }
+  EventOutcome createRefusal() {
+    return EventOutcome.createRefusal(
+        "overloaded: shard " + leader.getShard() + " has " + eventCount + " events in flight");
+  }
 
   /** Returns whether the queue has been long for long enough to count as overload. */
   private boolean recordLongQueue() {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts a shard's follow-up events when they are due.
  *
- * <p>A follow-up's run deletes its own outbox unit, so it takes effect exactly once however often it
- * is started, by this leader or the next.
+ * <p>A follow-up's run deletes its own outbox unit, so it takes effect exactly once however often
+ * it is started, by this leader or the next.
  */
 public final class Outbox {
   private static final int MAX_RUNNING_EVENTS = 256;
@@ -59,11 +59,17 @@ public final class Outbox {
       wakeUp.cancel();
     }
     long nowMs = leader.getEnvironment().scheduler().getWallClockMs();
-    int limit = Math.min(startedKeys.size() - runningCount, MAX_DELAYED_EVENTS) + MAX_RUNNING_EVENTS;
-    for (Unit unit : leader.getStore().scanUnits(SystemContexts.OUTBOX, UnitKeys.MIN, UnitKeys.MAX, false, limit)) {
+    int limit =
+        Math.min(startedKeys.size() - runningCount, MAX_DELAYED_EVENTS) + MAX_RUNNING_EVENTS;
+    for (Unit unit :
+        leader
+            .getStore()
+            .scanUnits(SystemContexts.OUTBOX, UnitKeys.MIN, UnitKeys.MAX, false, limit)) {
       long delayMs = new ByteReader(unit.key()).readLong() - nowMs;
       if (delayMs > 0) {
-        wakeUp = leader.scheduleTask(TimeUnit.MILLISECONDS.toNanos(Math.min(delayMs, MAX_SLEEP_MS)), this::scheduleScan);
+        wakeUp =
+            leader.scheduleTask(
+                TimeUnit.MILLISECONDS.toNanos(Math.min(delayMs, MAX_SLEEP_MS)), this::scheduleScan);
         return;
       }
       if (runningCount < MAX_RUNNING_EVENTS && startedKeys.add(unit.key())) {
@@ -75,17 +81,21 @@ public final class Outbox {
   private void startEvent(byte[] key) {
     runningCount++;
     leader.incrementCounter("outbox.started_events");
-    events.startEvent(EventSpec.createInternal(EventInput.Origin.FOLLOW_UP, key, leader.getNowNs()), end -> {
-      runningCount--;
-      if (end instanceof EventEnd.Completed completed && completed.isLogged()) {
-        startedKeys.remove(key);
-      } else {
-        leader.scheduleTask(RETRY_DELAY_NS, () -> {
-          startedKeys.remove(key);
+    events.startEvent(
+        EventSpec.createInternal(EventInput.Origin.FOLLOW_UP, key, leader.getNowNs()),
+        end -> {
+          runningCount--;
+          if (end instanceof EventEnd.Completed completed && completed.isLogged()) {
+            startedKeys.remove(key);
+          } else {
+            leader.scheduleTask(
+                RETRY_DELAY_NS,
+                () -> {
+                  startedKeys.remove(key);
+                  scheduleScan();
+                });
+          }
           scheduleScan();
         });
-      }
-      scheduleScan();
-    });
   }
 }

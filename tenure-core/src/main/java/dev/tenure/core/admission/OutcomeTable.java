@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's stored outcomes, which make each request take effect at most once.
  *
- * <p>The table has a unit per outcome, keyed by session and sequence number; a unit per session, with
- * the <em>floor</em> below which the client has acknowledged every outcome; and the current
- * <em>epoch</em>, which a leader advances by its monotonic clock. Units older than the watermark are
- * deleted. A request below its session's floor or the watermark is expired: it is neither admitted
- * nor called refused, since its outcome may have been deleted.
+ * <p>The table has a unit per outcome, keyed by session and sequence number; a unit per session,
+ * with the <em>floor</em> below which the client has acknowledged every outcome; and the current
+ * <em>epoch</em>, which a leader advances by its monotonic clock. Units older than the watermark
+ * are deleted. A request below its session's floor or the watermark is expired: it is neither
+ * admitted nor called refused, since its outcome may have been deleted.
  */
 final class OutcomeTable {
-  /** A request's epoch may be two old when it is sent, so this keeps its outcome for five epochs. */
+  /**
+   * A request's epoch may be two old when it is sent, so this keeps its outcome for five epochs.
+   */
   private static final int RETAINED_EPOCHS = 7;
 
   private static final byte[] EPOCH_KEY = {0};
@@ -49,12 +51,17 @@ final class OutcomeTable {
     scheduleEpoch();
   }
 
-  static byte[] createKey(RequestId id) { return createKey(id, id.sequence()); }
+  static byte[] createKey(RequestId id) {
+    return createKey(id, id.sequence());
+  }
 
-  long getEpoch() { return epoch; }
+  long getEpoch() {
+    return epoch;
+  }
 
   boolean isExpired(RequestId id, byte[] key) {
-    return id.epoch() < getWatermark() || id.sequence() < readFloor(Arrays.copyOf(key, SESSION_KEY_LENGTH));
+    return id.epoch() < getWatermark()
+        || id.sequence() < readFloor(Arrays.copyOf(key, SESSION_KEY_LENGTH));
   }
 
   @Nullable EventOutcome findOutcome(byte[] key) {
@@ -62,7 +69,11 @@ final class OutcomeTable {
     return value == null ? null : EventOutcome.readFrom(skipEpoch(value));
   }
 
-  void storeOutcome(byte[] key, byte[] outcome) { writeUnit(key, new ByteWriter(outcome.length + 10).writeVarLong(epoch).writeRaw(outcome).toByteArray()); }
+  void storeOutcome(byte[] key, byte[] outcome) {
+    writeUnit(
+        key,
+        new ByteWriter(outcome.length + 10).writeVarLong(epoch).writeRaw(outcome).toByteArray());
+  }
 
   /** From time to time, deletes the outcomes that {@code request} acknowledges. */
   void compactSession(Request request) {
@@ -71,16 +82,34 @@ final class OutcomeTable {
     }
     long floor = Math.min(request.acknowledgedBelow(), request.id().sequence());
     byte[] end = createKey(request.id(), floor);
-    List<Unit> acknowledged = leader.getStore().scanUnits(SystemContexts.OUTCOMES, createKey(request.id(), 0), end, false, MAX_COMPACTION_UNITS);
+    List<Unit> acknowledged =
+        leader
+            .getStore()
+            .scanUnits(
+                SystemContexts.OUTCOMES,
+                createKey(request.id(), 0),
+                end,
+                false,
+                MAX_COMPACTION_UNITS);
     if (floor > 0 && !acknowledged.isEmpty()) {
       byte[] sessionKey = Arrays.copyOf(end, SESSION_KEY_LENGTH);
-      writeUnit(sessionKey, new ByteWriter().writeVarLong(epoch).writeVarLong(Math.max(floor, readFloor(sessionKey))).toByteArray());
+      writeUnit(
+          sessionKey,
+          new ByteWriter()
+              .writeVarLong(epoch)
+              .writeVarLong(Math.max(floor, readFloor(sessionKey)))
+              .toByteArray());
       acknowledged.forEach(unit -> writeUnit(unit.key(), null));
     }
   }
 
   private static byte[] createKey(RequestId id, long sequence) {
-    return new ByteWriter(SESSION_KEY_LENGTH + Long.BYTES).writeRaw(SESSIONS).writeLong(id.session().getMostSignificantBits()).writeLong(id.session().getLeastSignificantBits()).writeLong(sequence).getBuffer();
+    return new ByteWriter(SESSION_KEY_LENGTH + Long.BYTES)
+        .writeRaw(SESSIONS)
+        .writeLong(id.session().getMostSignificantBits())
+        .writeLong(id.session().getLeastSignificantBits())
+        .writeLong(sequence)
+        .getBuffer();
   }
 
   private static ByteReader skipEpoch(byte[] value) {
@@ -89,7 +118,9 @@ final class OutcomeTable {
     return reader;
   }
 
-  private long getWatermark() { return epoch - RETAINED_EPOCHS; }
+  private long getWatermark() {
+    return epoch - RETAINED_EPOCHS;
+  }
 
   private long readFloor(byte[] sessionKey) {
     byte[] value = readUnit(sessionKey);
@@ -97,18 +128,25 @@ final class OutcomeTable {
   }
 
   private void scheduleEpoch() {
-    leader.scheduleTask(leader.getOptions().outcomeEpochNs(), () -> {
-      writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
-      leader.getLog().runAfterCommit(() -> {
-        epoch++;
-        scheduleEpoch();
-        sweepExpired(SESSIONS);
-      });
-    });
+    leader.scheduleTask(
+        leader.getOptions().outcomeEpochNs(),
+        () -> {
+          writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
+          leader
+              .getLog()
+              .runAfterCommit(() -> {
+                epoch++;
+                scheduleEpoch();
+                sweepExpired(SESSIONS);
+              });
+        });
   }
 
   private void sweepExpired(byte[] from) {
-    List<Unit> units = leader.getStore().scanUnits(SystemContexts.OUTCOMES, from, UnitKeys.MAX, false, SWEEP_UNITS);
+    List<Unit> units =
+        leader
+            .getStore()
+            .scanUnits(SystemContexts.OUTCOMES, from, UnitKeys.MAX, false, SWEEP_UNITS);
     for (Unit unit : units) {
       if (new ByteReader(unit.value()).readVarLong() < getWatermark()) {
         leader.incrementCounter("outcome.expired_units");
@@ -121,7 +159,11 @@ final class OutcomeTable {
     }
   }
 
-  private byte @Nullable [] readUnit(byte[] key) { return leader.getStore().getValue(SystemContexts.OUTCOMES, key); }
+  private byte @Nullable [] readUnit(byte[] key) {
+    return leader.getStore().getValue(SystemContexts.OUTCOMES, key);
+  }
 
-  private void writeUnit(byte[] key, byte @Nullable [] value) { leader.getLog().writeUnit(SystemContexts.OUTCOMES, key, value); }
+  private void writeUnit(byte[] key, byte @Nullable [] value) {
+    leader.getLog().writeUnit(SystemContexts.OUTCOMES, key, value);
+  }
 }

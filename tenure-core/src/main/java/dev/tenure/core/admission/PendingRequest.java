@@ -1,12 +1,11 @@
 package dev.tenure.core.admission;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.tenure.core.request.RequestId;
-
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A request that its shard has admitted and not yet answered. Later copies join it. */
@@ -39,7 +38,7 @@ final class PendingRequest {
   long handedDownNs;
 
   PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
-    
+
     this.request = request;
     this.outcomeKey = outcomeKey;
     this.copies.add(new Copy(client, request.id(), request.copy()));
@@ -49,9 +48,13 @@ final class PendingRequest {
 
   void addCopy(PendingRequest other) {
     needsLoggedOutcome = true;
-    if (copies.size() == MAX_COPIES) { copies.removeFirst(); }
+    if (copies.size() == MAX_COPIES) {
+      copies.removeFirst();
+    }
     copies.addAll(other.copies);
   }
 
-  static long computeDeadline(long nowNs, int timeoutMs) { return nowNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS); }
+  static long computeDeadline(long nowNs, int timeoutMs) {
+    return nowNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS);
+  }
 }

@@ -6,6 +6,8 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.ShardMessage.HandBack;
+import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
@@ -19,6 +21,7 @@ import dev.tenure.core.request.Request;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -29,12 +32,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-import dev.tenure.core.commit.ShardMessage.HandBack;
-import dev.tenure.core.commit.ShardMessage.HandDown;
-import java.nio.ByteBuffer;
-
 /**
- * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop only.
+ * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
+ * only.
  *
  * <p>Every attempt that writes also takes the request's outcome unit here, whichever shard
  * coordinates it, so at most one commits. An outcome that wrote nothing is answered without a log
@@ -44,8 +44,6 @@ import java.nio.ByteBuffer;
 public final class RequestAdmission {
   /** A handed-down request is taken back after this long, in case a message was lost. */
   private static final long HAND_DOWN_TIMEOUT_NS = 2_000_000_000;
-
-  
 
   private final LeaderTerm leader;
   private final Coordinator coordinator;
@@ -63,19 +61,28 @@ public final class RequestAdmission {
     this.outcomes = new OutcomeTable(leader);
     this.limiter = new LoadLimiter(leader, events);
     for (Reply.Status status : Reply.Status.values()) {
-      replyCounters.add(leader.getEnvironment().counters().getCounter("reply." + status.name().toLowerCase(Locale.ROOT)));
+      replyCounters.add(
+          leader
+              .getEnvironment()
+              .counters()
+              .getCounter("reply." + status.name().toLowerCase(Locale.ROOT)));
     }
   }
 
-  public int getPendingCount() { return pendingRequests.size(); }
+  public int getPendingCount() {
+    return pendingRequests.size();
+  }
 
   public void handleRequest(Address client, Request request) {
-    PendingRequest pending = new PendingRequest(client, request, OutcomeTable.createKey(request.id()), leader.getNowNs());
+    PendingRequest pending =
+        new PendingRequest(
+            client, request, OutcomeTable.createKey(request.id()), leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       sendStatus(pending, Reply.Status.READY);
       return;
     }
-    PendingRequest running = pendingRequests.putIfAbsent(ByteBuffer.wrap(pending.outcomeKey), pending);
+    PendingRequest running =
+        pendingRequests.putIfAbsent(ByteBuffer.wrap(pending.outcomeKey), pending);
     if (running != null) {
       leader.incrementCounter("admission.joined_copies");
       running.addCopy(pending);
@@ -86,19 +93,28 @@ public final class RequestAdmission {
 
   /** Coordinates a request that {@code fromShard} admitted. Its commit carries the outcome back. */
   public void handleHandDown(Address sender, int fromShard, HandDown message) {
-    Consumer<EventOutcome> handBack = outcome -> leader.sendReply(sender, fromShard, new HandBack(message.outcomeKey(), outcome.encode()), Urgency.IMMEDIATE);
+    Consumer<EventOutcome> handBack =
+        outcome ->
+            leader.sendReply(
+                sender,
+                fromShard,
+                new HandBack(message.outcomeKey(), outcome.encode()),
+                Urgency.IMMEDIATE);
     if (!limiter.tryAdmit(message.payload())) {
       handBack.accept(limiter.createRefusal());
       return;
     }
     ContextClaims outcomeClaim = Plan.createOutcomeClaim(fromShard, message.outcomeKey());
     long deadlineNs = PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs());
-    events.startEvent(new EventSpec(EventInput.Origin.CLIENT, message.payload(), outcomeClaim, deadlineNs, false, false), end -> {
-      limiter.releaseEvent(message.payload());
-      if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
-        handBack.accept(completed.outcome());
-      }
-    });
+    events.startEvent(
+        new EventSpec(
+            EventInput.Origin.CLIENT, message.payload(), outcomeClaim, deadlineNs, false, false),
+        end -> {
+          limiter.releaseEvent(message.payload());
+          if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
+            handBack.accept(completed.outcome());
+          }
+        });
   }
 
   public void handleHandBack(HandBack message) {
@@ -111,15 +127,20 @@ public final class RequestAdmission {
 
   public boolean isOutcomeOpen(byte[] outcomeKey, boolean isCoordinatedHere) {
     PendingRequest pending = pendingRequests.get(ByteBuffer.wrap(outcomeKey));
-    // An earlier leader's attempt may have committed, and been compacted, since this copy was admitted.
-    return pending != null && (isCoordinatedHere || pending.wasHandedDown) && !outcomes.isExpired(pending.request.id(), outcomeKey);
+    // An earlier leader's attempt may have committed, and been compacted, since this copy was
+    // admitted.
+    return pending != null
+        && (isCoordinatedHere || pending.wasHandedDown)
+        && !outcomes.isExpired(pending.request.id(), outcomeKey);
   }
 
   public void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere) {
     outcomes.storeOutcome(outcomeKey, outcome);
-    PendingRequest pending = isCoordinatedHere ? null : pendingRequests.get(ByteBuffer.wrap(outcomeKey));
+    PendingRequest pending =
+        isCoordinatedHere ? null : pendingRequests.get(ByteBuffer.wrap(outcomeKey));
     if (pending != null) {
-      // The decision is durable at the coordinator, so the answer need not wait for this shard's log.
+      // The decision is durable at the coordinator, so the answer need not wait for this shard's
+      // log.
       finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
     }
   }
@@ -137,7 +158,11 @@ public final class RequestAdmission {
     for (PendingRequest pending : new ArrayList<>(handedDown)) {
       leader.getLinks().checkSilence(pending.handedToShard, pending.handedDownNs, nowNs);
       if (nowNs - pending.deadlineNs >= 0 && handedDown.remove(pending)) {
-        settleRequest(pending, EventOutcome.createRefusal("deadline exceeded, waiting for shard " + pending.handedToShard), -1);
+        settleRequest(
+            pending,
+            EventOutcome.createRefusal(
+                "deadline exceeded, waiting for shard " + pending.handedToShard),
+            -1);
       } else if (nowNs - pending.handedDownNs > HAND_DOWN_TIMEOUT_NS) {
         takeBack(pending);
       }
@@ -148,9 +173,19 @@ public final class RequestAdmission {
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
     if (request.kind() == Request.Kind.LOOK_UP) {
-      settleRequest(pending, EventOutcome.createRefusal("the request had not committed when it was looked up"), -1);
+      settleRequest(
+          pending,
+          EventOutcome.createRefusal("the request had not committed when it was looked up"),
+          -1);
     } else if (request.payload().length > Request.MAX_PAYLOAD_BYTES) {
-      settleRequest(pending, EventOutcome.createRefusal("the arguments take " + request.payload().length + " bytes; the limit is " + Request.MAX_PAYLOAD_BYTES), -1);
+      settleRequest(
+          pending,
+          EventOutcome.createRefusal(
+              "the arguments take "
+                  + request.payload().length
+                  + " bytes; the limit is "
+                  + Request.MAX_PAYLOAD_BYTES),
+          -1);
     } else if (limiter.tryAdmit(request.payload())) {
       pending.isCounted = true;
       startEvent(pending, true);
@@ -162,7 +197,15 @@ public final class RequestAdmission {
   private void startEvent(PendingRequest pending, boolean canHandDown) {
     Request request = pending.request;
     ContextClaims outcomeClaim = Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey);
-    events.startEvent(new EventSpec(EventInput.Origin.CLIENT, request.payload(), outcomeClaim, pending.deadlineNs, request.isExclusive(), canHandDown), end -> handleEventEnd(pending, end));
+    events.startEvent(
+        new EventSpec(
+            EventInput.Origin.CLIENT,
+            request.payload(),
+            outcomeClaim,
+            pending.deadlineNs,
+            request.isExclusive(),
+            canHandDown),
+        end -> handleEventEnd(pending, end));
   }
 
   private void handleEventEnd(PendingRequest pending, EventEnd end) {
@@ -190,8 +233,12 @@ public final class RequestAdmission {
     pending.handedToShard = shard;
     pending.handedDownNs = leader.getNowNs();
     handedDown.add(pending);
-    int timeoutMs = (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - pending.handedDownNs));
-    leader.sendMessage(shard, new HandDown(pending.outcomeKey, timeoutMs, pending.request.payload()), Urgency.IMMEDIATE);
+    int timeoutMs =
+        (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - pending.handedDownNs));
+    leader.sendMessage(
+        shard,
+        new HandDown(pending.outcomeKey, timeoutMs, pending.request.payload()),
+        Urgency.IMMEDIATE);
     leader.requestTick();
   }
 
@@ -202,20 +249,27 @@ public final class RequestAdmission {
     }
   }
 
-  /** Makes an outcome that wrote nothing final, unless another attempt of the request has committed. */
+  /**
+   * Makes an outcome that wrote nothing final, unless another attempt of the request has committed.
+   */
   private void settleRequest(PendingRequest pending, EventOutcome outcome, int routingShard) {
     if (answerFromTable(pending)) {
       return;
     }
-    if (pending.needsLoggedOutcome || leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, pending.outcomeKey)) {
+    if (pending.needsLoggedOutcome
+        || leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, pending.outcomeKey)) {
       leader.incrementCounter("admission.logged_outcomes");
-      new OutcomeWriter(pending, outcome, routingShard).attempt.preparePlan(Plan.of(Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey)));
+      new OutcomeWriter(pending, outcome, routingShard)
+          .attempt.preparePlan(
+              Plan.of(Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey)));
     } else {
       finishRequest(pending, outcome, false, routingShard);
     }
   }
 
-  /** Answers a request that has a stored outcome or has expired, and returns false for any other. */
+  /**
+   * Answers a request that has a stored outcome or has expired, and returns false for any other.
+   */
   private boolean answerFromTable(PendingRequest pending) {
     EventOutcome stored = outcomes.findOutcome(pending.outcomeKey);
     if (stored != null) {
@@ -231,11 +285,13 @@ public final class RequestAdmission {
 
   private void answerSuperseded(PendingRequest pending) {
     if (!pending.isAnswered && !answerFromTable(pending)) {
-      throw new IllegalStateException("request " + pending.request.id() + " is superseded, but has no outcome");
+      throw new IllegalStateException(
+          "request " + pending.request.id() + " is superseded, but has no outcome");
     }
   }
 
-  private void finishRequest(PendingRequest pending, EventOutcome outcome, boolean isLogged, int routingShard) {
+  private void finishRequest(
+      PendingRequest pending, EventOutcome outcome, boolean isLogged, int routingShard) {
     if (pending.isAnswered) {
       return;
     }
@@ -257,19 +313,33 @@ public final class RequestAdmission {
     }
   }
 
-  private void sendStatus(PendingRequest pending, Reply.Status status) { sendReply(pending, EventOutcome.ofStatus(status), false, -1); }
+  private void sendStatus(PendingRequest pending, Reply.Status status) {
+    sendReply(pending, EventOutcome.ofStatus(status), false, -1);
+  }
 
-  private void sendReply(PendingRequest pending, EventOutcome outcome, boolean isLogged, int homeShard) {
+  private void sendReply(
+      PendingRequest pending, EventOutcome outcome, boolean isLogged, int homeShard) {
     replyCounters.get(outcome.status().ordinal()).increment();
     for (PendingRequest.Copy copy : pending.copies) {
-      Reply reply = new Reply(outcome.status(), copy.id(), copy.number(), isLogged, outcomes.getEpoch(), outcome.shardCount(), homeShard, outcome.body());
+      Reply reply =
+          new Reply(
+              outcome.status(),
+              copy.id(),
+              copy.number(),
+              isLogged,
+              outcomes.getEpoch(),
+              outcome.shardCount(),
+              homeShard,
+              outcome.body());
       leader.getEnvironment().network().send(copy.client(), Channel.CLIENT, reply);
     }
   }
 
   /** Logs an outcome by itself. It waits for any prepared attempt that holds the outcome unit. */
   private final class OutcomeWriter implements Attempt.Listener {
-    final Attempt attempt = coordinator.startAttempt(Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+    final Attempt attempt =
+        coordinator.startAttempt(
+            Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
     private final PendingRequest pending;
     private final EventOutcome outcome;
     private final int routingShard;
@@ -281,7 +351,10 @@ public final class RequestAdmission {
     }
 
     @Override
-    public void onPrepared() { attempt.commitPlan(outcome.encode(), () -> finishRequest(pending, outcome, true, routingShard)); }
+    public void onPrepared() {
+      attempt.commitPlan(
+          outcome.encode(), () -> finishRequest(pending, outcome, true, routingShard));
+    }
 
     @Override
     public void onStale() {

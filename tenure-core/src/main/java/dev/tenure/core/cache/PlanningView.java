@@ -169,7 +169,8 @@ public final class PlanningView implements StateView {
 
   private boolean addSummaryMiss(int shard, ContextKey context) {
     boolean isMissing =
-        !context.isSystem() && readUnitOrAssume(shard, context, UnitKeys.MIN, CachedContext.UNKNOWN)
+        !context.isSystem()
+            && readUnitOrAssume(shard, context, UnitKeys.MIN, CachedContext.UNKNOWN)
                 == CachedContext.UNKNOWN;
     if (isMissing) {
       misses.add(new Miss(shard, RangeRead.ofSummary(context)));

@@ -4,6 +4,12 @@ import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Granted;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Stale;
+import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.ContextClaims;
@@ -12,13 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.commit.ProtocolOptions.Feature;
-import dev.tenure.core.commit.ShardMessage.Answer;
-import dev.tenure.core.commit.ShardMessage.Granted;
-import dev.tenure.core.commit.ShardMessage.Inquire;
-import dev.tenure.core.commit.ShardMessage.Stale;
-import dev.tenure.core.commit.ShardMessage.Waiting;
 
 /**
  * Takes the access that successive plans of one event need, and ends in a commit, a confirmation or
@@ -34,7 +33,10 @@ import dev.tenure.core.commit.ShardMessage.Waiting;
  * falls back to holding them like any others.
  */
 public final class Attempt {
-  /** How long a wait may be out of ownership order. Giving up a logged grant costs a replication round. */
+  /**
+   * How long a wait may be out of ownership order. Giving up a logged grant costs a replication
+   * round.
+   */
   private static final long WRITE_GRACE_NS = 8_000_000;
 
   private static final long READ_GRACE_NS = 1_000_000;
@@ -74,10 +76,20 @@ public final class Attempt {
     LEADERSHIP_LOST
   }
 
-  private enum State { PLANNING, PREPARING, PREPARED, CONFIRMING, ENDED }
+  private enum State {
+    PLANNING,
+    PREPARING,
+    PREPARED,
+    CONFIRMING,
+    ENDED
+  }
 
   /** How much of the plan the attempt may hold. */
-  private enum Scope { EVERYTHING, UP_TO_FRONTIER, NOTHING }
+  private enum Scope {
+    EVERYTHING,
+    UP_TO_FRONTIER,
+    NOTHING
+  }
 
   final AttemptId id;
 
@@ -96,14 +108,22 @@ public final class Attempt {
   private long lastProgressNs;
   private boolean hasWaited;
 
-  /** How many contexts have been asked for one at a time; the plan's size once all are asked for. */
+  /**
+   * How many contexts have been asked for one at a time; the plan's size once all are asked for.
+   */
   private int sequentialCount;
 
   private Scheduler.@Nullable Cancellable graceTimer;
   private int pendingConfirmationCount;
   private @Nullable Runnable onConfirmed;
 
-  Attempt(Coordinator coordinator, LeaderTerm leader, AttemptId id, long rank, long deadlineNs, Listener listener) {
+  Attempt(
+      Coordinator coordinator,
+      LeaderTerm leader,
+      AttemptId id,
+      long rank,
+      long deadlineNs,
+      Listener listener) {
     this.coordinator = coordinator;
     this.leader = leader;
     this.id = id;
@@ -115,14 +135,17 @@ public final class Attempt {
   }
 
   /** Returns how many shards the current plan touches, counting the coordinator's. */
-  public int getShardCount() { return parts.countPlannedShards(); }
+  public int getShardCount() {
+    return parts.countPlannedShards();
+  }
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
   public void preparePlan(Plan next) {
     requireState(State.PLANNING);
     state = State.PREPARING;
     scope = Scope.EVERYTHING;
-    boolean isParallel = leader.getOptions().isEnabled(Feature.PARALLEL_PREPARE) || !plan.contexts().isEmpty();
+    boolean isParallel =
+        leader.getOptions().isEnabled(Feature.PARALLEL_PREPARE) || !plan.contexts().isEmpty();
     sequentialCount = isParallel ? next.contexts().size() : 1;
     plan = next;
     parts.assignPlan(next.contexts(), next.hasEffect());
@@ -136,11 +159,16 @@ public final class Attempt {
     preparePlan(new Plan(List.of(claims), false));
   }
 
-  /** Gives up the coordinator's own units, which were kept for a new plan that now needs a round trip. */
+  /**
+   * Gives up the coordinator's own units, which were kept for a new plan that now needs a round
+   * trip.
+   */
   public void releaseOwnUnits() {
     if (!isHoldingOwnUnits && parts.local.state != Part.State.IDLE) {
       leader.incrementCounter("coordinator.own_unit_losses");
-      isHoldingOwnUnits = ++ownUnitLossCount >= MAX_OWN_UNIT_LOSSES || plan.contexts().size() >= LARGE_PLAN_CONTEXTS;
+      isHoldingOwnUnits =
+          ++ownUnitLossCount >= MAX_OWN_UNIT_LOSSES
+              || plan.contexts().size() >= LARGE_PLAN_CONTEXTS;
       if (!isHoldingOwnUnits) {
         parts.local.releaseAccess();
       }
@@ -158,13 +186,16 @@ public final class Attempt {
     List<DecisionLog.Notice> notices = new ArrayList<>(parts.getRemoteParts().size());
     for (RemotePart part : parts.getRemoteParts()) {
       if (part.state == Part.State.GRANTED) {
-        notices.add(new DecisionLog.Notice(part.shard, part.getGrant(), part.hasOutcomeUnit() ? outcome : null));
+        notices.add(
+            new DecisionLog.Notice(
+                part.shard, part.getGrant(), part.hasOutcomeUnit() ? outcome : null));
       }
     }
     ShardUnits.applyEffects(leader, parts.local.planned, outcome, true);
     parts.local.releaseAccess();
     endAttempt();
-    coordinator.decisions.logDecision(id, notices, hasWaited || isExclusive ? Urgency.IMMEDIATE : Urgency.SOON, onCommitted);
+    coordinator.decisions.logDecision(
+        id, notices, hasWaited || isExclusive ? Urgency.IMMEDIATE : Urgency.SOON, onCommitted);
   }
 
   /**
@@ -196,7 +227,10 @@ public final class Attempt {
 
   void handleAnswer(int shard, Answer answer) {
     RemotePart part = parts.findRemotePart(shard);
-    if (state != State.PREPARING || part == null || part.state != Part.State.PENDING || answer.sequence() != part.sequence) {
+    if (state != State.PREPARING
+        || part == null
+        || part.state != Part.State.PENDING
+        || answer.sequence() != part.sequence) {
       return;
     }
     switch (answer) {
@@ -248,12 +282,20 @@ public final class Attempt {
     advanceAttempt();
   }
 
-  /** Gives up access that others wait for, if this attempt is stuck. The timeout grows, so it cannot starve. */
+  /**
+   * Gives up access that others wait for, if this attempt is stuck. The timeout grows, so it cannot
+   * starve.
+   */
   void onContention() {
-    long timeoutNs = (STUCK_TIMEOUT_NS + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size()) << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);
+    long timeoutNs =
+        (STUCK_TIMEOUT_NS + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
+            << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);
     boolean isUndecided = state == State.PLANNING || state == State.PREPARING;
     long nowNs = leader.getNowNs();
-    if (!isUndecided || scope == Scope.NOTHING || nowNs - lastProgressNs < timeoutNs || (isExclusive && findSilentPart(nowNs) == null)) {
+    if (!isUndecided
+        || scope == Scope.NOTHING
+        || nowNs - lastProgressNs < timeoutNs
+        || (isExclusive && findSilentPart(nowNs) == null)) {
       return;
     }
     leader.incrementCounter("coordinator.stuck_yields");
@@ -270,18 +312,31 @@ public final class Attempt {
     }
   }
 
-  /** Resends and refuses as time requires, and returns whether the attempt waits for a silent shard. */
+  /**
+   * Resends and refuses as time requires, and returns whether the attempt waits for a silent shard.
+   */
   boolean checkTimeouts(long nowNs) {
     RemotePart silent = findSilentPart(nowNs);
     boolean isExpired = nowNs - deadlineNs >= 0;
-    if (silent != null && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
+    if (silent != null
+        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
       failAttempt(Failure.REFUSED, ShardLinks.describeUnreachable(silent.shard));
     } else if (isExpired) {
-      failAttempt(Failure.REFUSED, "deadline exceeded while " + state.name().toLowerCase(Locale.ROOT) + (silent == null ? "" : ", waiting for shard " + silent.shard));
+      failAttempt(
+          Failure.REFUSED,
+          "deadline exceeded while "
+              + state.name().toLowerCase(Locale.ROOT)
+              + (silent == null ? "" : ", waiting for shard " + silent.shard));
     }
     for (RemotePart part : parts.getRemoteParts()) {
       if (part.isOversized) {
-        failAttempt(Failure.REFUSED, "the footprint on shard " + part.shard + " exceeds " + RemotePart.MAX_DEMAND_BYTES + " bytes");
+        failAttempt(
+            Failure.REFUSED,
+            "the footprint on shard "
+                + part.shard
+                + " exceeds "
+                + RemotePart.MAX_DEMAND_BYTES
+                + " bytes");
       } else if (state != State.ENDED && part.state == Part.State.PENDING) {
         part.resendIfDue(nowNs);
       }
@@ -382,7 +437,8 @@ public final class Attempt {
 
   private void startGraceIfWaiting() {
     if (graceTimer == null && parts.findFrontier() != null) {
-      graceTimer = leader.scheduleTask(plan.hasEffect() ? WRITE_GRACE_NS : READ_GRACE_NS, this::endGrace);
+      graceTimer =
+          leader.scheduleTask(plan.hasEffect() ? WRITE_GRACE_NS : READ_GRACE_NS, this::endGrace);
     }
   }
 
@@ -398,7 +454,9 @@ public final class Attempt {
   private @Nullable RemotePart findSilentPart(long nowNs) {
     RemotePart silent = null;
     for (RemotePart part : parts.getRemoteParts()) {
-      if (part.state == Part.State.PENDING && leader.getLinks().checkSilence(part.shard, part.lastContactNs, nowNs) && part.isAnswerOverdue(nowNs)) {
+      if (part.state == Part.State.PENDING
+          && leader.getLinks().checkSilence(part.shard, part.lastContactNs, nowNs)
+          && part.isAnswerOverdue(nowNs)) {
         silent = part;
       }
     }

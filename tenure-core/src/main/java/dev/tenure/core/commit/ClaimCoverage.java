@@ -9,9 +9,9 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Decides whether granted access also validates a later plan that only reads. So an event that finds
- * a quota exhausted when it takes that unit last is rejected without another round of prepares,
- * during which the quota could change again.
+ * Decides whether granted access also validates a later plan that only reads. So an event that
+ * finds a quota exhausted when it takes that unit last is rejected without another round of
+ * prepares, during which the quota could change again.
  */
 final class ClaimCoverage {
   private ClaimCoverage() {}
@@ -36,8 +36,12 @@ final class ClaimCoverage {
   private static boolean impliesGuard(Guard held, Guard needed) {
     return switch (needed) {
       case Guard.Presence presence -> held == presence;
-      case Guard.Exact exact -> held instanceof Guard.Exact other && Arrays.equals(exact.value(), other.value());
-      case Guard.Interval interval -> held instanceof Guard.Interval other && interval.min() <= other.min() && other.max() <= interval.max();
+      case Guard.Exact exact ->
+          held instanceof Guard.Exact other && Arrays.equals(exact.value(), other.value());
+      case Guard.Interval interval ->
+          held instanceof Guard.Interval other
+              && interval.min() <= other.min()
+              && other.max() <= interval.max();
       case Guard.Digest _, Guard.Range _ -> false;
     };
   }

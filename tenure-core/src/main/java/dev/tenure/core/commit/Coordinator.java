@@ -1,16 +1,17 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Applied;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.environment.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-import dev.tenure.core.commit.ShardMessage.Answer;
-import dev.tenure.core.commit.ShardMessage.Applied;
-import dev.tenure.core.commit.ShardMessage.Confirmed;
-import dev.tenure.core.commit.ShardMessage.Inquire;
-
-/** The attempts that a shard's leader coordinates: creates them, and passes them messages and time. */
+/**
+ * The attempts that a shard's leader coordinates: creates them, and passes them messages and time.
+ */
 public final class Coordinator {
   final DecisionLog decisions;
 
@@ -33,10 +34,14 @@ public final class Coordinator {
     return attempt;
   }
 
-  public int getAttemptCount() { return attempts.size(); }
+  public int getAttemptCount() {
+    return attempts.size();
+  }
 
   /** Returns how many attempts waited for a silent shard at the last tick. */
-  public int getBlockedCount() { return blockedCount; }
+  public int getBlockedCount() {
+    return blockedCount;
+  }
 
   public void handleAnswer(int shard, Answer answer) {
     Attempt attempt = attempts.get(answer.attempt());
@@ -52,7 +57,9 @@ public final class Coordinator {
     }
   }
 
-  public void handleApplied(int shard, Applied applied) { decisions.handleApplied(shard, applied.attempt()); }
+  public void handleApplied(int shard, Applied applied) {
+    decisions.handleApplied(shard, applied.attempt());
+  }
 
   public void handleInquiry(Address sender, int shard, Inquire inquiry) {
     Attempt attempt = attempts.get(inquiry.attempt());
@@ -80,9 +87,12 @@ public final class Coordinator {
 
   public void close() {
     for (Attempt attempt : new ArrayList<>(attempts.values())) {
-      attempt.failAttempt(Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");
+      attempt.failAttempt(
+          Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");
     }
   }
 
-  void removeAttempt(Attempt attempt) { attempts.remove(attempt.id); }
+  void removeAttempt(Attempt attempt) {
+    attempts.remove(attempt.id);
+  }
 }

@@ -2,6 +2,8 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.SystemContexts;
@@ -10,9 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.commit.ShardMessage.Commit;
-import dev.tenure.core.commit.ShardMessage.Release;
 
 /**
  * A shard's commit decisions, each kept until every participant has durably applied it.
@@ -27,9 +26,13 @@ final class DecisionLog {
 
   /** What to tell one participant. */
   record Notice(int shard, GrantId grant, byte @Nullable [] outcome) {
-    static Notice readFrom(ByteReader reader) { return new Notice(reader.readVarInt(), GrantId.readFrom(reader), reader.readNullableBytes()); }
+    static Notice readFrom(ByteReader reader) {
+      return new Notice(reader.readVarInt(), GrantId.readFrom(reader), reader.readNullableBytes());
+    }
 
-    void writeTo(ByteWriter writer) { grant.writeTo(writer.writeVarInt(shard)).writeNullableBytes(outcome); }
+    void writeTo(ByteWriter writer) {
+      grant.writeTo(writer.writeVarInt(shard)).writeNullableBytes(outcome);
+    }
   }
 
   private static final class Decision {
@@ -53,7 +56,10 @@ final class DecisionLog {
     this.leader = leader;
     this.lastCheckNs = leader.getNowNs();
     for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
-      Decision decision = new Decision(AttemptId.readFrom(new ByteReader(record.key())), new ByteReader(record.value()).readList(Notice::readFrom));
+      Decision decision =
+          new Decision(
+              AttemptId.readFrom(new ByteReader(record.key())),
+              new ByteReader(record.value()).readList(Notice::readFrom));
       decisions.put(decision.attempt, decision);
       leader.incrementCounter("coordinator.recovered_decisions");
       announceDecision(decision, Urgency.IMMEDIATE);
@@ -68,16 +74,25 @@ final class DecisionLog {
     }
     Decision decision = new Decision(attempt, notices);
     decisions.put(attempt, decision);
-    leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), new ByteWriter().writeList(notices, Notice::writeTo).toByteArray());
-    leader.getLog().runAfterCommit(() -> {
-      announceDecision(decision, urgency);
-      onCommitted.run();
-    });
+    leader
+        .getLog()
+        .writeUnit(
+            SystemContexts.DECISIONS,
+            attempt.toKey(),
+            new ByteWriter().writeList(notices, Notice::writeTo).toByteArray());
+    leader
+        .getLog()
+        .runAfterCommit(() -> {
+          announceDecision(decision, urgency);
+          onCommitted.run();
+        });
   }
 
   void handleApplied(int shard, AttemptId attempt) {
     Decision decision = decisions.get(attempt);
-    if (decision != null && decision.unapplied.removeIf(notice -> notice.shard() == shard) && decision.unapplied.isEmpty()) {
+    if (decision != null
+        && decision.unapplied.removeIf(notice -> notice.shard() == shard)
+        && decision.unapplied.isEmpty()) {
       decisions.remove(attempt);
       leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), null);
     }
@@ -90,13 +105,20 @@ final class DecisionLog {
       for (Notice notice : decision.unapplied) {
         if (notice.shard() == shard) {
           if (decision.retryTimer != null) {
-            leader.sendReply(sender, shard, new Commit(attempt, notice.grant(), notice.outcome()), Urgency.IMMEDIATE);
+            leader.sendReply(
+                sender,
+                shard,
+                new Commit(attempt, notice.grant(), notice.outcome()),
+                Urgency.IMMEDIATE);
           }
           return;
         }
       }
     }
-    leader.incrementCounter(attempt.term() < leader.getTerm() ? "coordinator.revoked_grants" : "coordinator.orphaned_grants");
+    leader.incrementCounter(
+        attempt.term() < leader.getTerm()
+            ? "coordinator.revoked_grants"
+            : "coordinator.orphaned_grants");
     leader.sendReply(sender, shard, new Release(attempt, Release.FINAL), Urgency.IMMEDIATE);
   }
 
@@ -135,6 +157,7 @@ final class DecisionLog {
   }
 
   private void sendCommit(Decision decision, Notice notice, Urgency urgency) {
-    leader.sendMessage(notice.shard(), new Commit(decision.attempt, notice.grant(), notice.outcome()), urgency);
+    leader.sendMessage(
+        notice.shard(), new Commit(decision.attempt, notice.grant(), notice.outcome()), urgency);
   }
 }

@@ -6,8 +6,6 @@ import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.environment.Message;
-
 import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Commit;
 import dev.tenure.core.commit.ShardMessage.Confirm;
@@ -23,27 +21,60 @@ import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
+import dev.tenure.core.environment.Message;
 
 /** The wire format of the commit channel: the two shards, a type tag and the message's fields. */
 public record Envelope(int fromShard, int toShard, ShardMessage message) implements Message {
-  private enum Type { PREPARE, GRANTED, WAITING, STALE, RELEASE, COMMIT, APPLIED, CONFIRM, CONFIRMED, INQUIRE, FETCH, FETCHED, HAND_DOWN, HAND_BACK, NOT_LEADER }
+  private enum Type {
+    PREPARE,
+    GRANTED,
+    WAITING,
+    STALE,
+    RELEASE,
+    COMMIT,
+    APPLIED,
+    CONFIRM,
+    CONFIRMED,
+    INQUIRE,
+    FETCH,
+    FETCHED,
+    HAND_DOWN,
+    HAND_BACK,
+    NOT_LEADER
+  }
 
   private static final Type[] TYPES = Type.values();
 
-  public static Envelope readFrom(ByteReader reader) { return new Envelope(reader.readVarInt(), reader.readVarInt(), readMessage(reader)); }
+  public static Envelope readFrom(ByteReader reader) {
+    return new Envelope(reader.readVarInt(), reader.readVarInt(), readMessage(reader));
+  }
 
   private static ShardMessage readMessage(ByteReader reader) {
     return switch (reader.readEnum(TYPES)) {
-      case PREPARE -> new Prepare(AttemptId.readFrom(reader), reader.readVarInt(), reader.readBoolean(), reader.readBytes());
-      case GRANTED -> new Granted(AttemptId.readFrom(reader), reader.readVarInt(), GrantId.readFrom(reader));
-      case WAITING -> new Waiting(AttemptId.readFrom(reader), reader.readVarInt(), Wait.readFrom(reader));
-      case STALE -> new Stale(AttemptId.readFrom(reader), reader.readVarInt(), reader.readList(Correction::readFrom));
+      case PREPARE ->
+          new Prepare(
+              AttemptId.readFrom(reader),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readBytes());
+      case GRANTED ->
+          new Granted(AttemptId.readFrom(reader), reader.readVarInt(), GrantId.readFrom(reader));
+      case WAITING ->
+          new Waiting(AttemptId.readFrom(reader), reader.readVarInt(), Wait.readFrom(reader));
+      case STALE ->
+          new Stale(
+              AttemptId.readFrom(reader),
+              reader.readVarInt(),
+              reader.readList(Correction::readFrom));
       case RELEASE -> new Release(AttemptId.readFrom(reader), reader.readVarInt());
-      case COMMIT -> new Commit(AttemptId.readFrom(reader), GrantId.readFrom(reader), reader.readNullableBytes());
+      case COMMIT ->
+          new Commit(
+              AttemptId.readFrom(reader), GrantId.readFrom(reader), reader.readNullableBytes());
       case APPLIED -> new Applied(AttemptId.readFrom(reader));
       case CONFIRM -> new Confirm(AttemptId.readFrom(reader), GrantId.readFrom(reader));
       case CONFIRMED -> new Confirmed(AttemptId.readFrom(reader), reader.readBoolean());
-      case INQUIRE -> new Inquire(AttemptId.readFrom(reader), reader.readVarInt(), reader.readBoolean());
+      case INQUIRE ->
+          new Inquire(AttemptId.readFrom(reader), reader.readVarInt(), reader.readBoolean());
       case FETCH -> new Fetch(reader.readVarLong(), reader.readList(RangeRead::readFrom));
       case FETCHED -> new Fetched(reader.readVarLong(), reader.readList(Slice::readFrom));
       case HAND_DOWN -> new HandDown(reader.readBytes(), reader.readVarInt(), reader.readBytes());
@@ -56,23 +87,69 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(fromShard).writeVarInt(toShard);
     switch (message) {
-      case Prepare prepare -> writeHead(writer, Type.PREPARE, prepare.attempt()).writeVarInt(prepare.sequence()).writeBoolean(prepare.isLogged()).writeBytes(prepare.demand());
-      case Granted granted -> granted.grant().writeTo(writeHead(writer, Type.GRANTED, granted.attempt()).writeVarInt(granted.sequence()));
-      case Commit commit -> commit.grant().writeTo(writeHead(writer, Type.COMMIT, commit.attempt())).writeNullableBytes(commit.outcome());
+      case Prepare prepare ->
+          writeHead(writer, Type.PREPARE, prepare.attempt())
+              .writeVarInt(prepare.sequence())
+              .writeBoolean(prepare.isLogged())
+              .writeBytes(prepare.demand());
+      case Granted granted ->
+          granted
+              .grant()
+              .writeTo(
+                  writeHead(writer, Type.GRANTED, granted.attempt())
+                      .writeVarInt(granted.sequence()));
+      case Commit commit ->
+          commit
+              .grant()
+              .writeTo(writeHead(writer, Type.COMMIT, commit.attempt()))
+              .writeNullableBytes(commit.outcome());
       case Applied applied -> writeHead(writer, Type.APPLIED, applied.attempt());
-      case Waiting waiting -> waiting.queuedAt().writeTo(writeHead(writer, Type.WAITING, waiting.attempt()).writeVarInt(waiting.sequence()));
-      case Stale stale -> writeHead(writer, Type.STALE, stale.attempt()).writeVarInt(stale.sequence()).writeList(stale.corrections(), Correction::writeTo);
-      case Release release -> writeHead(writer, Type.RELEASE, release.attempt()).writeVarInt(release.sequence());
-      case Confirm confirm -> confirm.grant().writeTo(writeHead(writer, Type.CONFIRM, confirm.attempt()));
-      case Confirmed confirmed -> writeHead(writer, Type.CONFIRMED, confirmed.attempt()).writeBoolean(confirmed.wasHeld());
-      case Inquire inquire -> writeHead(writer, Type.INQUIRE, inquire.attempt()).writeVarInt(inquire.sequence()).writeBoolean(inquire.isContended());
-      case Fetch fetch -> writer.writeEnum(Type.FETCH).writeVarLong(fetch.fetchId()).writeList(fetch.reads(), RangeRead::writeTo);
-      case Fetched fetched -> writer.writeEnum(Type.FETCHED).writeVarLong(fetched.fetchId()).writeList(fetched.slices(), Slice::writeTo);
-      case HandDown handDown -> writer.writeEnum(Type.HAND_DOWN).writeBytes(handDown.outcomeKey()).writeVarInt(handDown.timeoutMs()).writeBytes(handDown.payload());
-      case HandBack handBack -> writer.writeEnum(Type.HAND_BACK).writeBytes(handBack.outcomeKey()).writeBytes(handBack.outcome());
+      case Waiting waiting ->
+          waiting
+              .queuedAt()
+              .writeTo(
+                  writeHead(writer, Type.WAITING, waiting.attempt())
+                      .writeVarInt(waiting.sequence()));
+      case Stale stale ->
+          writeHead(writer, Type.STALE, stale.attempt())
+              .writeVarInt(stale.sequence())
+              .writeList(stale.corrections(), Correction::writeTo);
+      case Release release ->
+          writeHead(writer, Type.RELEASE, release.attempt()).writeVarInt(release.sequence());
+      case Confirm confirm ->
+          confirm.grant().writeTo(writeHead(writer, Type.CONFIRM, confirm.attempt()));
+      case Confirmed confirmed ->
+          writeHead(writer, Type.CONFIRMED, confirmed.attempt()).writeBoolean(confirmed.wasHeld());
+      case Inquire inquire ->
+          writeHead(writer, Type.INQUIRE, inquire.attempt())
+              .writeVarInt(inquire.sequence())
+              .writeBoolean(inquire.isContended());
+      case Fetch fetch ->
+          writer
+              .writeEnum(Type.FETCH)
+              .writeVarLong(fetch.fetchId())
+              .writeList(fetch.reads(), RangeRead::writeTo);
+      case Fetched fetched ->
+          writer
+              .writeEnum(Type.FETCHED)
+              .writeVarLong(fetched.fetchId())
+              .writeList(fetched.slices(), Slice::writeTo);
+      case HandDown handDown ->
+          writer
+              .writeEnum(Type.HAND_DOWN)
+              .writeBytes(handDown.outcomeKey())
+              .writeVarInt(handDown.timeoutMs())
+              .writeBytes(handDown.payload());
+      case HandBack handBack ->
+          writer
+              .writeEnum(Type.HAND_BACK)
+              .writeBytes(handBack.outcomeKey())
+              .writeBytes(handBack.outcome());
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
   }
 
-  private static ByteWriter writeHead(ByteWriter writer, Type type, AttemptId attempt) { return attempt.writeTo(writer.writeEnum(type)); }
+  private static ByteWriter writeHead(ByteWriter writer, Type type, AttemptId attempt) {
+    return attempt.writeTo(writer.writeEnum(type));
+  }
 }

@@ -3,6 +3,8 @@ package dev.tenure.core.commit;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.commit.ShardMessage.Fetch;
+import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.Header;
@@ -12,9 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-
-import dev.tenure.core.commit.ShardMessage.Fetch;
-import dev.tenure.core.commit.ShardMessage.Fetched;
 
 /** Brings what runs have missed into the node's cache, from all shards in parallel. */
 public final class Fetcher {
@@ -33,10 +32,18 @@ public final class Fetcher {
     final Listener listener;
     int pendingCount;
 
-    Round(Listener listener) { this.listener = listener; }
+    Round(Listener listener) {
+      this.listener = listener;
+    }
   }
 
-  private record PendingFetch(Round round, int shard, Fetch fetch, boolean canFollowForwards, long sentNs, RetryTimer retryTimer) {}
+  private record PendingFetch(
+      Round round,
+      int shard,
+      Fetch fetch,
+      boolean canFollowForwards,
+      long sentNs,
+      RetryTimer retryTimer) {}
 
   private final LeaderTerm leader;
   private final UnitCache cache;
@@ -52,10 +59,14 @@ public final class Fetcher {
   }
 
   /** Sends {@code reads}, which are not empty, to their shards. */
-  public void fetchUnits(Map<Integer, List<RangeRead>> reads, Listener listener) { sendFetches(new Round(listener), reads, true); }
+  public void fetchUnits(Map<Integer, List<RangeRead>> reads, Listener listener) {
+    sendFetches(new Round(listener), reads, true);
+  }
 
   /** Returns how many fetches waited for a silent shard at the last tick. */
-  public int getBlockedCount() { return blockedCount; }
+  public int getBlockedCount() {
+    return blockedCount;
+  }
 
   public void handleFetched(int shard, Fetched fetched) {
     PendingFetch pending = fetches.get(fetched.fetchId());
@@ -67,8 +78,12 @@ public final class Fetcher {
     Map<Integer, List<RangeRead>> forwarded = new TreeMap<>();
     for (Slice slice : fetched.slices()) {
       cache.putSlice(shard, slice);
-      if (pending.canFollowForwards() && slice.findHeader() instanceof Header.Forward(int homeShard) && cache.findValue(homeShard, slice.context(), UnitKeys.HEADER) == null) {
-        forwarded.computeIfAbsent(homeShard, _ -> new ArrayList<>()).add(RangeRead.ofSummary(slice.context()));
+      if (pending.canFollowForwards()
+          && slice.findHeader() instanceof Header.Forward(int homeShard)
+          && cache.findValue(homeShard, slice.context(), UnitKeys.HEADER) == null) {
+        forwarded
+            .computeIfAbsent(homeShard, _ -> new ArrayList<>())
+            .add(RangeRead.ofSummary(slice.context()));
       }
     }
     sendFetches(pending.round(), forwarded, false);
@@ -103,11 +118,14 @@ public final class Fetcher {
     return !fetches.isEmpty();
   }
 
-  private void sendFetches(Round round, Map<Integer, List<RangeRead>> reads, boolean canFollowForwards) {
+  private void sendFetches(
+      Round round, Map<Integer, List<RangeRead>> reads, boolean canFollowForwards) {
     reads.forEach((shard, shardReads) -> {
       long nowNs = leader.getNowNs();
       Fetch fetch = new Fetch(++lastFetchId, shardReads);
-      fetches.put(fetch.fetchId(), new PendingFetch(round, shard, fetch, canFollowForwards, nowNs, new RetryTimer(nowNs)));
+      fetches.put(
+          fetch.fetchId(),
+          new PendingFetch(round, shard, fetch, canFollowForwards, nowNs, new RetryTimer(nowNs)));
       round.pendingCount++;
       fetchCounter.increment();
       leader.sendMessage(shard, fetch, Urgency.IMMEDIATE);

@@ -37,7 +37,14 @@ public final class LeaderTerm {
   private boolean isTickScheduled;
   private boolean isEnded;
 
-  public LeaderTerm(int shard, long term, Environment environment, ShardLinks links, ProtocolOptions options, ShardLog log, Hooks hooks) {
+  public LeaderTerm(
+      int shard,
+      long term,
+      Environment environment,
+      ShardLinks links,
+      ProtocolOptions options,
+      ShardLog log,
+      Hooks hooks) {
     this.shard = shard;
     this.term = term;
     this.environment = environment;
@@ -45,57 +52,94 @@ public final class LeaderTerm {
     this.options = options;
     this.log = log;
     this.hooks = hooks;
-    this.accessTable = new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
+    this.accessTable =
+        new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
   }
 
-  public int getShard() { return shard; }
+  public int getShard() {
+    return shard;
+  }
 
-  public long getTerm() { return term; }
+  public long getTerm() {
+    return term;
+  }
 
-  public Environment getEnvironment() { return environment; }
+  public Environment getEnvironment() {
+    return environment;
+  }
 
-  public ShardLinks getLinks() { return links; }
+  public ShardLinks getLinks() {
+    return links;
+  }
 
-  public ProtocolOptions getOptions() { return options; }
+  public ProtocolOptions getOptions() {
+    return options;
+  }
 
-  public ShardLog getLog() { return log; }
+  public ShardLog getLog() {
+    return log;
+  }
 
-  public UnitStore getStore() { return log.getStore(); }
+  public UnitStore getStore() {
+    return log.getStore();
+  }
 
-  public AccessTable getAccessTable() { return accessTable; }
+  public AccessTable getAccessTable() {
+    return accessTable;
+  }
 
-  public long getNowNs() { return environment.scheduler().getNowNs(); }
+  public long getNowNs() {
+    return environment.scheduler().getNowNs();
+  }
 
-  public void incrementCounter(String name) { environment.counters().increment(name); }
+  public void incrementCounter(String name) {
+    environment.counters().increment(name);
+  }
 
-  public void sendMessage(int toShard, ShardMessage message, Urgency urgency) { links.sendToLeader(new Envelope(shard, toShard, message), urgency); }
+  public void sendMessage(int toShard, ShardMessage message, Urgency urgency) {
+    links.sendToLeader(new Envelope(shard, toShard, message), urgency);
+  }
 
-  /** Sends to the node from which {@code toShard} last wrote, which is more certain than the router. */
-  public void sendReply(Address node, int toShard, ShardMessage message, Urgency urgency) { links.sendToNode(node, new Envelope(shard, toShard, message), urgency); }
+  /**
+   * Sends to the node from which {@code toShard} last wrote, which is more certain than the router.
+   */
+  public void sendReply(Address node, int toShard, ShardMessage message, Urgency urgency) {
+    links.sendToNode(node, new Envelope(shard, toShard, message), urgency);
+  }
 
   /** Runs {@code task} after {@code delayNs}, unless the term has ended by then. */
   public Scheduler.Cancellable scheduleTask(long delayNs, Runnable task) {
-    return environment.scheduler().schedule(delayNs, () -> {
-      if (!isEnded) {
-        task.run();
-      }
-    });
+    return environment
+        .scheduler()
+        .schedule(
+            delayNs,
+            () -> {
+              if (!isEnded) {
+                task.run();
+              }
+            });
   }
 
   /** Starts ticking, which continues while timeouts are pending. An idle shard has no tick. */
   public void requestTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      scheduleTask(TICK_INTERVAL_NS, () -> {
-        isTickScheduled = false;
-        if (hooks.onTick(getNowNs())) {
-          requestTick();
-        }
-      });
+      scheduleTask(
+          TICK_INTERVAL_NS,
+          () -> {
+            isTickScheduled = false;
+            if (hooks.onTick(getNowNs())) {
+              requestTick();
+            }
+          });
     }
   }
 
-  public void endTerm() { isEnded = true; }
+  public void endTerm() {
+    isEnded = true;
+  }
 
-  Hooks getHooks() { return hooks; }
+  Hooks getHooks() {
+    return hooks;
+  }
 }

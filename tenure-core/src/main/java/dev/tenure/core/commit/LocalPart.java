@@ -29,8 +29,8 @@ final class LocalPart extends Part implements Acquisition.Listener {
   }
 
   /**
-   * Grants the planned access without entering it in the table, if nobody else uses its contexts and
-   * it is valid. That is sound only if the attempt is decided before the current task ends.
+   * Grants the planned access without entering it in the table, if nobody else uses its contexts
+   * and it is valid. That is sound only if the attempt is decided before the current task ends.
    */
   boolean tryGrantInstantly() {
     if (state != State.IDLE) {
@@ -64,7 +64,9 @@ final class LocalPart extends Part implements Acquisition.Listener {
   }
 
   @Override
-  public void onContention() { attempt.onContention(); }
+  public void onContention() {
+    attempt.onContention();
+  }
 
   private void updateState() {
     queuedAt = acquisition.getWait();

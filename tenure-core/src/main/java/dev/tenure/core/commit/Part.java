@@ -33,7 +33,9 @@ abstract sealed class Part permits LocalPart, RemotePart {
   /** Where the request is queued, if it is known to be. */
   @Nullable Wait queuedAt;
 
-  Part(int shard) { this.shard = shard; }
+  Part(int shard) {
+    this.shard = shard;
+  }
 
   /** Asks for {@code demand}, which is not empty, unless that is what was last asked. */
   abstract void requestAccess(Demand demand, boolean isLogged);
@@ -44,5 +46,7 @@ abstract sealed class Part permits LocalPart, RemotePart {
     queuedAt = null;
   }
 
-  boolean isAsked() { return state != State.IDLE && state != State.OUTDATED; }
+  boolean isAsked() {
+    return state != State.IDLE && state != State.OUTDATED;
+  }
 }

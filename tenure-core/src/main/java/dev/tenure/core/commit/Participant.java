@@ -1,22 +1,11 @@
 package dev.tenure.core.commit;
 
-import dev.tenure.core.environment.Network;
-
 import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Urgency;
-import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.Unit;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Commit;
@@ -28,17 +17,28 @@ import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's side of the events that other shards coordinate.
  *
- * <p>A <em>grant</em> is what one attempt holds or awaits here. A logged grant is answered only once
- * its record is committed, and the next leader recovers it. A participant never decides alone: a
- * grant ends only on word from the coordinator's shard, which it asks about every grant that grows
- * old. That also ends the grants that delayed or duplicated prepares create.
+ * <p>A <em>grant</em> is what one attempt holds or awaits here. A logged grant is answered only
+ * once its record is committed, and the next leader recovers it. A participant never decides alone:
+ * a grant ends only on word from the coordinator's shard, which it asks about every grant that
+ * grows old. That also ends the grants that delayed or duplicated prepares create.
  */
 public final class Participant {
-  /** A grant is asked about once it is this old, and at once if its coordinator's leader changes. */
+  /**
+   * A grant is asked about once it is this old, and at once if its coordinator's leader changes.
+   */
   private static final long INQUIRY_AGE_NS = 300_000_000;
 
   private static final long CONTENDED_INQUIRY_INTERVAL_NS = 25_000_000;
@@ -55,7 +55,9 @@ public final class Participant {
     leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
   }
 
-  public int getGrantCount() { return grants.size(); }
+  public int getGrantCount() {
+    return grants.size();
+  }
 
   public void handlePrepare(Address sender, Prepare prepare) {
     Demand demand = Demand.readFrom(new ByteReader(prepare.demand()), leader.getShard());
@@ -104,7 +106,14 @@ public final class Participant {
       removeGrant(grant);
     }
     // The coordinator forgets its decision on this answer, so the effects must be durable first.
-    leader.getLog().runAfterLazyCommit(() -> leader.sendReply(sender, commit.attempt().shard(), new Applied(commit.attempt()), Urgency.BACKGROUND));
+    leader
+        .getLog()
+        .runAfterLazyCommit(() ->
+            leader.sendReply(
+                sender,
+                commit.attempt().shard(),
+                new Applied(commit.attempt()),
+                Urgency.BACKGROUND));
   }
 
   public void handleConfirm(Address sender, Confirm confirm) {
@@ -115,7 +124,11 @@ public final class Participant {
       return;
     }
     removeGrant(grant);
-    leader.getLog().runAfterConfirmation(() -> leader.sendReply(sender, attempt.shard(), new Confirmed(attempt, true), Urgency.IMMEDIATE));
+    leader
+        .getLog()
+        .runAfterConfirmation(() ->
+            leader.sendReply(
+                sender, attempt.shard(), new Confirmed(attempt, true), Urgency.IMMEDIATE));
   }
 
   /** Asks the new leader of {@code shard} about the grants that its predecessors left. */
@@ -141,18 +154,27 @@ public final class Participant {
     return !grants.isEmpty();
   }
 
-  public void close() { grants.values().forEach(grant -> grant.acquisition.releaseAccess()); }
+  public void close() {
+    grants.values().forEach(grant -> grant.acquisition.releaseAccess());
+  }
 
   private void recoverGrant(Unit record) {
     ByteReader reader = new ByteReader(record.value());
-    Grant grant = new Grant(AttemptId.readFrom(new ByteReader(record.key())), Demand.readFrom(reader, leader.getShard()));
+    Grant grant =
+        new Grant(
+            AttemptId.readFrom(new ByteReader(record.key())),
+            Demand.readFrom(reader, leader.getShard()));
     grant.sequence = reader.readVarInt();
     grant.id = GrantId.readFrom(reader);
     grant.isLogged = true;
     grant.answer = new Granted(grant.attempt, grant.sequence, grant.id);
     grant.acquisition.requestAccess(grant.demand);
     if (grant.acquisition.getWait() != null || grant.acquisition.isTurnedBack()) {
-      throw new IllegalStateException("logged grant of " + grant.attempt + " conflicts with another on shard " + leader.getShard());
+      throw new IllegalStateException(
+          "logged grant of "
+              + grant.attempt
+              + " conflicts with another on shard "
+              + leader.getShard());
     }
     grants.put(grant.attempt, grant);
     leader.incrementCounter("participant.recovered_grants");
@@ -162,7 +184,9 @@ public final class Participant {
   /** Returns as many corrections as fit in a message. The next plan is told the others. */
   private static List<Correction> limitSize(List<Correction> corrections) {
     int count = 0;
-    for (long bytes = 0; count < corrections.size() && bytes < Network.MAX_MESSAGE_BYTES / 4; count++) {
+    for (long bytes = 0;
+        count < corrections.size() && bytes < Network.MAX_MESSAGE_BYTES / 4;
+        count++) {
       byte[] value = corrections.get(count).value();
       bytes += corrections.get(count).key().length + (value == null ? 0 : value.length);
     }
@@ -230,11 +254,13 @@ public final class Participant {
       granted.grant().writeTo(record.writeVarInt(sequence));
       leader.getLog().writeUnit(SystemContexts.PREPARES, attempt.toKey(), record.toByteArray());
       answer = null;
-      leader.getLog().runAfterCommit(() -> {
-        if (granted.grant().equals(id)) {
-          sendAnswer(granted);
-        }
-      });
+      leader
+          .getLog()
+          .runAfterCommit(() -> {
+            if (granted.grant().equals(id)) {
+              sendAnswer(granted);
+            }
+          });
     }
 
     void withdrawAnswer() {
@@ -259,7 +285,8 @@ public final class Participant {
     void sendInquiry(boolean isContended) {
       lastInquiryNs = leader.getNowNs();
       leader.incrementCounter("participant.inquiries");
-      leader.sendMessage(attempt.shard(), new Inquire(attempt, sequence, isContended), Urgency.IMMEDIATE);
+      leader.sendMessage(
+          attempt.shard(), new Inquire(attempt, sequence, isContended), Urgency.IMMEDIATE);
     }
   }
 }

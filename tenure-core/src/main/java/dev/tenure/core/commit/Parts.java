@@ -38,9 +38,13 @@ final class Parts {
     all.add(local);
   }
 
-  List<RemotePart> getRemoteParts() { return remotes; }
+  List<RemotePart> getRemoteParts() {
+    return remotes;
+  }
 
-  @Nullable RemotePart findRemotePart(int shard) { return remotesByShard.get(shard); }
+  @Nullable RemotePart findRemotePart(int shard) {
+    return remotesByShard.get(shard);
+  }
 
   /** Divides {@code contexts} among the parts, and sends nothing. */
   void assignPlan(List<ContextClaims> contexts, boolean needsLoggedGrants) {
@@ -74,14 +78,18 @@ final class Parts {
     return count;
   }
 
-  /** Returns the part with the earliest wait that obliges the attempt to give up access, or null. */
+  /**
+   * Returns the part with the earliest wait that obliges the attempt to give up access, or null.
+   */
   @Nullable Part findFrontier() {
     Part frontier = null;
     OwnershipOrder earliest = null;
     for (Part part : all) {
       Wait wait = part.queuedAt;
       // An exclusively admitted event may wait in any order, since those in its way give up.
-      if (wait != null && (rank == Demand.SHARED_RANK || wait.isOutranked()) && (earliest == null || wait.position().compareTo(earliest) < 0)) {
+      if (wait != null
+          && (rank == Demand.SHARED_RANK || wait.isOutranked())
+          && (earliest == null || wait.position().compareTo(earliest) < 0)) {
         frontier = part;
         earliest = wait.position();
       }
@@ -91,13 +99,18 @@ final class Parts {
 
   /** Asks {@code part} for its whole share of the plan. */
   void requestPlanned(Part part) {
-    if (isLogged || part.planned.isEmpty() || part.state != Part.State.GRANTED || !ClaimCoverage.coversReads(part.contexts, part.planned)) {
+    if (isLogged
+        || part.planned.isEmpty()
+        || part.state != Part.State.GRANTED
+        || !ClaimCoverage.coversReads(part.contexts, part.planned)) {
       requestContexts(part, part.planned, isLogged);
     }
   }
 
   /** Asks {@code part} for the planned contexts up to {@code last}, and gives up the others. */
-  void requestUpTo(Part part, OwnershipOrder last) { requestSubset(part, position -> position.compareTo(last) <= 0); }
+  void requestUpTo(Part part, OwnershipOrder last) {
+    requestSubset(part, position -> position.compareTo(last) <= 0);
+  }
 
   /** Gives up everything on {@code part} but its position in a queue. */
   void keepQueuePosition(Part part) {
@@ -132,7 +145,9 @@ final class Parts {
     }
   }
 
-  void releaseAll() { all.forEach(Part::releaseAccess); }
+  void releaseAll() {
+    all.forEach(Part::releaseAccess);
+  }
 
   private RemotePart addRemotePart(int shard) {
     RemotePart part = new RemotePart(leader, attempt, shard);
@@ -144,7 +159,10 @@ final class Parts {
   }
 
   private void requestSubset(Part part, Predicate<OwnershipOrder> isKept) {
-    requestContexts(part, part.planned.stream().filter(claims -> isKept.test(OwnershipOrder.of(claims))).toList(), false);
+    requestContexts(
+        part,
+        part.planned.stream().filter(claims -> isKept.test(OwnershipOrder.of(claims))).toList(),
+        false);
   }
 
   private void requestContexts(Part part, List<ContextClaims> contexts, boolean needsLoggedGrant) {
@@ -153,7 +171,8 @@ final class Parts {
       return;
     }
     // Escrow can be turned back, and an exclusively admitted event must keep what it takes.
-    boolean isEscrowAllowed = rank == Demand.SHARED_RANK && leader.getOptions().isEnabled(ProtocolOptions.Feature.ESCROW);
+    boolean isEscrowAllowed =
+        rank == Demand.SHARED_RANK && leader.getOptions().isEnabled(ProtocolOptions.Feature.ESCROW);
     part.requestAccess(new Demand(contexts, rank, isEscrowAllowed), needsLoggedGrant);
   }
 }

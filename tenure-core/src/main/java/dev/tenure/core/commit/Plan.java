@@ -12,7 +12,8 @@ import java.util.List;
  * The access that one run of an event needs.
  *
  * @param contexts in ownership order
- * @param hasEffect whether it writes, and so ends with a logged decision and not with a confirmation
+ * @param hasEffect whether it writes, and so ends with a logged decision and not with a
+ *     confirmation
  */
 public record Plan(List<ContextClaims> contexts, boolean hasEffect) {
   /**
@@ -27,7 +28,9 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect) {
     return new Plan(contexts, hasAnyEffect(contexts));
   }
 
-  public static Plan of(ContextClaims claims) { return new Plan(List.of(claims), claims.hasEffect()); }
+  public static Plan of(ContextClaims claims) {
+    return new Plan(List.of(claims), claims.hasEffect());
+  }
 
   public static boolean hasAnyEffect(List<ContextClaims> contexts) {
     for (ContextClaims claims : contexts) {
@@ -40,6 +43,10 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect) {
 
   /** Returns the claim that lets at most one attempt of a request commit. */
   public static ContextClaims createOutcomeClaim(int shard, byte[] outcomeKey) {
-    return new ContextClaims(shard, SystemContexts.OUTCOMES, 0, List.of(new Claim(outcomeKey, Guard.ABSENT, WRITE_OUTCOME)));
+    return new ContextClaims(
+        shard,
+        SystemContexts.OUTCOMES,
+        0,
+        List.of(new Claim(outcomeKey, Guard.ABSENT, WRITE_OUTCOME)));
   }
 }

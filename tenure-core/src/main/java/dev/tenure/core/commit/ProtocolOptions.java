@@ -16,10 +16,24 @@ import java.util.Set;
  * @param maxEventsInFlight the most requests that one shard admits at once
  * @param cacheCapacityBytes the size of a node's cache of remote units
  */
-public record ProtocolOptions(Set<Feature> disabledFeatures, long outcomeEpochNs, int standingReadThreshold, int maxEventsInFlight, long cacheCapacityBytes) {
-  public static final ProtocolOptions DEFAULT = new ProtocolOptions(Set.of(), 60_000_000_000L, 32, 4096, Math.min(Runtime.getRuntime().maxMemory() / 5, 1L << 30));
+public record ProtocolOptions(
+    Set<Feature> disabledFeatures,
+    long outcomeEpochNs,
+    int standingReadThreshold,
+    int maxEventsInFlight,
+    long cacheCapacityBytes) {
+  public static final ProtocolOptions DEFAULT =
+      new ProtocolOptions(
+          Set.of(),
+          60_000_000_000L,
+          32,
+          4096,
+          Math.min(Runtime.getRuntime().maxMemory() / 5, 1L << 30));
 
-  /** An optimization. None of them changes any result; journal/admission-and-commit.md has their gains. */
+  /**
+   * An optimization. None of them changes any result; journal/admission-and-commit.md has their
+   * gains.
+   */
   public enum Feature {
     /** Without it every event is admitted exclusively, at its dominator. */
     SHARED_ADMISSION,
@@ -34,7 +48,9 @@ public record ProtocolOptions(Set<Feature> disabledFeatures, long outcomeEpochNs
     /** Without it every remote read goes to the unit's own shard. */
     STANDING_ACCESS;
 
-    public String getOptionName() { return name().toLowerCase(Locale.ROOT).replace('_', '-'); }
+    public String getOptionName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   /** Returns the defaults without the features named by {@link Feature#getOptionName}. */
@@ -43,7 +59,8 @@ public record ProtocolOptions(Set<Feature> disabledFeatures, long outcomeEpochNs
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     for (String name : disabledFeatures) {
       if (!names.contains(name)) {
-        throw new IllegalArgumentException("unknown feature '" + name + "'; expected one of " + names);
+        throw new IllegalArgumentException(
+            "unknown feature '" + name + "'; expected one of " + names);
       }
       features.add(Feature.values()[names.indexOf(name)]);
     }
@@ -51,8 +68,11 @@ public record ProtocolOptions(Set<Feature> disabledFeatures, long outcomeEpochNs
   }
 
   public ProtocolOptions withDisabledFeatures(Set<Feature> features) {
-    return new ProtocolOptions(features, outcomeEpochNs, standingReadThreshold, maxEventsInFlight, cacheCapacityBytes);
+    return new ProtocolOptions(
+        features, outcomeEpochNs, standingReadThreshold, maxEventsInFlight, cacheCapacityBytes);
   }
 
-  public boolean isEnabled(Feature feature) { return !disabledFeatures.contains(feature); }
+  public boolean isEnabled(Feature feature) {
+    return !disabledFeatures.contains(feature);
+  }
 }

@@ -1,20 +1,18 @@
 package dev.tenure.core.commit;
 
-import dev.tenure.core.unit.ContextClaims;
-import dev.tenure.core.unit.SystemContexts;
-
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.environment.Network;
-import dev.tenure.core.environment.Urgency;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
 import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Another shard's part. Its prepares and releases are numbered, so that late ones are ignored. */
 final class RemotePart extends Part {
@@ -42,16 +40,19 @@ final class RemotePart extends Part {
 
   @Override
   void requestAccess(Demand demand, boolean isLogged) {
-    boolean isDurableEnough = isAsked() && request instanceof Prepare last && (last.isLogged() || !isLogged);
+    boolean isDurableEnough =
+        isAsked() && request instanceof Prepare last && (last.isLogged() || !isLogged);
     if (isDurableEnough && contexts.equals(demand.contexts())) {
       return;
     }
-    
+
     ByteWriter writer = new ByteWriter(512);
     demand.writeTo(writer, false);
     byte[] encoded = writer.toByteArray();
     contexts = demand.contexts();
-    if (isDurableEnough && request instanceof Prepare last && Arrays.equals(last.demand(), encoded)) {
+    if (isDurableEnough
+        && request instanceof Prepare last
+        && Arrays.equals(last.demand(), encoded)) {
       return;
     }
     if (queuedAt != null && !includesPosition(queuedAt.position())) {
@@ -59,7 +60,10 @@ final class RemotePart extends Part {
     }
     isOversized = encoded.length > MAX_DEMAND_BYTES;
     sequence++;
-    sendRequest(isOversized ? new Release(attempt, sequence) : new Prepare(attempt, sequence, isLogged, encoded));
+    sendRequest(
+        isOversized
+            ? new Release(attempt, sequence)
+            : new Prepare(attempt, sequence, isLogged, encoded));
   }
 
   @Override
@@ -71,24 +75,32 @@ final class RemotePart extends Part {
     super.releaseAccess();
   }
 
-  void requestConfirmation() { sendRequest(new Confirm(attempt, getGrant())); }
+  void requestConfirmation() {
+    sendRequest(new Confirm(attempt, getGrant()));
+  }
 
   void recordGrant(GrantId granted) {
     grant = granted;
     state = State.GRANTED;
   }
 
-  GrantId getGrant() { return Objects.requireNonNull(grant, "part is not granted"); }
+  GrantId getGrant() {
+    return Objects.requireNonNull(grant, "part is not granted");
+  }
 
   boolean hasOutcomeUnit() {
     for (ContextClaims claims : contexts) {
-      if (claims.context().equals(SystemContexts.OUTCOMES)) { return true; }
+      if (claims.context().equals(SystemContexts.OUTCOMES)) {
+        return true;
+      }
     }
     return false;
   }
 
   /** A queued request is silent in the normal course, until a resend asks how it stands. */
-  boolean isAnswerOverdue(long nowNs) { return queuedAt == null || nowNs - lastContactNs > 2 * RetryTimer.MAX_INTERVAL_NS; }
+  boolean isAnswerOverdue(long nowNs) {
+    return queuedAt == null || nowNs - lastContactNs > 2 * RetryTimer.MAX_INTERVAL_NS;
+  }
 
   void resendIfDue(long nowNs) {
     if (retryTimer.pollDue(nowNs)) {

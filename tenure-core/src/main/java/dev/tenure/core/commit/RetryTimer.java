@@ -1,7 +1,8 @@
 package dev.tenure.core.commit;
 
-
-/** Says when to send a message again. A change of leader triggers a resend anyway, so it backs off. */
+/**
+ * Says when to send a message again. A change of leader triggers a resend anyway, so it backs off.
+ */
 final class RetryTimer {
   private static final long INITIAL_INTERVAL_NS = 300_000_000;
   static final long MAX_INTERVAL_NS = 1_200_000_000;
@@ -9,7 +10,9 @@ final class RetryTimer {
   private long intervalNs;
   private long dueNs;
 
-  RetryTimer(long nowNs) { restart(nowNs); }
+  RetryTimer(long nowNs) {
+    restart(nowNs);
+  }
 
   void restart(long nowNs) {
     intervalNs = INITIAL_INTERVAL_NS;

@@ -6,7 +6,9 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.routing.ShardRouter;
 
-/** One node's contact with the leaders of all shards: sends to them, and notices which are silent. */
+/**
+ * One node's contact with the leaders of all shards: sends to them, and notices which are silent.
+ */
 public final class ShardLinks {
   /** After this long without an answer, a shard's leader is looked up again. */
   static final long SILENCE_TIMEOUT_NS = 100_000_000;
@@ -47,8 +49,8 @@ public final class ShardLinks {
   }
 
   /**
-   * Reports that an answer from {@code shard} has been due since {@code sinceNs}, and returns whether
-   * the shard is silent. Called on every tick while the answer is due.
+   * Reports that an answer from {@code shard} has been due since {@code sinceNs}, and returns
+   * whether the shard is silent. Called on every tick while the answer is due.
    */
   public boolean checkSilence(int shard, long sinceNs, long nowNs) {
     Link link = links[shard];
@@ -65,14 +67,24 @@ public final class ShardLinks {
     return true;
   }
 
-  /** Returns whether to refuse an event that has waited for a silent {@code shard} since {@code sinceNs}. */
+  /**
+   * Returns whether to refuse an event that has waited for a silent {@code shard} since {@code
+   * sinceNs}.
+   */
   boolean isUnreachable(int shard, long sinceNs, long nowNs) {
-    return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS && nowNs - sinceNs > MIN_WAIT_NS;
+    return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
+        && nowNs - sinceNs > MIN_WAIT_NS;
   }
 
-  static String describeUnreachable(int shard) { return "no majority: shard " + shard + " has no reachable leader"; }
+  static String describeUnreachable(int shard) {
+    return "no majority: shard " + shard + " has no reachable leader";
+  }
 
-  void sendToLeader(Envelope envelope, Urgency urgency) { sendToNode(router.getLeader(envelope.toShard()), envelope, urgency); }
+  void sendToLeader(Envelope envelope, Urgency urgency) {
+    sendToNode(router.getLeader(envelope.toShard()), envelope, urgency);
+  }
 
-  void sendToNode(Address node, Envelope envelope, Urgency urgency) { environment.network().send(node, Channel.COMMIT, envelope, urgency); }
+  void sendToNode(Address node, Envelope envelope, Urgency urgency) {
+    environment.network().send(node, Channel.COMMIT, envelope, urgency);
+  }
 }

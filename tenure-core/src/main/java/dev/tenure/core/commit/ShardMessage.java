@@ -21,7 +21,8 @@ public sealed interface ShardMessage {
    *
    * @param isLogged whether the grant must be durable, because a commit may depend on it
    */
-  record Prepare(AttemptId attempt, int sequence, boolean isLogged, byte[] demand) implements ShardMessage {}
+  record Prepare(AttemptId attempt, int sequence, boolean isLogged, byte[] demand)
+      implements ShardMessage {}
 
   /** All access is held and every guard holds. */
   record Granted(AttemptId attempt, int sequence, GrantId grant) implements Answer {}
@@ -38,8 +39,11 @@ public sealed interface ShardMessage {
     public static final int FINAL = Integer.MAX_VALUE;
   }
 
-  /** A durable decision. Only the shard that stores the request's outcome is sent {@code outcome}. */
-  record Commit(AttemptId attempt, GrantId grant, byte @Nullable [] outcome) implements ShardMessage {}
+  /**
+   * A durable decision. Only the shard that stores the request's outcome is sent {@code outcome}.
+   */
+  record Commit(AttemptId attempt, GrantId grant, byte @Nullable [] outcome)
+      implements ShardMessage {}
 
   /** The participant has durably applied the decision. */
   record Applied(AttemptId attempt) implements ShardMessage {}
@@ -47,7 +51,9 @@ public sealed interface ShardMessage {
   /** Ends a grant of an event that writes nothing, and asks whether it was held throughout. */
   record Confirm(AttemptId attempt, GrantId grant) implements ShardMessage {}
 
-  /** Answers {@link Confirm}; positively only after a majority has confirmed the participant's term. */
+  /**
+   * Answers {@link Confirm}; positively only after a majority has confirmed the participant's term.
+   */
   record Confirmed(AttemptId attempt, boolean wasHeld) implements ShardMessage {}
 
   /** Asks the coordinator about a grant that has grown old, or that others wait for. */

@@ -12,17 +12,22 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Validates and applies one shard's part of a plan, for its coordinator and its participant alike. */
+/**
+ * Validates and applies one shard's part of a plan, for its coordinator and its participant alike.
+ */
 final class ShardUnits {
   private ShardUnits() {}
 
   /** Returns why {@code contexts} are stale; empty if they are valid. */
-  static List<Correction> validateClaims(LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
+  static List<Correction> validateClaims(
+      LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
     List<Correction> corrections = new ArrayList<>();
     for (ContextClaims claims : contexts) {
       byte[] firstKey = claims.claims().getFirst().key();
-      if (claims.context().equals(SystemContexts.OUTCOMES) && !leader.getHooks().isOutcomeOpen(firstKey, isCoordinatedHere)) {
-        corrections.add(new Correction(Correction.Kind.VALUE, SystemContexts.OUTCOMES, firstKey, null));
+      if (claims.context().equals(SystemContexts.OUTCOMES)
+          && !leader.getHooks().isOutcomeOpen(firstKey, isCoordinatedHere)) {
+        corrections.add(
+            new Correction(Correction.Kind.VALUE, SystemContexts.OUTCOMES, firstKey, null));
       } else {
         GuardValidator.validateClaims(leader.getStore(), claims, corrections);
       }
@@ -30,16 +35,28 @@ final class ShardUnits {
     return corrections;
   }
 
-  static void applyEffects(LeaderTerm leader, List<ContextClaims> contexts, byte @Nullable [] outcome, boolean isCoordinatedHere) {
+  static void applyEffects(
+      LeaderTerm leader,
+      List<ContextClaims> contexts,
+      byte @Nullable [] outcome,
+      boolean isCoordinatedHere) {
     for (ContextClaims claims : contexts) {
       ContextKey context = claims.context();
       if (context.equals(SystemContexts.OUTCOMES)) {
-        leader.getHooks().storeOutcome(claims.claims().getFirst().key(), Objects.requireNonNull(outcome, "decision has no outcome"), isCoordinatedHere);
+        leader
+            .getHooks()
+            .storeOutcome(
+                claims.claims().getFirst().key(),
+                Objects.requireNonNull(outcome, "decision has no outcome"),
+                isCoordinatedHere);
         continue;
       }
       for (Claim claim : claims.claims()) {
         if (claim.hasEffect()) {
-          byte[] value = claim.effect() instanceof Effect.Add ? leader.getStore().getValue(context, claim.key()) : null;
+          byte[] value =
+              claim.effect() instanceof Effect.Add
+                  ? leader.getStore().getValue(context, claim.key())
+                  : null;
           leader.getLog().writeUnit(context, claim.key(), Effect.applyTo(claim.effect(), value));
         }
       }

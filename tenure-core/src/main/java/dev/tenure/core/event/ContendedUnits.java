@@ -16,14 +16,20 @@ public final class ContendedUnits {
 
   private final LinkedHashMap<ContextKey, Mark> marks = new LinkedHashMap<>();
 
-  /** Handing events down hides the contention, so a mark expires, and lasts longer each time it returns. */
+  /**
+   * Handing events down hides the contention, so a mark expires, and lasts longer each time it
+   * returns.
+   */
   void markUnit(ContextKey context, byte[] key, long nowNs) {
     Mark previous = marks.get(context);
     if (previous != null && nowNs - previous.expiryNs() < 0) {
       return;
     }
     boolean isRecurring = previous != null && nowNs - previous.expiryNs() < MAX_LIFETIME_NS;
-    long lifetimeNs = previous != null && isRecurring ? Math.min(4 * previous.lifetimeNs(), MAX_LIFETIME_NS) : INITIAL_LIFETIME_NS;
+    long lifetimeNs =
+        previous != null && isRecurring
+            ? Math.min(4 * previous.lifetimeNs(), MAX_LIFETIME_NS)
+            : INITIAL_LIFETIME_NS;
     marks.putLast(context, new Mark(key, lifetimeNs, nowNs + lifetimeNs));
     if (marks.size() > MAX_CONTEXTS) {
       marks.pollFirstEntry();
@@ -36,7 +42,10 @@ public final class ContendedUnits {
     long longestLifetimeNs = 0;
     for (ContextClaims claims : plan.contexts()) {
       Mark mark = marks.get(claims.context());
-      if (mark != null && mark.lifetimeNs() > longestLifetimeNs && leader.getNowNs() - mark.expiryNs() < 0 && claims.findClaim(mark.key()) != null) {
+      if (mark != null
+          && mark.lifetimeNs() > longestLifetimeNs
+          && leader.getNowNs() - mark.expiryNs() < 0
+          && claims.findClaim(mark.key()) != null) {
         shard = claims.shard();
         longestLifetimeNs = mark.lifetimeNs();
       }

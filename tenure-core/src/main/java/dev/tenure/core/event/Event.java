@@ -7,6 +7,7 @@ import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
@@ -20,11 +21,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-import dev.tenure.core.commit.ProtocolOptions.Feature;
-
 /**
- * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping the
- * access that it has. Only the last, validated run counts. Event loop only.
+ * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping
+ * the access that it has. Only the last, validated run counts. Event loop only.
  */
 final class Event implements Attempt.Listener {
   /** An event that writes moves to exclusive admission after this many stale plans. */
@@ -53,14 +52,16 @@ final class Event implements Attempt.Listener {
     this.spec = spec;
     this.onEnd = onEnd;
     this.planner = new Planner(events, spec, this::refuseEvent);
-    this.isExclusive = spec.isExclusive() || !leader.getOptions().isEnabled(Feature.SHARED_ADMISSION);
+    this.isExclusive =
+        spec.isExclusive() || !leader.getOptions().isEnabled(Feature.SHARED_ADMISSION);
     this.attempt = startAttempt();
   }
 
   void start() {
     if (isExclusive && admission == null) {
       leader.incrementCounter("event.exclusive_admissions");
-      admission = new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
+      admission =
+          new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
       planner.findAdmissionClaim(admission::awaitTurn);
     } else {
       planEvent();
@@ -71,11 +72,16 @@ final class Event implements Attempt.Listener {
   public void onPrepared() {
     Plan validated = Objects.requireNonNull(plan);
     if (run instanceof RunResult.Planned planned) {
-      EventOutcome outcome = new EventOutcome(planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED, attempt.getShardCount(), planned.result());
+      EventOutcome outcome =
+          new EventOutcome(
+              planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
+              attempt.getShardCount(),
+              planned.result());
       if (validated.hasEffect()) {
         commitEvent(validated, outcome);
       } else {
-        attempt.confirmPlan(() -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
+        attempt.confirmPlan(
+            () -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
       }
       events.standingAccess.recordReads(validated);
     } else if (planner.raiseStepBudget()) {
@@ -100,7 +106,8 @@ final class Event implements Attempt.Listener {
         cache.forgetContext(shard, context);
         cache.putValue(shard, context, UnitKeys.HEADER, correction.value());
       } else if (correction.kind() == Correction.Kind.RANGE) {
-        cache.forgetRange(shard, context, correction.key(), Objects.requireNonNull(correction.value()));
+        cache.forgetRange(
+            shard, context, correction.key(), Objects.requireNonNull(correction.value()));
       } else if (shard != leader.getShard()) {
         cache.putValue(shard, context, correction.key(), correction.value());
       }
@@ -113,7 +120,10 @@ final class Event implements Attempt.Listener {
     stalePlanCount++;
     if (isSuperseded) {
       endEvent(EventEnd.Aborted.SUPERSEDED);
-    } else if (!isExclusive && stalePlanCount >= MAX_STALE_PLANS && plan != null && plan.hasEffect()) {
+    } else if (!isExclusive
+        && stalePlanCount >= MAX_STALE_PLANS
+        && plan != null
+        && plan.hasEffect()) {
       leader.incrementCounter("event.escalations");
       isExclusive = true;
       restartEvent();
@@ -138,14 +148,19 @@ final class Event implements Attempt.Listener {
   @Override
   public void onFailed(Attempt.Failure failure, String reason) {
     switch (failure) {
-      case REFUSED -> refuseEvent(run instanceof RunResult.LimitExceeded exceeded ? reason + ": " + exceeded.reason() : reason);
+      case REFUSED ->
+          refuseEvent(
+              run instanceof RunResult.LimitExceeded exceeded
+                  ? reason + ": " + exceeded.reason()
+                  : reason);
       case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
     }
   }
 
   private Attempt startAttempt() {
-    return events.coordinator.startAttempt(isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
+    return events.coordinator.startAttempt(
+        isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
   }
 
   private void restartEvent() {
@@ -166,8 +181,13 @@ final class Event implements Attempt.Listener {
 
   private void prepareRun(RunResult result) {
     run = result;
-    plan = buildPlan(result instanceof RunResult.Planned planned ? planned.footprint() : ((RunResult.LimitExceeded) result).footprint());
-    int contendedShard = canHandDown() ? events.contendedUnits.findContendedShard(plan, leader) : -1;
+    plan =
+        buildPlan(
+            result instanceof RunResult.Planned planned
+                ? planned.footprint()
+                : ((RunResult.LimitExceeded) result).footprint());
+    int contendedShard =
+        canHandDown() ? events.contendedUnits.findContendedShard(plan, leader) : -1;
     if (contendedShard >= 0 && contendedShard != leader.getShard()) {
       endEvent(new EventEnd.HandedDown(contendedShard));
     } else {
@@ -189,12 +209,16 @@ final class Event implements Attempt.Listener {
     return Plan.of(contexts);
   }
 
-  private boolean canHandDown() { return spec.canHandDown() && !isExclusive && leader.getOptions().isEnabled(Feature.HAND_DOWN); }
+  private boolean canHandDown() {
+    return spec.canHandDown() && !isExclusive && leader.getOptions().isEnabled(Feature.HAND_DOWN);
+  }
 
   private void commitEvent(Plan validated, EventOutcome outcome) {
     // From here on nothing may refuse the event, so everything that has a deadline ends first.
     releaseResources();
-    attempt.commitPlan(outcome.encode(), () -> onEnd.accept(new EventEnd.Completed(outcome, true, planner.getRoutingShard())));
+    attempt.commitPlan(
+        outcome.encode(),
+        () -> onEnd.accept(new EventEnd.Completed(outcome, true, planner.getRoutingShard())));
     for (ContextClaims claims : validated.contexts()) {
       if (claims.shard() != leader.getShard()) {
         events.nodeState.getCache().applyEffects(claims);
@@ -202,7 +226,9 @@ final class Event implements Attempt.Listener {
     }
   }
 
-  private void refuseEvent(String reason) { endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1)); }
+  private void refuseEvent(String reason) {
+    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
+  }
 
   private void endEvent(EventEnd end) {
     if (!planner.isFinished()) {

@@ -19,7 +19,13 @@ public final class EventCoordinator {
   final StandingAccess standingAccess;
   final Counters.Counter runCounter;
 
-  public EventCoordinator(LeaderTerm leader, Coordinator coordinator, Fetcher fetcher, NodeState nodeState, EventRunner runner, ContendedUnits contendedUnits) {
+  public EventCoordinator(
+      LeaderTerm leader,
+      Coordinator coordinator,
+      Fetcher fetcher,
+      NodeState nodeState,
+      EventRunner runner,
+      ContendedUnits contendedUnits) {
     this.leader = leader;
     this.coordinator = coordinator;
     this.fetcher = fetcher;
@@ -34,8 +40,12 @@ public final class EventCoordinator {
    * Coordinates an event. {@code onEnd} runs at most once, possibly before this method returns. It
    * does not run if leadership ends after the decision is appended and before it is committed.
    */
-  public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) { new Event(this, spec, onEnd).start(); }
+  public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
+    new Event(this, spec, onEnd).start();
+  }
 
   /** Returns how many events wait for a silent shard, and so cause no load. */
-  public int getBlockedCount() { return coordinator.getBlockedCount() + fetcher.getBlockedCount(); }
+  public int getBlockedCount() {
+    return coordinator.getBlockedCount() + fetcher.getBlockedCount();
+  }
 }

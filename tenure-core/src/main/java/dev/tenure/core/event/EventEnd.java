@@ -1,6 +1,5 @@
 package dev.tenure.core.event;
 
-
 /** Why a coordinator is done with an event. */
 public sealed interface EventEnd {
   /**

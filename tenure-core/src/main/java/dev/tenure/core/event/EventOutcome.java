@@ -12,11 +12,24 @@ import java.nio.charset.StandardCharsets;
  * @param body the encoded result or exception, or the reason for a refusal in UTF-8
  */
 public record EventOutcome(Reply.Status status, int shardCount, byte[] body) {
-  public static EventOutcome createRefusal(String reason) { return new EventOutcome(Reply.Status.REFUSED, 0, reason.getBytes(StandardCharsets.UTF_8)); }
+  public static EventOutcome createRefusal(String reason) {
+    return new EventOutcome(Reply.Status.REFUSED, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
 
-  public static EventOutcome ofStatus(Reply.Status status) { return new EventOutcome(status, 0, new byte[0]); }
+  public static EventOutcome ofStatus(Reply.Status status) {
+    return new EventOutcome(status, 0, new byte[0]);
+  }
 
- public static EventOutcome readFrom(ByteReader reader) { return new EventOutcome(reader.readEnum(Reply.Status.values()), reader.readVarInt(), reader.readBytes()); }
+  public static EventOutcome readFrom(ByteReader reader) {
+    return new EventOutcome(
+        reader.readEnum(Reply.Status.values()), reader.readVarInt(), reader.readBytes());
+  }
 
-  public byte[] encode() { return new ByteWriter(body.length + 12).writeEnum(status).writeVarInt(shardCount).writeBytes(body).toByteArray(); }
+  public byte[] encode() {
+    return new ByteWriter(body.length + 12)
+        .writeEnum(status)
+        .writeVarInt(shardCount)
+        .writeBytes(body)
+        .toByteArray();
+  }
 }

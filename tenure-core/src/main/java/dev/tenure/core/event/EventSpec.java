@@ -7,11 +7,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event to coordinate.
  *
- * @param outcomeClaim the claim on the request's outcome unit, or null if the event has no request id
+ * @param outcomeClaim the claim on the request's outcome unit, or null if the event has no request
+ *     id
  * @param canHandDown whether the event may end by asking to be coordinated elsewhere
  */
-public record EventSpec(EventInput.Origin origin, byte[] payload, @Nullable ContextClaims outcomeClaim, long deadlineNs, boolean isExclusive, boolean canHandDown) {
-  /** The longest that a coordinator tries, which leaves time to report a refusal within 10 seconds. */
+public record EventSpec(
+    EventInput.Origin origin,
+    byte[] payload,
+    @Nullable ContextClaims outcomeClaim,
+    long deadlineNs,
+    boolean isExclusive,
+    boolean canHandDown) {
+  /**
+   * The longest that a coordinator tries, which leaves time to report a refusal within 10 seconds.
+   */
   public static final long MAX_TIMEOUT_NS = 9_000_000_000L;
 
   /** Describes an event that the runtime starts at {@code nowNs}. */

@@ -14,39 +14,54 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event's turn at its dominator: unlogged exclusive access to a unit that stands for the dominator.
+ * An event's turn at its dominator: unlogged exclusive access to a unit that stands for the
+ * dominator.
  *
  * <p>Only progress depends on it. If the dominator's shard changes its leader and admits a second
  * event, the two meet at the units that they take, where the younger gives way.
  */
 final class ExclusiveAdmission implements Attempt.Listener {
-  private static final List<Claim> TURN = List.of(new Claim(UnitKeys.HEADER, Guard.ANY, Effect.DELETE));
+  private static final List<Claim> TURN =
+      List.of(new Claim(UnitKeys.HEADER, Guard.ANY, Effect.DELETE));
 
   private final Attempt attempt;
   private final Attempt.Listener event;
   private final Runnable onAdmitted;
 
-  ExclusiveAdmission(Coordinator coordinator, long deadlineNs, Attempt.Listener event, Runnable onAdmitted) {
+  ExclusiveAdmission(
+      Coordinator coordinator, long deadlineNs, Attempt.Listener event, Runnable onAdmitted) {
     this.attempt = coordinator.startAttempt(Demand.SHARED_RANK, deadlineNs, this);
     this.event = event;
     this.onAdmitted = onAdmitted;
   }
 
-  /** Returns the claim on the turn at {@code dominator}, or at the implicit root if that is null. */
+  /**
+   * Returns the claim on the turn at {@code dominator}, or at the implicit root if that is null.
+   */
   static ContextClaims createClaim(int shard, @Nullable ContextKey dominator) {
     return new ContextClaims(shard, SystemContexts.createAdmissionQueue(dominator), 0, TURN);
   }
 
-  void awaitTurn(ContextClaims claim) { attempt.holdAccess(claim); }
+  void awaitTurn(ContextClaims claim) {
+    attempt.holdAccess(claim);
+  }
 
-  void endTurn() { attempt.abortAttempt(); }
-
-  @Override
-  public void onPrepared() { onAdmitted.run(); }
-
-  @Override
-  public void onStale() { throw new IllegalStateException("an admission claim has no guard, but was stale"); }
+  void endTurn() {
+    attempt.abortAttempt();
+  }
 
   @Override
-  public void onFailed(Attempt.Failure failure, String reason) { event.onFailed(failure, reason); }
+  public void onPrepared() {
+    onAdmitted.run();
+  }
+
+  @Override
+  public void onStale() {
+    throw new IllegalStateException("an admission claim has no guard, but was stale");
+  }
+
+  @Override
+  public void onFailed(Attempt.Failure failure, String reason) {
+    event.onFailed(failure, reason);
+  }
 }

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Planner implements Fetcher.Listener {
   private static final long EVENT_LOOP_STEPS = 2_000;
 
-  /** A stale view can make correct code loop, so a run's reads are validated before it gets more. */
+  /**
+   * A stale view can make correct code loop, so a run's reads are validated before it gets more.
+   */
   private static final long INITIAL_WORKER_STEPS = 1L << 24;
 
   private static final long MAX_WORKER_STEPS = 1L << 36;
@@ -60,9 +62,16 @@ final class Planner implements Fetcher.Listener {
       handleResult(events.runner.runEvent(input, runView), runView, onResult);
     } else {
       events.leader.incrementCounter("event.worker_runs");
-      events.leader.getEnvironment().workers().submit(
-          () -> runView.isAbandoned() ? RunResult.Incomplete.CACHE_MISS : events.runner.runEvent(input, runView),
-          result -> handleResult(result, runView, onResult));
+      events
+          .leader
+          .getEnvironment()
+          .workers()
+          .submit(
+              () ->
+                  runView.isAbandoned()
+                      ? RunResult.Incomplete.CACHE_MISS
+                      : events.runner.runEvent(input, runView),
+              result -> handleResult(result, runView, onResult));
     }
   }
 
@@ -72,7 +81,9 @@ final class Planner implements Fetcher.Listener {
     ContextClaims claim;
     try {
       ContextKey dominator = events.runner.findDominator(createInput(), runView);
-      claim = ExclusiveAdmission.createClaim(dominator == null ? 0 : runView.locateContext(dominator), dominator);
+      claim =
+          ExclusiveAdmission.createClaim(
+              dominator == null ? 0 : runView.locateContext(dominator), dominator);
     } catch (CacheMissException _) {
       fetchMisses(runView, () -> findAdmissionClaim(onResult));
       return;
@@ -89,13 +100,19 @@ final class Planner implements Fetcher.Listener {
     return true;
   }
 
-  /** Returns a rank that orders exclusively admitted events by age. Clock skew only changes who wins. */
+  /**
+   * Returns a rank that orders exclusively admitted events by age. Clock skew only changes who
+   * wins.
+   */
   long computeRank() {
     int randomBits = 20;
-    return Math.max(1, Long.MAX_VALUE - (timeMs << randomBits | randomSeed >>> (Long.SIZE - randomBits)));
+    return Math.max(
+        1, Long.MAX_VALUE - (timeMs << randomBits | randomSeed >>> (Long.SIZE - randomBits)));
   }
 
-  int getRoutingShard() { return view == null ? -1 : view.getRoutingShard(); }
+  int getRoutingShard() {
+    return view == null ? -1 : view.getRoutingShard();
+  }
 
   void finishPlanning() {
     isFinished = true;
@@ -105,7 +122,9 @@ final class Planner implements Fetcher.Listener {
   }
 
   @Override
-  public boolean isFinished() { return isFinished; }
+  public boolean isFinished() {
+    return isFinished;
+  }
 
   @Override
   public void onFetched() {
@@ -115,14 +134,24 @@ final class Planner implements Fetcher.Listener {
   }
 
   @Override
-  public void onFetchFailed(String reason) { onFailure.accept(reason); }
+  public void onFetchFailed(String reason) {
+    onFailure.accept(reason);
+  }
 
   private PlanningView createView() {
     view = new PlanningView(events.nodeState, events.leader.getShard());
     return view;
   }
 
-  private EventInput createInput() { return new EventInput(spec.origin(), spec.payload(), timeMs, randomSeed, stepBudget, stepBudget == EVENT_LOOP_STEPS); }
+  private EventInput createInput() {
+    return new EventInput(
+        spec.origin(),
+        spec.payload(),
+        timeMs,
+        randomSeed,
+        stepBudget,
+        stepBudget == EVENT_LOOP_STEPS);
+  }
 
   private void handleResult(RunResult result, PlanningView runView, Consumer<RunResult> onResult) {
     if (isFinished) {
@@ -139,7 +168,9 @@ final class Planner implements Fetcher.Listener {
   }
 
   /** Returns whether the planner is waiting for a fetch. */
-  boolean isFetching() { return view == null; }
+  boolean isFetching() {
+    return view == null;
+  }
 
   private void fetchMisses(PlanningView runView, Runnable next) {
     continuation = next;

@@ -23,7 +23,10 @@ final class Recalls {
   private final Map<Location, Set<byte[]>> holderKeys = new HashMap<>();
 
   void addRecall(int shard, Correction correction) {
-    holderKeys.computeIfAbsent(new Location(shard, correction.context()), _ -> new TreeSet<>(UnitKeys.ORDER)).add(correction.key());
+    holderKeys
+        .computeIfAbsent(
+            new Location(shard, correction.context()), _ -> new TreeSet<>(UnitKeys.ORDER))
+        .add(correction.key());
   }
 
   /** Adds to {@code contexts} the deletion of each holder unit together with that of its copy. */
@@ -37,11 +40,16 @@ final class Recalls {
       List<Claim> extended = new ArrayList<>(claims.claims());
       for (byte[] holderKey : keys) {
         extended.add(new Claim(holderKey, Guard.ANY, Effect.DELETE));
-        byte[] copyKey = StandingKeys.createCopyKey(claims.shard(), claims.context(), StandingKeys.parseUnitKey(holderKey));
-        copyClaims.computeIfAbsent(StandingKeys.parseHolderShard(holderKey), _ -> new ArrayList<>()).add(new Claim(copyKey, Guard.ANY, Effect.DELETE));
+        byte[] copyKey =
+            StandingKeys.createCopyKey(
+                claims.shard(), claims.context(), StandingKeys.parseUnitKey(holderKey));
+        copyClaims
+            .computeIfAbsent(StandingKeys.parseHolderShard(holderKey), _ -> new ArrayList<>())
+            .add(new Claim(copyKey, Guard.ANY, Effect.DELETE));
       }
       return new ContextClaims(claims.shard(), claims.context(), claims.level(), extended);
     });
-    copyClaims.forEach((shard, claims) -> contexts.add(StandingAccess.createCopyClaims(shard, claims)));
+    copyClaims.forEach(
+        (shard, claims) -> contexts.add(StandingAccess.createCopyClaims(shard, claims)));
   }
 }

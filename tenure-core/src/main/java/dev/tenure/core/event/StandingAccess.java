@@ -28,8 +28,9 @@ import java.util.TreeMap;
  * One shard's standing shared access to remote units that it keeps reading and nobody writes.
  *
  * <p>Standing access is two ordinary units, which one commit creates together: a holder unit beside
- * the original, and a copy of the value here. Readers validate the copy, and so leave the original's
- * shard off their path. A writer is turned back until its plan also deletes both ({@link Recalls}).
+ * the original, and a copy of the value here. Readers validate the copy, and so leave the
+ * original's shard off their path. A writer is turned back until its plan also deletes both ({@link
+ * Recalls}).
  */
 final class StandingAccess {
   private static final int MAX_CANDIDATES = 4096;
@@ -57,7 +58,10 @@ final class StandingAccess {
     this.readCounter = leader.getEnvironment().counters().getCounter("standing.reads");
   }
 
-  /** Replaces each remote part of {@code contexts} that copies cover entirely by claims on the copies. */
+  /**
+   * Replaces each remote part of {@code contexts} that copies cover entirely by claims on the
+   * copies.
+   */
   void substituteCopies(List<ContextClaims> contexts) {
     List<Claim> copyClaims = new ArrayList<>();
     for (int shard : findReadOnlyShards(contexts)) {
@@ -74,7 +78,9 @@ final class StandingAccess {
     }
   }
 
-  /** Counts the remote reads of a validated plan, and asks for standing access to the frequent ones. */
+  /**
+   * Counts the remote reads of a validated plan, and asks for standing access to the frequent ones.
+   */
   void recordReads(Plan plan) {
     for (int shard : findReadOnlyShards(plan.contexts())) {
       for (ContextClaims claims : plan.contexts()) {
@@ -92,7 +98,8 @@ final class StandingAccess {
 
   private List<Integer> findReadOnlyShards(List<ContextClaims> contexts) {
     List<Integer> shards = new ArrayList<>();
-    if (contexts.size() <= MAX_FOOTPRINT_CONTEXTS && leader.getOptions().isEnabled(ProtocolOptions.Feature.STANDING_ACCESS)) {
+    if (contexts.size() <= MAX_FOOTPRINT_CONTEXTS
+        && leader.getOptions().isEnabled(ProtocolOptions.Feature.STANDING_ACCESS)) {
       for (ContextClaims claims : contexts) {
         if (claims.shard() != leader.getShard() && !shards.contains(claims.shard())) {
           shards.add(claims.shard());
@@ -113,7 +120,9 @@ final class StandingAccess {
         return false;
       }
     }
-    return !claims.context().isSystem() && claims.level() > 0 && claims.claims().size() <= MAX_CONTEXT_CLAIMS;
+    return !claims.context().isSystem()
+        && claims.level() > 0
+        && claims.claims().size() <= MAX_CONTEXT_CLAIMS;
   }
 
   private boolean addCopyClaims(List<ContextClaims> contexts, int shard, List<Claim> copyClaims) {
@@ -124,7 +133,8 @@ final class StandingAccess {
       for (Claim claim : claims.claims()) {
         byte[] copyKey = StandingKeys.createCopyKey(shard, claims.context(), claim.key());
         byte[] copy = leader.getStore().getValue(SystemContexts.STANDING_COPIES, copyKey);
-        if (copy == null || !Guard.holdsFor(claim.guard(), new ByteReader(copy).readNullableBytes())) {
+        if (copy == null
+            || !Guard.holdsFor(claim.guard(), new ByteReader(copy).readNullableBytes())) {
           return false;
         }
         copyClaims.add(new Claim(copyKey, new Guard.Exact(copy), Effect.NONE));
@@ -138,21 +148,36 @@ final class StandingAccess {
     List<Claim> copies = new ArrayList<>();
     for (Claim claim : claims.claims()) {
       byte[] copyKey = StandingKeys.createCopyKey(claims.shard(), claims.context(), claim.key());
-      byte[] value = claim.guard() instanceof Guard.Exact exact ? exact.value() : cache.findValue(claims.shard(), claims.context(), claim.key());
+      byte[] value =
+          claim.guard() instanceof Guard.Exact exact
+              ? exact.value()
+              : cache.findValue(claims.shard(), claims.context(), claim.key());
       byte[] copy = new ByteWriter().writeNullableBytes(value).toByteArray();
-      boolean isFrequent = leader.getStore().getValue(SystemContexts.STANDING_COPIES, copyKey) == null && copy.length <= MAX_VALUE_BYTES && countRead(copyKey, copy);
+      boolean isFrequent =
+          leader.getStore().getValue(SystemContexts.STANDING_COPIES, copyKey) == null
+              && copy.length <= MAX_VALUE_BYTES
+              && countRead(copyKey, copy);
       if (isFrequent || originals.isEmpty()) {
         originals.add(new Claim(claim.key(), Guard.ofValue(value), Effect.NONE));
       }
       if (isFrequent) {
-        originals.add(new Claim(StandingKeys.createHolderKey(claim.key(), leader.getShard()), Guard.ANY, new Effect.Put(new byte[0])));
+        originals.add(
+            new Claim(
+                StandingKeys.createHolderKey(claim.key(), leader.getShard()),
+                Guard.ANY,
+                new Effect.Put(new byte[0])));
         copies.add(new Claim(copyKey, Guard.ANY, new Effect.Put(copy)));
       }
     }
-    if (!copies.isEmpty() && leader.getStore().getByteCount(SystemContexts.STANDING_COPIES) < MAX_COPY_BYTES) {
+    if (!copies.isEmpty()
+        && leader.getStore().getByteCount(SystemContexts.STANDING_COPIES) < MAX_COPY_BYTES) {
       originals.sort(Claim.KEY_ORDER);
-      ContextClaims remote = new ContextClaims(claims.shard(), claims.context(), claims.level(), originals);
-      new GrantRequest().attempt.preparePlan(Plan.of(new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies)))));
+      ContextClaims remote =
+          new ContextClaims(claims.shard(), claims.context(), claims.level(), originals);
+      new GrantRequest()
+          .attempt.preparePlan(
+              Plan.of(
+                  new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies)))));
     }
   }
 
@@ -162,7 +187,8 @@ final class StandingAccess {
       candidates.clear();
     }
     Candidate previous = candidates.remove(copyKey);
-    int readCount = previous != null && Arrays.equals(previous.value(), value) ? previous.readCount() + 1 : 1;
+    int readCount =
+        previous != null && Arrays.equals(previous.value(), value) ? previous.readCount() + 1 : 1;
     if (readCount >= leader.getOptions().standingReadThreshold()) {
       return true;
     }
@@ -172,18 +198,28 @@ final class StandingAccess {
 
   /** Commits the holder units and the copies, or does nothing: the reads go on either way. */
   private final class GrantRequest implements Attempt.Listener {
-    final Attempt attempt = coordinator.startAttempt(Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+    final Attempt attempt =
+        coordinator.startAttempt(
+            Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
 
     @Override
-    public void onPrepared() { attempt.commitPlan(null, () -> leader.incrementCounter("standing.grants")); }
+    public void onPrepared() {
+      attempt.commitPlan(null, () -> leader.incrementCounter("standing.grants"));
+    }
 
     @Override
-    public void onStale() { attempt.abortAttempt(); }
+    public void onStale() {
+      attempt.abortAttempt();
+    }
 
     @Override
-    public void onWaiting(Wait wait) { attempt.abortAttempt(); }
+    public void onWaiting(Wait wait) {
+      attempt.abortAttempt();
+    }
 
     @Override
-    public void onFailed(Attempt.Failure failure, String reason) { leader.incrementCounter("standing.failed_grants"); }
+    public void onFailed(Attempt.Failure failure, String reason) {
+      leader.incrementCounter("standing.failed_grants");
+    }
   }
 }

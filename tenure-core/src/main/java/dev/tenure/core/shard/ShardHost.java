@@ -28,7 +28,9 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The shards of one node: creates their state machines, and routes messages to those that it leads. */
+/**
+ * The shards of one node: creates their state machines, and routes messages to those that it leads.
+ */
 public final class ShardHost {
   final Environment environment;
   final ShardLinks links;
@@ -43,7 +45,13 @@ public final class ShardHost {
   private final long[] messageCounts;
 
   /** Registers the handlers of the commit and client channels. */
-  public ShardHost(Environment environment, ShardRouter router, EventRunner runner, int shardCount, boolean isPlacedByOwnership, ProtocolOptions options) {
+  public ShardHost(
+      Environment environment,
+      ShardRouter router,
+      EventRunner runner,
+      int shardCount,
+      boolean isPlacedByOwnership,
+      ProtocolOptions options) {
     this.environment = environment;
     this.router = router;
     this.runner = runner;
@@ -54,36 +62,65 @@ public final class ShardHost {
     this.messageCounts = new long[shardCount];
     environment.network().registerHandler(Channel.COMMIT, this::handleEnvelope);
     environment.network().registerHandler(Channel.CLIENT, this::handleRequest);
-    // The router may report a change from within suspectLeader, while a shard iterates over its work.
-    router.addLeaderListener(shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
+    // The router may report a change from within suspectLeader, while a shard iterates over its
+    // work.
+    router.addLeaderListener(
+        shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
   }
 
   /** Creates the state machine of this node's replica of {@code shard}. */
   public StateMachine createStateMachine(int shard) {
-    ReplicatedStore stateMachine = new ReplicatedStore(environment.scheduler(), new Leadership(shard));
+    ReplicatedStore stateMachine =
+        new ReplicatedStore(environment.scheduler(), new Leadership(shard));
     stores.put(shard, stateMachine.getStore());
     return stateMachine;
   }
 
   /** Forgets a replica that has been removed, and so no longer leads. */
-  public void removeShard(int shard) { stores.remove(shard); }
+  public void removeShard(int shard) {
+    stores.remove(shard);
+  }
 
   /** Returns the store of this node's replica of {@code shard}, or null if it has none. */
-  public @Nullable UnitStore getStore(int shard) { return stores.get(shard); }
+  public @Nullable UnitStore getStore(int shard) {
+    return stores.get(shard);
+  }
 
   /** Returns the leader of {@code shard} if it is on this node, else null. */
-  public @Nullable ShardLeader getLeader(int shard) { return leaders[shard]; }
-
-  /** Returns how many requests and messages this node has handled as leader of {@code shard}: its load. */
-  public long getMessageCount(int shard) { return messageCounts[shard]; }
+  public @Nullable ShardLeader getLeader(int shard) {
+    return leaders[shard];
+  }
 
   /**
-   * Runs a system event on {@code shard}. The reply, which comes in a later task, is NOT_LEADER if the
-   * event did nothing because this node does not lead the shard, and EXPIRED if its outcome is unknown.
+   * Returns how many requests and messages this node has handled as leader of {@code shard}: its
+   * load.
+   */
+  public long getMessageCount(int shard) {
+    return messageCounts[shard];
+  }
+
+  /**
+   * Runs a system event on {@code shard}. The reply, which comes in a later task, is NOT_LEADER if
+   * the event did nothing because this node does not lead the shard, and EXPIRED if its outcome is
+   * unknown.
    */
   public void submitSystemEvent(int shard, byte[] payload, Consumer<Reply> callback) {
     RequestId id = new RequestId(shard, new UUID(0, 0), 0, 0);
-    Consumer<EventOutcome> onOutcome = outcome -> environment.scheduler().execute(() -> callback.accept(new Reply(outcome.status(), id, 0, false, 0, outcome.shardCount(), -1, outcome.body())));
+    Consumer<EventOutcome> onOutcome =
+        outcome ->
+            environment
+                .scheduler()
+                .execute(() ->
+                    callback.accept(
+                        new Reply(
+                            outcome.status(),
+                            id,
+                            0,
+                            false,
+                            0,
+                            outcome.shardCount(),
+                            -1,
+                            outcome.body())));
     ShardLeader leader = leaders[shard];
     if (leader == null) {
       onOutcome.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
@@ -97,7 +134,20 @@ public final class ShardHost {
     int shard = checkShard(request.id().shard());
     ShardLeader leader = leaders[shard];
     if (leader == null) {
-      environment.network().send(sender, Channel.CLIENT, new Reply(Reply.Status.NOT_LEADER, request.id(), request.copy(), false, 0, 0, -1, new byte[0]));
+      environment
+          .network()
+          .send(
+              sender,
+              Channel.CLIENT,
+              new Reply(
+                  Reply.Status.NOT_LEADER,
+                  request.id(),
+                  request.copy(),
+                  false,
+                  0,
+                  0,
+                  -1,
+                  new byte[0]));
     } else {
       messageCounts[shard]++;
       leader.admission.handleRequest(sender, request);
@@ -119,7 +169,12 @@ public final class ShardHost {
     }
     ShardLeader leader = leaders[toShard];
     if (leader == null) {
-      environment.network().send(sender, Channel.COMMIT, new Envelope(toShard, fromShard, new ShardMessage.NotLeader()));
+      environment
+          .network()
+          .send(
+              sender,
+              Channel.COMMIT,
+              new Envelope(toShard, fromShard, new ShardMessage.NotLeader()));
     } else {
       messageCounts[toShard]++;
       leader.handleMessage(sender, fromShard, envelope.message());
@@ -128,7 +183,8 @@ public final class ShardHost {
 
   private int checkShard(int shard) {
     if (shard >= leaders.length) {
-      throw new MalformedDataException("shard " + shard + " is not below the shard count " + leaders.length);
+      throw new MalformedDataException(
+          "shard " + shard + " is not below the shard count " + leaders.length);
     }
     return shard;
   }
@@ -144,7 +200,9 @@ public final class ShardHost {
   private final class Leadership implements ReplicatedStore.LeadershipListener {
     private final int shard;
 
-    Leadership(int shard) { this.shard = shard; }
+    Leadership(int shard) {
+      this.shard = shard;
+    }
 
     @Override
     public void onLeadershipAcquired(ShardLog log, long term) {

@@ -8,19 +8,6 @@ import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Participant;
 import dev.tenure.core.commit.ShardMessage;
-import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Urgency;
-import dev.tenure.core.event.EventCoordinator;
-import dev.tenure.core.event.EventEnd;
-import dev.tenure.core.event.EventOutcome;
-import dev.tenure.core.event.EventSpec;
-import dev.tenure.core.request.Reply;
-import dev.tenure.core.run.EventInput;
-import dev.tenure.core.store.ShardLog;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Commit;
@@ -34,6 +21,18 @@ import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.store.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Wires together the components that lead one shard for one term, and dispatches to them. */
 public final class ShardLeader implements LeaderTerm.Hooks {
@@ -48,20 +47,28 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
 
   ShardLeader(ShardHost host, int shard, long term, ShardLog log) {
-    this.leader = new LeaderTerm(shard, term, host.environment, host.links, host.options, log, this);
+    this.leader =
+        new LeaderTerm(shard, term, host.environment, host.links, host.options, log, this);
     this.participant = new Participant(leader);
     this.coordinator = new Coordinator(leader);
     this.fetcher = new Fetcher(leader, host.nodeState.getCache());
-    this.events = new EventCoordinator(leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
+    this.events =
+        new EventCoordinator(
+            leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
     this.admission = new RequestAdmission(leader, coordinator, events);
     this.outbox = new Outbox(leader, events);
   }
 
-  public LeaderTerm getLeaderTerm() { return leader; }
+  public LeaderTerm getLeaderTerm() {
+    return leader;
+  }
 
   /** Returns whether no request, attempt, grant or access remains on this shard. */
   public boolean isIdle() {
-    return admission.getPendingCount() == 0 && coordinator.getAttemptCount() == 0 && participant.getGrantCount() == 0 && leader.getAccessTable().getContextCount() == 0;
+    return admission.getPendingCount() == 0
+        && coordinator.getAttemptCount() == 0
+        && participant.getGrantCount() == 0
+        && leader.getAccessTable().getContextCount() == 0;
   }
 
   @Override
@@ -75,13 +82,19 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   }
 
   @Override
-  public boolean isOutcomeOpen(byte[] outcomeKey, boolean isCoordinatedHere) { return admission.isOutcomeOpen(outcomeKey, isCoordinatedHere); }
+  public boolean isOutcomeOpen(byte[] outcomeKey, boolean isCoordinatedHere) {
+    return admission.isOutcomeOpen(outcomeKey, isCoordinatedHere);
+  }
 
   @Override
-  public void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere) { admission.storeOutcome(outcomeKey, outcome, isCoordinatedHere); }
+  public void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere) {
+    admission.storeOutcome(outcomeKey, outcome, isCoordinatedHere);
+  }
 
   @Override
-  public void onOutboxChanged() { outbox.scheduleScan(); }
+  public void onOutboxChanged() {
+    outbox.scheduleScan();
+  }
 
   void handleMessage(Address sender, int fromShard, ShardMessage message) {
     switch (message) {
@@ -89,7 +102,13 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Commit commit -> participant.handleCommit(sender, commit);
       case Applied applied -> coordinator.handleApplied(fromShard, applied);
       case Answer answer -> coordinator.handleAnswer(fromShard, answer);
-      case Fetch fetch -> leader.sendReply(sender, fromShard, new Fetched(fetch.fetchId(), SliceReader.readSlices(leader.getStore(), fetch.reads())), Urgency.IMMEDIATE);
+      case Fetch fetch ->
+          leader.sendReply(
+              sender,
+              fromShard,
+              new Fetched(
+                  fetch.fetchId(), SliceReader.readSlices(leader.getStore(), fetch.reads())),
+              Urgency.IMMEDIATE);
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
       case Release release -> participant.handleRelease(release);
       case Confirm confirm -> participant.handleConfirm(sender, confirm);
@@ -97,7 +116,8 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Inquire inquiry -> coordinator.handleInquiry(sender, fromShard, inquiry);
       case HandDown handDown -> admission.handleHandDown(sender, fromShard, handDown);
       case HandBack handBack -> admission.handleHandBack(handBack);
-      case NotLeader _ -> throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
+      case NotLeader _ ->
+          throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
     }
   }
 
@@ -110,10 +130,15 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   void submitSystemEvent(byte[] payload, Consumer<EventOutcome> callback) {
     systemCallbacks.add(callback);
-    events.startEvent(EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()), end -> {
-      systemCallbacks.remove(callback);
-      callback.accept(end instanceof EventEnd.Completed completed ? completed.outcome() : EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
-    });
+    events.startEvent(
+        EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()),
+        end -> {
+          systemCallbacks.remove(callback);
+          callback.accept(
+              end instanceof EventEnd.Completed completed
+                  ? completed.outcome()
+                  : EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+        });
   }
 
   void close() {
@@ -121,6 +146,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     coordinator.close();
     participant.close();
     // These events are decided, and only the next leader knows whether the decision survives.
-    systemCallbacks.forEach(callback -> callback.accept(EventOutcome.ofStatus(Reply.Status.EXPIRED)));
+    systemCallbacks.forEach(
+        callback -> callback.accept(EventOutcome.ofStatus(Reply.Status.EXPIRED)));
   }
 }

@@ -31,7 +31,10 @@ public final class SystemContexts {
 
   private SystemContexts() {}
 
-  /** Returns the unstored context at which events queue for {@code dominator}; null is the implicit root. */
+  /**
+   * Returns the unstored context at which events queue for {@code dominator}; null is the implicit
+   * root.
+   */
   public static ContextKey createAdmissionQueue(@Nullable ContextKey dominator) {
     return new ContextKey(ADMISSION_QUEUE_CLASS_ID, dominator == null ? "" : dominator.toString());
   }
