@@ -49,6 +49,10 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     return new Envelope(reader.readVarInt(), reader.readVarInt(), readMessage(reader));
   }
 
+  public Envelope createReply(ShardMessage reply) {
+    return new Envelope(/* fromShard= */ toShard, /* toShard= */ fromShard, reply);
+  }
+
   private static ShardMessage readMessage(ByteReader reader) {
     return switch (reader.readEnum(TYPES)) {
       case PREPARE ->

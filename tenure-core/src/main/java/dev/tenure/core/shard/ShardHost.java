@@ -171,10 +171,7 @@ public final class ShardHost {
     if (leader == null) {
       environment
           .network()
-          .send(
-              sender,
-              Channel.COMMIT,
-              new Envelope(toShard, fromShard, new ShardMessage.NotLeader()));
+          .send(sender, Channel.COMMIT, envelope.createReply(new ShardMessage.NotLeader()));
     } else {
       messageCounts[toShard]++;
       leader.handleMessage(sender, fromShard, envelope.message());
