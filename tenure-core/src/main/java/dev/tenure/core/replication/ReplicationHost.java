@@ -26,10 +26,9 @@ public interface ReplicationHost {
   }
 
   /** Returns a host that does nothing until {@link #start}. */
-  @SuppressWarnings("DoNotCallSuggester")
   static ReplicationHost create(
       Environment environment, Disk disk, ReplicationOptions options, Listener listener) {
-    throw new UnsupportedOperationException("the Raft implementation has not landed yet");
+    return new RaftHost(environment, disk, options, listener);
   }
 
   /**

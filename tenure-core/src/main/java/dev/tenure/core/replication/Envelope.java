@@ -1,0 +1,26 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Message;
+
+/** A message on the replication channel: its group, the sender's current term, and its body. */
+record Envelope(int group, long term, RaftMessage body) implements Message {
+  private static final int FORMAT_VERSION = 1;
+  private static final RaftMessage.Kind[] KINDS = RaftMessage.Kind.values();
+
+  static Envelope readFrom(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("expected replication format version " + FORMAT_VERSION + ", got " + version);
+    }
+    return new Envelope((int) reader.readSignedVarLong(), reader.readVarLong(), RaftMessage.readFrom(reader.readEnum(KINDS), reader));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeByte(FORMAT_VERSION).writeSignedVarLong(group).writeVarLong(term);
+    body.writeTo(writer);
+  }
+}

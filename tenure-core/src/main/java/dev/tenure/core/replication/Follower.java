@@ -1,0 +1,101 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.log.SnapshotFile;
+import org.jspecify.annotations.Nullable;
+
+import dev.tenure.core.replication.RaftMessage.Append;
+import dev.tenure.core.replication.RaftMessage.AppendRejection;
+import dev.tenure.core.replication.RaftMessage.AppendReply;
+import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
+
+/** The role of a replica that hears from the leader of its term. It acknowledges only what is durable. */
+final class Follower {
+  private final RaftGroup group;
+  private final ReplicaLog log;
+  private final Address leaderAddress;
+  private int silentTicks;
+
+  /** The index up to which the log is known to equal the leader's. */
+  private long matchIndex;
+
+  private long round;
+  private long reportedIndex;
+  private long reportedRound;
+  private @Nullable SnapshotReceiver receiver;
+
+  Follower(RaftGroup group, Address leaderAddress) {
+    this.group = group;
+    this.log = group.log;
+    this.leaderAddress = leaderAddress;
+  }
+
+  Address getLeaderAddress() { return leaderAddress; }
+
+  void onTick() {
+    if (++silentTicks < Ticks.SILENCE_TIMEOUT) {
+      // Shares the write of the node's heartbeat, and replaces any reply that was lost.
+      sendReply();
+    } else {
+      group.host.incrementCounter("replication.leader_timeouts");
+      group.abandonLeader();
+    }
+  }
+
+  void handleAppend(Append append) {
+    silentTicks = 0;
+    round = Math.max(round, append.round());
+    long index = append.previous().index();
+    if (!log.getEntries().containsPosition(append.previous())) {
+      long retryIndex = index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+      group.sendMessage(leaderAddress, new AppendRejection(index, retryIndex));
+      return;
+    }
+    if (!group.host.sharedLog().isBacklogged()) {
+      for (Entry entry : append.entries()) { log.putEntry(++index, entry); }
+    }
+    matchIndex = Math.max(matchIndex, index);
+    log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+    group.applier.applyCommittedEntries();
+    group.applier.evictAppliedEntries(append.replicatedIndex());
+    if (log.getDurableIndex() >= matchIndex) {
+      reportProgress(); // Otherwise the pending sync reports it.
+    }
+  }
+
+  void handleSnapshotChunk(SnapshotChunk chunk) {
+    silentTicks = 0;
+    if (receiver == null || receiver.getTransferId() < chunk.transferId()) {
+      abortTransfer();
+      receiver = new SnapshotReceiver(group, leaderAddress, chunk.transferId(), file -> installSnapshot(chunk.position(), chunk.membership(), file));
+    }
+    receiver.handleChunk(chunk);
+  }
+
+  /** Replies if the leader would learn something from it. */
+  void reportProgress() {
+    if (getDurableMatchIndex() > reportedIndex || round > reportedRound) { sendReply(); }
+  }
+
+  void abortTransfer() {
+    if (receiver != null) { receiver.abortTransfer(); }
+  }
+
+  private void installSnapshot(LogPosition position, Membership membership, SnapshotFile file) {
+    if (log.getEntries().containsPosition(position)) {
+      // The log caught up meanwhile, and may have acknowledged entries after the snapshot.
+      SnapshotFile.deleteFile(group.host.disk(), file.name());
+    } else {
+      group.installSnapshot(position, membership, file);
+    }
+    matchIndex = Math.max(matchIndex, position.index());
+  }
+
+  private long getDurableMatchIndex() { return Math.min(matchIndex, log.getDurableIndex()); }
+
+  private void sendReply() {
+    reportedIndex = getDurableMatchIndex();
+    reportedRound = round;
+    group.sendMessage(leaderAddress, new AppendReply(reportedIndex, round, group.getRecovery().isTermKnown()));
+  }
+}

@@ -1,0 +1,13 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.log.SharedLog;
+
+/** What all replicas of a node share. */
+record HostServices(Environment environment, Disk disk, SharedLog sharedLog, PeerMonitor peers) {
+  Address getLocalAddress() { return environment.network().getLocalAddress(); }
+
+  void incrementCounter(String name) { environment.counters().increment(name); }
+}

@@ -1,0 +1,240 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.log.DiskHealth;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+import dev.tenure.core.replication.RaftMessage.Resignation;
+
+/**
+ * The role of a replica that won the election of its term.
+ *
+ * <p>Entries are sent while the local sync is in progress, and commit once any majority has them
+ * durably, with or without the leader. The leader is <em>established</em> once the entry that opens
+ * its term has been applied; only then does it serve the state machine or change the membership.
+ *
+ * <p>Confirmations use no clock. All requests of one loop iteration share a numbered <em>round</em>,
+ * which appends carry and replies echo.
+ */
+final class Leader implements Replica {
+  /** Leaves room in a message for the smaller entries that are sent along with the largest. */
+  private static final int MAX_ENTRY_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
+
+  private record Confirmation(long round, long lastIndex, Runnable callback) {}
+
+  private final RaftGroup group;
+  private final ReplicaLog log;
+  private final long term;
+  private final long firstIndexOfTerm;
+  private final List<FollowerLink> links = new ArrayList<>();
+  private final List<FollowerLink> voterLinks = new ArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private long round;
+  private long transferCount;
+  private boolean isEstablished;
+  private boolean hasEnded;
+  private boolean isFlushScheduled;
+  private @Nullable MembershipChange membershipChange;
+
+  Leader(RaftGroup group) {
+    this.group = group;
+    this.log = group.log;
+    term = group.store.getTerm();
+    firstIndexOfTerm = log.getLastIndex() + 1;
+  }
+
+  @Override
+  public void appendEntry(byte[] entry) {
+    if (hasEnded) { throw new IllegalStateException("group " + group.id + " is no longer led in term " + term); }
+    if (entry.length > MAX_ENTRY_BYTES) { throw new IllegalArgumentException("entry has " + entry.length + " bytes, but the limit is " + MAX_ENTRY_BYTES); }
+    log.putEntry(log.getLastIndex() + 1, new Entry(term, false, entry));
+    scheduleFlush();
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    if (!hasEnded) {
+      confirmations.add(new Confirmation(round + 1, log.getLastIndex(), callback));
+      scheduleFlush();
+    }
+  }
+
+  boolean isEstablished() { return isEstablished; }
+
+  long getRound() { return round; }
+
+  long allocateTransferId() { return ++transferCount; }
+
+  Map<Address, Long> getLagByMember() {
+    Map<Address, Long> lagByMember = new TreeMap<>();
+    links.forEach(link -> lagByMember.put(link.getAddress(), log.getLastIndex() - link.getMatchIndex()));
+    return lagByMember;
+  }
+
+  /** Returns the bytes sent so far by the snapshot transfers in progress. */
+  long getTransferredBytes() {
+    long bytes = 0;
+    for (FollowerLink link : links) { bytes += link.getTransferredBytes(); }
+    return bytes;
+  }
+
+  /** Returns whether {@code member} is this node or can be expected to contribute to a majority. */
+  boolean isAvailable(Address member) {
+    FollowerLink link = findLink(member);
+    return link == null ? member.equals(group.host.getLocalAddress()) : link.isAvailable();
+  }
+
+  boolean isCaughtUp(Address member) {
+    FollowerLink link = findLink(member);
+    return link != null && link.isCaughtUp();
+  }
+
+  /**
+   * Appends {@code membership} and adopts it. A removed member is not sent its removal: with the
+   * longest log but no right to campaign, it could block every election.
+   */
+  void appendMembership(Membership membership) {
+    List<Address> members = membership.getMembers();
+    links.removeIf(link -> !members.contains(link.getAddress()));
+    for (Address member : members) {
+      if (!member.equals(group.host.getLocalAddress()) && findLink(member) == null) { links.add(new FollowerLink(group, this, member)); }
+    }
+    voterLinks.clear();
+    links.stream().filter(link -> membership.voters().contains(link.getAddress())).forEach(voterLinks::add);
+    log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(term, membership));
+    scheduleFlush();
+  }
+
+  void changeMembers(List<Address> targetVoters) {
+    membershipChange = new MembershipChange(group, this, targetVoters);
+    scheduleFlush();
+  }
+
+  /** Hands over to the first caught-up voter that {@code isEligible} accepts, if there is one. */
+  void transferLeadership(Predicate<Address> isEligible) {
+    links.forEach(FollowerLink::sendPending);
+    for (FollowerLink link : voterLinks) {
+      if (link.isCaughtUp() && isEligible.test(link.getAddress())) {
+        group.host.incrementCounter("replication.leadership_transfers");
+        group.sendMessage(link.getAddress(), new Resignation(true));
+        group.becomeLeaderless();
+        return;
+      }
+    }
+  }
+
+  void onTick() {
+    links.forEach(FollowerLink::onTick);
+    if (!log.getMembership().hasMajority(this::isAvailable)) {
+      group.host.incrementCounter("replication.majorities_lost");
+      resignLeadership();
+    } else if (group.host.sharedLog().getHealth() != DiskHealth.HEALTHY) {
+      handleUnhealthyDisk();
+    } else if (membershipChange != null) {
+      scheduleFlush();
+    }
+  }
+
+  void handleReply(Address sender, RaftMessage reply) {
+    FollowerLink link = findLink(sender);
+    if (link != null) {
+      link.handleReply(reply);
+      if (link.canSendEntries() || membershipChange != null) { scheduleFlush(); }
+      advanceCommitIndex();
+    }
+  }
+
+  void advanceCommitIndex() {
+    long majorityIndex = computeMajorityValue(log.getDurableIndex(), FollowerLink::getAcknowledgedIndex);
+    // An entry of an earlier term can be replaced even though a majority has it (Raft, 5.4.2).
+    if (majorityIndex >= firstIndexOfTerm) {
+      log.advanceCommitIndex(majorityIndex);
+      group.applier.applyCommittedEntries();
+      if (!isEstablished && !hasEnded) {
+        isEstablished = true;
+        group.applier.getStateMachine().onLeadershipAcquired(this, term);
+      }
+    }
+    completeConfirmations();
+    evictReplicatedEntries();
+  }
+
+  /** Called by the group once it has dropped this role. */
+  void endLeadership() {
+    hasEnded = true;
+    confirmations.clear();
+    if (isEstablished) { group.applier.getStateMachine().onLeadershipLost(); }
+  }
+
+  private void handleUnhealthyDisk() {
+    // This node cannot vote, so the others must be able to elect the successor by themselves.
+    if (log.getMembership().hasMajority(this::isCaughtUp)) {
+      group.host.incrementCounter("replication.disk_handovers");
+      transferLeadership(_ -> true);
+    } else if (group.host.sharedLog().getHealth() == DiskHealth.FAILED) {
+      group.host.incrementCounter("replication.disk_resignations");
+      resignLeadership();
+    }
+  }
+
+  /** Tells the followers, which may still hear this node although it cannot hear them. */
+  private void resignLeadership() {
+    links.forEach(link -> group.sendMessage(link.getAddress(), new Resignation(false)));
+    group.becomeLeaderless();
+  }
+
+  private @Nullable FollowerLink findLink(Address member) {
+    for (FollowerLink link : links) {
+      if (link.getAddress().equals(member)) { return link; }
+    }
+    return null;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      group.host.environment().scheduler().runBeforeFlush(this::flushPending);
+    }
+  }
+
+  private void flushPending() {
+    isFlushScheduled = false;
+    if (hasEnded) { return; }
+    if (!confirmations.isEmpty()) { round = confirmations.getLast().round(); }
+    links.forEach(FollowerLink::sendPending);
+    if (membershipChange != null && isEstablished && membershipChange.advanceChange()) { membershipChange = null; }
+    if (voterLinks.isEmpty()) { completeConfirmations(); }
+  }
+
+  private void completeConfirmations() {
+    if (confirmations.isEmpty()) { return; }
+    long confirmedRound = computeMajorityValue(round, FollowerLink::getAcknowledgedRound);
+    while (!confirmations.isEmpty() && confirmations.getFirst().round() <= confirmedRound && confirmations.getFirst().lastIndex() <= group.applier.getAppliedIndex()) {
+      confirmations.removeFirst().callback().run();
+    }
+  }
+
+  /** Returns the highest value that a majority of the voters, including this one, has reached. */
+  private long computeMajorityValue(long localValue, ToLongFunction<FollowerLink> getValue) {
+    long[] values = new long[voterLinks.size() + 1];
+    for (int index = 0; index < voterLinks.size(); index++) { values[index] = getValue.applyAsLong(voterLinks.get(index)); }
+    values[voterLinks.size()] = localValue;
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+
+  private void evictReplicatedEntries() {
+    long replicatedIndex = log.getLastIndex();
+    for (FollowerLink link : links) { replicatedIndex = Math.min(replicatedIndex, link.getMatchIndex()); }
+    group.applier.evictAppliedEntries(replicatedIndex);
+  }
+}

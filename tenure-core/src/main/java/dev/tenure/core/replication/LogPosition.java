@@ -1,0 +1,18 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+
+/** Identifies an entry. Of two logs, the one with the greater last position is more up to date. */
+record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  static final LogPosition START = new LogPosition(0, 0);
+
+  static LogPosition readFrom(ByteReader reader) { return new LogPosition(reader.readVarLong(), reader.readVarLong()); }
+
+  void writeTo(ByteWriter writer) { writer.writeVarLong(term).writeVarLong(index); }
+
+  boolean isAtLeast(LogPosition other) { return compareTo(other) >= 0; }
+
+  @Override
+  public int compareTo(LogPosition other) { return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index); }
+}

@@ -1,0 +1,55 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The members of a group. Learners receive the log but count toward no majority. A membership takes
+ * effect when it is appended, and differs from its predecessor by at most one voter.
+ */
+record Membership(List<Address> voters, List<Address> learners) {
+  /** The membership of a replica that has yet to receive anything. */
+  static final Membership UNKNOWN = new Membership(List.of(), List.of());
+
+  Membership {
+    voters = List.copyOf(voters);
+    learners = List.copyOf(learners);
+  }
+
+  static Membership readFrom(ByteReader reader) { return new Membership(reader.readList(Address::readFrom), reader.readList(Address::readFrom)); }
+
+  void writeTo(ByteWriter writer) { writer.writeList(voters, Address::writeTo).writeList(learners, Address::writeTo); }
+
+  List<Address> getMembers() {
+    List<Address> members = new ArrayList<>(voters);
+    members.addAll(learners);
+    return members;
+  }
+
+  /** Returns whether a majority of the voters satisfies {@code condition}. */
+  boolean hasMajority(Predicate<Address> condition) {
+    int count = 0;
+    for (Address voter : voters) {
+      if (condition.test(voter)) { count++; }
+    }
+    return count > voters.size() / 2;
+  }
+
+  Membership addLearner(Address member) { return new Membership(voters, copyWith(learners, member)); }
+
+  Membership promoteLearner(Address member) { return new Membership(copyWith(voters, member), copyWithout(learners, member)); }
+
+  Membership removeMember(Address member) { return new Membership(copyWithout(voters, member), copyWithout(learners, member)); }
+
+  private static List<Address> copyWith(List<Address> members, Address member) {
+    List<Address> copy = new ArrayList<>(members);
+    copy.add(member);
+    return copy;
+  }
+
+  private static List<Address> copyWithout(List<Address> members, Address member) { return members.stream().filter(other -> !other.equals(member)).toList(); }
+}

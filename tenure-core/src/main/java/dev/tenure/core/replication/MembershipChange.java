@@ -1,0 +1,69 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a group to a target set of voters. Each step changes one member, and starts only when the
+ * step before it has committed, so the majorities of any two memberships in use overlap.
+ */
+final class MembershipChange {
+  private final RaftGroup group;
+  private final Leader leader;
+  private final List<Address> targetVoters;
+
+  MembershipChange(RaftGroup group, Leader leader, List<Address> targetVoters) {
+    this.group = group;
+    this.leader = leader;
+    this.targetVoters = List.copyOf(targetVoters);
+  }
+
+  /** Takes the next step if one is possible now. Returns whether the target has been reached. */
+  boolean advanceChange() {
+    ReplicaLog log = group.log;
+    if (log.getMembershipIndexAt(log.getLastIndex()) > log.getCommitIndex()) { return false; }
+    Membership current = log.getMembership();
+    Membership next = planStep(current);
+    if (next != null) {
+      if (next.hasMajority(leader::isAvailable)) {
+        group.host.incrementCounter("replication.membership_steps");
+        leader.appendMembership(next);
+      }
+      return false;
+    }
+    if (!current.voters().containsAll(targetVoters)) { return false; }
+    if (targetVoters.contains(group.host.getLocalAddress())) { return true; }
+    leader.transferLeadership(targetVoters::contains);
+    return false;
+  }
+
+  private @Nullable Membership planStep(Membership current) {
+    for (Address learner : current.learners()) {
+      if (!targetVoters.contains(learner)) { return current.removeMember(learner); }
+    }
+    Address leavingVoter = findLeavingVoter(current);
+    if (leavingVoter != null && shouldRemoveNow(current, leavingVoter)) { return current.removeMember(leavingVoter); }
+    for (Address target : targetVoters) {
+      if (!current.getMembers().contains(target)) { return current.addLearner(target); }
+      if (current.learners().contains(target) && leader.isCaughtUp(target)) { return current.promoteLearner(target); }
+    }
+    return null;
+  }
+
+  /** Returns another voter that is not in the target, preferring an unavailable one. */
+  private @Nullable Address findLeavingVoter(Membership current) {
+    return current.voters().stream().filter(voter -> !targetVoters.contains(voter) && !voter.equals(group.host.getLocalAddress()))
+        .min(Comparator.comparing(leader::isAvailable)).orElse(null);
+  }
+
+  /**
+   * A voter normally leaves once its replacement votes. With an even number of voters, a dead one
+   * leaves first: that costs no fault tolerance, and {@link Recovery} of the learner would wait for it.
+   */
+  private boolean shouldRemoveNow(Membership current, Address voter) {
+    int voterCount = current.voters().size();
+    return voterCount > targetVoters.size() || (voterCount % 2 == 0 && !leader.isAvailable(voter));
+  }
+}

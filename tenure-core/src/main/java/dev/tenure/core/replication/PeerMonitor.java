@@ -1,0 +1,59 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.log.DiskHealth;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Exchanges heartbeats with the nodes that share a group with this one, and tracks their health. */
+final class PeerMonitor {
+  private static final class Peer {
+    long silentTicks;
+    DiskHealth diskHealth = DiskHealth.HEALTHY;
+  }
+
+  private final Network network;
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  PeerMonitor(Network network) { this.network = network; }
+
+  /** Monitors exactly {@code members}, apart from the local node. */
+  void setMembers(Set<Address> members) {
+    peers.keySet().retainAll(members);
+    for (Address member : members) {
+      if (!member.equals(network.getLocalAddress())) { peers.computeIfAbsent(member, _ -> new Peer()); }
+    }
+  }
+
+  void onTick(DiskHealth localHealth) {
+    Envelope heartbeat = new Envelope(0, 0, new RaftMessage.Heartbeat(localHealth));
+    peers.forEach((address, peer) -> {
+      peer.silentTicks++;
+      network.send(address, Channel.REPLICATION, heartbeat);
+    });
+  }
+
+  void handleHeartbeat(Address sender, RaftMessage.Heartbeat heartbeat) {
+    Peer peer = peers.get(sender);
+    if (peer != null) {
+      peer.silentTicks = 0;
+      peer.diskHealth = heartbeat.diskHealth();
+    }
+  }
+
+  DiskHealth getDiskHealth(Address address) {
+    Peer peer = peers.get(address);
+    return peer == null ? DiskHealth.HEALTHY : peer.diskHealth;
+  }
+
+  List<PeerStatus> getStatuses() {
+    List<PeerStatus> statuses = new ArrayList<>();
+    peers.forEach((address, peer) -> statuses.add(new PeerStatus(address, peer.silentTicks < Ticks.SILENCE_TIMEOUT, peer.silentTicks * Ticks.INTERVAL_NS, peer.diskHealth == DiskHealth.HEALTHY)));
+    return statuses;
+  }
+}

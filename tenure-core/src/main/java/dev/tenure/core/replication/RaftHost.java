@@ -1,0 +1,202 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.log.RecoveredLog;
+import dev.tenure.core.log.SharedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import dev.tenure.core.replication.RaftMessage.Heartbeat;
+import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
+
+/**
+ * Owns a node's replicas, and passes them their messages and ticks.
+ *
+ * <p>One timer drives all groups, so what they send on a tick shares one write per peer with the
+ * node's heartbeat. An idle group adds no timer, wake-up, system call or disk write.
+ */
+final class RaftHost implements ReplicationHost {
+  private final Environment environment;
+  private final Disk disk;
+  private final ReplicationOptions options;
+  private final Listener listener;
+  private final PeerMonitor peers;
+  private final Map<Integer, RaftGroup> groups = new TreeMap<>();
+  private final Set<Integer> changedGroups = new TreeSet<>();
+  private @Nullable HostServices services;
+
+  RaftHost(Environment environment, Disk disk, ReplicationOptions options, Listener listener) {
+    this.environment = environment;
+    this.disk = disk;
+    this.options = options;
+    this.listener = listener;
+    peers = new PeerMonitor(environment.network());
+  }
+
+  @Override
+  public void start() {
+    try {
+      RecoveredLog recovered = RecoveredLog.readFrom(disk);
+      services = new HostServices(environment, disk, new SharedLog(environment, disk, options.segmentBytes(), recovered), peers);
+      new ReplicaLoader(recovered, services).loadReplicas(this::addReplica);
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot read the data directory: " + failure.getMessage(), failure);
+    }
+    environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
+    scheduleTick(new LogCompactor(getServices(), groups.values(), options.minLogBytes()));
+  }
+
+  @Override
+  public void createGroup(int group, List<Address> initialMembers) {
+    requireDistinctMembers(initialMembers);
+    hostGroup(group, new Membership(initialMembers, List.of()), initialMembers);
+  }
+
+  @Override
+  public void joinGroup(int group, List<Address> peers) { hostGroup(group, Membership.UNKNOWN, peers); }
+
+  @Override
+  public void removeGroup(int group) {
+    RaftGroup replica = groups.remove(group);
+    if (replica != null) { replica.deleteReplica(); }
+  }
+
+  @Override
+  public void changeMembers(int group, List<Address> voters) {
+    requireDistinctMembers(voters);
+    runOnLeader(group, leader -> leader.changeMembers(voters));
+  }
+
+  @Override
+  public void transferLeadership(int group, Address target) {
+    // Deferred, because the caller may be the state machine that is about to lose leadership.
+    environment.scheduler().execute(() -> runOnLeader(group, leader -> leader.transferLeadership(target::equals)));
+  }
+
+  @Override
+  public void forceSoleMembership(int group) {
+    RaftGroup replica = groups.get(group);
+    if (replica != null) { replica.forceSoleMembership(); }
+  }
+
+  @Override
+  public List<Integer> getGroups() { return List.copyOf(groups.keySet()); }
+
+  @Override
+  public @Nullable GroupStatus getStatus(int group) {
+    RaftGroup replica = groups.get(group);
+    return replica == null ? null : replica.getStatus();
+  }
+
+  @Override
+  public @Nullable Address getLeader(int group) {
+    RaftGroup replica = groups.get(group);
+    return replica == null ? null : replica.getLeaderAddress();
+  }
+
+  @Override
+  public List<PeerStatus> getPeers() { return peers.getStatuses(); }
+
+  @Override
+  public @Nullable String getDiskFailure() { return services == null ? null : services.sharedLog().describeFailure(); }
+
+  private static void requireDistinctMembers(List<Address> members) {
+    if (members.isEmpty() || new HashSet<>(members).size() != members.size()) {
+      throw new IllegalArgumentException("expected one or more distinct members, got " + members);
+    }
+  }
+
+  private HostServices getServices() { return Objects.requireNonNull(services, "the replication host has not been started"); }
+
+  private void runOnLeader(int group, Consumer<Leader> action) {
+    RaftGroup replica = groups.get(group);
+    Leader leader = replica == null ? null : replica.getLeaderRole();
+    if (leader != null) { action.accept(leader); }
+  }
+
+  private void hostGroup(int group, Membership membership, List<Address> contacts) {
+    RaftGroup replica = groups.get(group);
+    if (replica == null) {
+      SharedLog sharedLog = getServices().sharedLog();
+      LogRecord.State state = new LogRecord.State(group, 0, null, false, new Checkpoint(LogPosition.START, membership, null, sharedLog.getOpenSequence()));
+      sharedLog.appendRecord(state);
+      replica = addReplica(state);
+    }
+    replica.getRecovery().addContacts(contacts);
+  }
+
+  private RaftGroup addReplica(LogRecord.State state) {
+    int group = state.group();
+    RaftGroup replica = new RaftGroup(getServices(), state, listener.createStateMachine(group), () -> markChanged(group));
+    groups.put(group, replica);
+    return replica;
+  }
+
+  private void markChanged(int group) {
+    if (changedGroups.isEmpty()) { environment.scheduler().execute(this::publishChanges); }
+    changedGroups.add(group);
+  }
+
+  private void publishChanges() {
+    Set<Address> members = new TreeSet<>();
+    groups.values().forEach(replica -> members.addAll(replica.log.getMembership().getMembers()));
+    peers.setMembers(members);
+    List<Integer> changed = List.copyOf(changedGroups);
+    changedGroups.clear();
+    for (int group : changed) {
+      if (groups.containsKey(group)) { listener.onGroupChanged(group); }
+    }
+  }
+
+  private void handleMessage(Address sender, ByteReader reader) {
+    Envelope envelope = Envelope.readFrom(reader);
+    RaftGroup replica = groups.get(envelope.group());
+    if (envelope.body() instanceof Heartbeat heartbeat) {
+      peers.handleHeartbeat(sender, heartbeat);
+    } else if (replica != null) {
+      replica.handleMessage(sender, envelope.term(), envelope.body());
+    } else if (envelope.body() instanceof RecoveryQuery query) {
+      environment.network().send(sender, Channel.REPLICATION, new Envelope(envelope.group(), 0, RecoveryReply.ofMissingReplica(query.nonce())));
+    }
+  }
+
+  private void scheduleTick(LogCompactor compactor) {
+    environment.scheduler().schedule(Ticks.INTERVAL_NS, () -> {
+      peers.onTick(getServices().sharedLog().getHealth());
+      List.copyOf(groups.values()).forEach(RaftGroup::onTick);
+      limitEntryCaches();
+      compactor.onTick();
+      scheduleTick(compactor);
+    });
+  }
+
+  /**
+   * Shrinks all caches in proportion when they exceed their shared limit. A leader may also keep as
+   * many bytes as it has sent of a snapshot, or a large transfer under load could never finish.
+   */
+  private void limitEntryCaches() {
+    long totalBytes = 0;
+    for (RaftGroup replica : groups.values()) { totalBytes += replica.applier.getCachedBytes(); }
+    if (totalBytes <= options.entryCacheBytes()) { return; }
+    environment.counters().increment("replication.cache_overflows");
+    for (RaftGroup replica : groups.values()) {
+      Leader leader = replica.getLeaderRole();
+      long share = replica.applier.getCachedBytes() * options.entryCacheBytes() / totalBytes;
+      replica.applier.limitCachedBytes(share + (leader == null ? 0 : leader.getTransferredBytes()));
+    }
+  }
+}
