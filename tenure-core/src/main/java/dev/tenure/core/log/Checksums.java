@@ -14,7 +14,9 @@ final class Checksums {
     return checksum;
   }
 
-  static boolean hasValidChecksum(byte[] block, int length) { return ByteBuffer.wrap(block).getInt() == computeChecksum(block, length); }
+  static boolean hasValidChecksum(byte[] block, int length) {
+    return ByteBuffer.wrap(block).getInt() == computeChecksum(block, length);
+  }
 
   private static int computeChecksum(byte[] block, int length) {
     CRC32C crc = new CRC32C();

@@ -1,6 +1,5 @@
 package dev.tenure.core.log;
 
-
 /** Whether a node's log makes progress. The order of the constants is part of the wire format. */
 public enum DiskHealth {
   HEALTHY,

@@ -18,6 +18,8 @@ final class Segment {
 
   /** Returns the segment stored in {@code file}, or null if that is not a segment's name. */
   static @Nullable Segment parseFileName(String file) {
-    return file.matches(FILE_PREFIX + "(0|[1-9][0-9]{0,8})") ? new Segment(Integer.parseInt(file.substring(FILE_PREFIX.length()))) : null;
+    return file.matches(FILE_PREFIX + "(0|[1-9][0-9]{0,8})")
+        ? new Segment(Integer.parseInt(file.substring(FILE_PREFIX.length())))
+        : null;
   }
 }

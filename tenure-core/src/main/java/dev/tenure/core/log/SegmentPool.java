@@ -32,7 +32,12 @@ final class SegmentPool {
   private boolean isPreparing;
 
   /** Calls {@code onPreparation} whenever a segment may have become available, or failed to. */
-  SegmentPool(Disk disk, int maxSegmentBytes, RecoveredLog recovered, Counters counters, Disk.Completion onPreparation) {
+  SegmentPool(
+      Disk disk,
+      int maxSegmentBytes,
+      RecoveredLog recovered,
+      Counters counters,
+      Disk.Completion onPreparation) {
     this.disk = disk;
     this.maxSegmentBytes = maxSegmentBytes;
     this.counters = counters;
@@ -41,7 +46,9 @@ final class SegmentPool {
     unsyncedSegments = new ArrayDeque<>(recovered.getAllSegments());
     for (Segment segment : recovered.getAllSegments()) {
       nextNumber = Math.max(nextNumber, segment.number + 1);
-      if (!liveSegments.contains(segment)) { freeSegments.add(segment); }
+      if (!liveSegments.contains(segment)) {
+        freeSegments.add(segment);
+      }
     }
   }
 
@@ -56,9 +63,13 @@ final class SegmentPool {
     return segment;
   }
 
-  long getCapacity(Segment segment) { return Math.min(maxSegmentBytes, FIRST_SEGMENT_BYTES << Math.min(segment.number, Integer.SIZE)); }
+  long getCapacity(Segment segment) {
+    return Math.min(maxSegmentBytes, FIRST_SEGMENT_BYTES << Math.min(segment.number, Integer.SIZE));
+  }
 
-  /** Frees the segments before {@code firstLiveSequence}, which a durable frame must have recorded. */
+  /**
+   * Frees the segments before {@code firstLiveSequence}, which a durable frame must have recorded.
+   */
   void recycleSegments(long firstLiveSequence) {
     while (liveSegments.size() > 1 && liveSegments.getFirst().lastSequence < firstLiveSequence) {
       freeSegments.add(liveSegments.removeFirst());
@@ -66,7 +77,9 @@ final class SegmentPool {
     }
   }
 
-  /** Returns the size of the segments, except the current one, with frames from {@code sequence} on. */
+  /**
+   * Returns the size of the segments, except the current one, with frames from {@code sequence} on.
+   */
   long getBytesFrom(long sequence) {
     long bytes = 0;
     for (Segment segment : liveSegments) {
@@ -78,13 +91,17 @@ final class SegmentPool {
   }
 
   private void prepareSegments() {
-    if (isPreparing) { return; }
+    if (isPreparing) {
+      return;
+    }
     if (!unsyncedSegments.isEmpty()) {
       isPreparing = true;
-      disk.syncFile(unsyncedSegments.getFirst().file, continueWith(() -> {
-        unsyncedSegments.removeFirst();
-        finishPreparation();
-      }));
+      disk.syncFile(
+          unsyncedSegments.getFirst().file,
+          continueWith(() -> {
+            unsyncedSegments.removeFirst();
+            finishPreparation();
+          }));
     } else if (freeSegments.size() < SPARE_SEGMENT_COUNT) {
       isPreparing = true;
       writeZeros(new Segment(nextNumber), 0);
@@ -100,7 +117,11 @@ final class SegmentPool {
       return;
     }
     Disk.Completion onSynced = continueWith(() -> writeZeros(segment, offset + length));
-    disk.writeFile(segment.file, offset, new byte[length], continueWith(() -> disk.syncFile(segment.file, onSynced)));
+    disk.writeFile(
+        segment.file,
+        offset,
+        new byte[length],
+        continueWith(() -> disk.syncFile(segment.file, onSynced)));
   }
 
   private void finishPreparation() {

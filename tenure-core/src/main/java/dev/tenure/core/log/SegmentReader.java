@@ -30,7 +30,9 @@ final class SegmentReader {
     int length = header == null ? 0 : Frame.readLength(header);
     byte[] bytes = length < Frame.HEADER_BYTES ? null : peekBytes(length);
     Frame frame = bytes == null ? null : Frame.parse(bytes);
-    if (frame == null || (previous != null && !frame.isSuccessorOf(previous))) { return null; }
+    if (frame == null || (previous != null && !frame.isSuccessorOf(previous))) {
+      return null;
+    }
     offset += length;
     previous = frame;
     return frame;
@@ -39,7 +41,9 @@ final class SegmentReader {
   private byte @Nullable [] peekBytes(int length) throws IOException {
     if (offset + length > bufferOffset + buffer.length) {
       // A damaged length must not allocate more than the size of the file.
-      if (disk.readBlocking(file, offset + length - 1, 1).length == 0) { return null; }
+      if (disk.readBlocking(file, offset + length - 1, 1).length == 0) {
+        return null;
+      }
       buffer = disk.readBlocking(file, offset, Math.max(length, BUFFER_BYTES));
       bufferOffset = offset;
     }

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * written, as one frame with one sync. The boot marker is updated after the sync and before any
  * callback, so it covers everything that the node has acknowledged.
  *
- * <p>A failed sync is never repeated, because the kernel may have dropped the dirty pages. The frame
- * is written again from memory at the start of a segment, and nothing is durable until that succeeds.
+ * <p>A failed sync is never repeated, because the kernel may have dropped the dirty pages. The
+ * frame is written again from memory at the start of a segment, and nothing is durable until that
+ * succeeds.
  */
 public final class SharedLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
@@ -32,14 +33,22 @@ public final class SharedLog {
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
   private static final int MAX_REUSED_BUFFER_BYTES = 1 << 20;
 
-  private enum WriteState { IDLE, SCHEDULED, AWAITING_SEGMENT, WRITING, AWAITING_RETRY }
+  private enum WriteState {
+    IDLE,
+    SCHEDULED,
+    AWAITING_SEGMENT,
+    WRITING,
+    AWAITING_RETRY
+  }
 
   /** The contents of one frame, and the callbacks that wait for it. */
   private static final class Batch {
     final ByteWriter bytes = new ByteWriter().writeRaw(new byte[Frame.HEADER_BYTES]);
     final List<Runnable> callbacks = new ArrayList<>();
 
-    boolean isEmpty() { return bytes.getSize() == Frame.HEADER_BYTES && callbacks.isEmpty(); }
+    boolean isEmpty() {
+      return bytes.getSize() == Frame.HEADER_BYTES && callbacks.isEmpty();
+    }
   }
 
   private final Scheduler scheduler;
@@ -92,30 +101,50 @@ public final class SharedLog {
   }
 
   /** Returns the sequence number of the frame that the next record will be in. */
-  public long getOpenSequence() { return sealedSequence + 1; }
+  public long getOpenSequence() {
+    return sealedSequence + 1;
+  }
 
   /** Declares that, given the records so far, recovery needs no frame before {@code sequence}. */
-  public void releaseFramesBefore(long sequence) { firstLiveSequence = Math.max(firstLiveSequence, sequence); }
+  public void releaseFramesBefore(long sequence) {
+    firstLiveSequence = Math.max(firstLiveSequence, sequence);
+  }
 
   /** Returns the size of the filled segments that recovery still needs. */
-  public long getLiveBytes() { return segments.getBytesFrom(firstLiveSequence); }
+  public long getLiveBytes() {
+    return segments.getBytesFrom(firstLiveSequence);
+  }
 
   /** Returns whether so much awaits the disk that callers should add only what they cannot drop. */
-  public boolean isBacklogged() { return openBatch.bytes.getSize() > MAX_BACKLOG_BYTES; }
+  public boolean isBacklogged() {
+    return openBatch.bytes.getSize() > MAX_BACKLOG_BYTES;
+  }
 
   public DiskHealth getHealth() {
     long pendingNs = getPendingNs();
-    if (lastFailure != null || pendingNs > FAILURE_TIMEOUT_NS) { return DiskHealth.FAILED; }
+    if (lastFailure != null || pendingNs > FAILURE_TIMEOUT_NS) {
+      return DiskHealth.FAILED;
+    }
     return pendingNs > STALL_TIMEOUT_NS ? DiskHealth.STALLED : DiskHealth.HEALTHY;
   }
 
   /** Returns why the log makes no progress, or null if it does. */
   public @Nullable String describeFailure() {
-    if (lastFailure != null) { return "cannot write the log: " + lastFailure.getMessage(); }
-    return getHealth() == DiskHealth.HEALTHY ? null : "the disk has stalled: a log sync has been pending for " + TimeUnit.NANOSECONDS.toMillis(getPendingNs()) + " ms";
+    if (lastFailure != null) {
+      return "cannot write the log: " + lastFailure.getMessage();
+    }
+    return getHealth() == DiskHealth.HEALTHY
+        ? null
+        : "the disk has stalled: a log sync has been pending for "
+            + TimeUnit.NANOSECONDS.toMillis(getPendingNs())
+            + " ms";
   }
 
-  private long getPendingNs() { return state == WriteState.IDLE || state == WriteState.SCHEDULED ? 0 : scheduler.getNowNs() - sealedAtNs; }
+  private long getPendingNs() {
+    return state == WriteState.IDLE || state == WriteState.SCHEDULED
+        ? 0
+        : scheduler.getNowNs() - sealedAtNs;
+  }
 
   private void scheduleWrite() {
     if (state == WriteState.IDLE) {
@@ -133,30 +162,51 @@ public final class SharedLog {
     sealedFirstLiveSequence = firstLiveSequence;
     sealedAtNs = scheduler.getNowNs();
     ByteWriter bytes = sealedBatch.bytes;
-    sealedChecksum = Frame.writeHeader(bytes.getBuffer(), bytes.getSize(), sealedSequence, firstLiveSequence, sealedChecksum);
+    sealedChecksum =
+        Frame.writeHeader(
+            bytes.getBuffer(), bytes.getSize(), sealedSequence, firstLiveSequence, sealedChecksum);
     writeSealedBatch();
   }
 
   private void writeSealedBatch() {
     ByteWriter bytes = sealedBatch.bytes;
-    if (currentSegment == null || !hasSpace(currentSegment, bytes.getSize())) { currentSegment = segments.takeSegment(); }
+    if (currentSegment == null || !hasSpace(currentSegment, bytes.getSize())) {
+      currentSegment = segments.takeSegment();
+    }
     Segment segment = currentSegment;
     if (segment == null) {
       state = WriteState.AWAITING_SEGMENT;
       return;
     }
     state = WriteState.WRITING;
-    disk.writeAndSync(segment.file, segment.usedBytes, bytes.getBuffer(), bytes.getSize(), failure -> {
-      if (failure == null) { completeWrite(segment); } else { scheduleRetry(failure); }
-    });
+    disk.writeAndSync(
+        segment.file,
+        segment.usedBytes,
+        bytes.getBuffer(),
+        bytes.getSize(),
+        failure -> {
+          if (failure == null) {
+            completeWrite(segment);
+          } else {
+            scheduleRetry(failure);
+          }
+        });
   }
 
   /** A frame that is larger than a segment gets one to itself, and extends the file. */
-  private boolean hasSpace(Segment segment, int length) { return segment.usedBytes == 0 || segment.usedBytes + length <= segments.getCapacity(segment); }
+  private boolean hasSpace(Segment segment, int length) {
+    return segment.usedBytes == 0 || segment.usedBytes + length <= segments.getCapacity(segment);
+  }
 
   private void onSegmentPrepared(@Nullable IOException failure) {
-    if (state != WriteState.AWAITING_SEGMENT) { return; }
-    if (failure == null) { writeSealedBatch(); } else { scheduleRetry(failure); }
+    if (state != WriteState.AWAITING_SEGMENT) {
+      return;
+    }
+    if (failure == null) {
+      writeSealedBatch();
+    } else {
+      scheduleRetry(failure);
+    }
   }
 
   private void completeWrite(Segment segment) {
@@ -175,7 +225,9 @@ public final class SharedLog {
     sealedBatch.callbacks.forEach(Runnable::run);
     clearSealedBatch();
     state = WriteState.IDLE;
-    if (!openBatch.isEmpty()) { scheduleWrite(); }
+    if (!openBatch.isEmpty()) {
+      scheduleWrite();
+    }
   }
 
   private void clearSealedBatch() {
@@ -188,10 +240,14 @@ public final class SharedLog {
   }
 
   private void scheduleRetry(IOException failure) {
-    if (lastFailure == null) { LOGGER.error("Cannot write the log; this node stops acknowledging: {}", failure.toString()); }
+    if (lastFailure == null) {
+      LOGGER.error("Cannot write the log; this node stops acknowledging: {}", failure.toString());
+    }
     counters.increment("log.write_failures");
     lastFailure = failure;
-    if (currentSegment != null && currentSegment.usedBytes > 0) { currentSegment = null; }
+    if (currentSegment != null && currentSegment.usedBytes > 0) {
+      currentSegment = null;
+    }
     state = WriteState.AWAITING_RETRY;
     scheduler.schedule(RETRY_DELAY_NS, this::writeSealedBatch);
   }

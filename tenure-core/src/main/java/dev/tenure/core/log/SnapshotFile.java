@@ -15,12 +15,20 @@ public record SnapshotFile(String name, long sizeBytes) {
   /** Checksum (4), length including this header (4), version (1). */
   static final int CHUNK_HEADER_BYTES = 9;
 
-  public static boolean isSnapshotName(String file) { return file.startsWith(NAME_PREFIX); }
+  public static boolean isSnapshotName(String file) {
+    return file.startsWith(NAME_PREFIX);
+  }
 
   /** Deletes a snapshot file. A failure leaves garbage, which the next startup deletes. */
-  public static void deleteFile(Disk disk, String name) { disk.deleteFile(name, _ -> {}); }
+  public static void deleteFile(Disk disk, String name) {
+    disk.deleteFile(name, _ -> {});
+  }
 
-  public static SnapshotFile readFrom(ByteReader reader) { return new SnapshotFile(reader.readString(), reader.readVarLong()); }
+  public static SnapshotFile readFrom(ByteReader reader) {
+    return new SnapshotFile(reader.readString(), reader.readVarLong());
+  }
 
-  public void writeTo(ByteWriter writer) { writer.writeString(name).writeVarLong(sizeBytes); }
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name).writeVarLong(sizeBytes);
+  }
 }

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** Reads and verifies a snapshot file once. Each read fetches one chunk and the next one's header. */
+/**
+ * Reads and verifies a snapshot file once. Each read fetches one chunk and the next one's header.
+ */
 public final class SnapshotReader {
   private final Disk disk;
   private final SnapshotFile file;
@@ -26,53 +28,75 @@ public final class SnapshotReader {
 
   /** Reads all chunks before it returns, so it is for startup only. */
   public void readBlocking() throws IOException {
-    while (offset < file.sizeBytes()) { consumeBlock(disk.readBlocking(file.name(), offset, getReadLength())); }
+    while (offset < file.sizeBytes()) {
+      consumeBlock(disk.readBlocking(file.name(), offset, getReadLength()));
+    }
   }
 
   /** Reads all chunks on the background queue, one per loop iteration at most. */
   public void readInBackground(Disk.Completion completion) {
-    Disk.Completion unlessCancelled = failure -> {
-      if (!isCancelled) { completion.onComplete(failure); }
-    };
+    Disk.Completion unlessCancelled =
+        failure -> {
+          if (!isCancelled) {
+            completion.onComplete(failure);
+          }
+        };
     readNextBlock(unlessCancelled);
   }
 
   /** Suppresses all further callbacks. */
-  public void cancelReading() { isCancelled = true; }
-
-  private void readNextBlock(Disk.Completion completion) {
-    disk.readFile(file.name(), offset, getReadLength(), block -> {
-      if (isCancelled || offset == file.sizeBytes()) {
-        completion.onComplete(null);
-        return;
-      }
-      try {
-        consumeBlock(block);
-        readNextBlock(completion);
-      } catch (IOException failure) {
-        completion.onComplete(failure);
-      }
-    }, completion::onComplete);
+  public void cancelReading() {
+    isCancelled = true;
   }
 
-  private int getReadLength() { return (int) Math.min((long) chunkLength + SnapshotFile.CHUNK_HEADER_BYTES, file.sizeBytes() - offset); }
+  private void readNextBlock(Disk.Completion completion) {
+    disk.readFile(
+        file.name(),
+        offset,
+        getReadLength(),
+        block -> {
+          if (isCancelled || offset == file.sizeBytes()) {
+            completion.onComplete(null);
+            return;
+          }
+          try {
+            consumeBlock(block);
+            readNextBlock(completion);
+          } catch (IOException failure) {
+            completion.onComplete(failure);
+          }
+        },
+        completion::onComplete);
+  }
+
+  private int getReadLength() {
+    return (int)
+        Math.min((long) chunkLength + SnapshotFile.CHUNK_HEADER_BYTES, file.sizeBytes() - offset);
+  }
 
   private void consumeBlock(byte[] block) throws IOException {
     requireFormat(block.length == getReadLength(), "is truncated");
     if (chunkLength > 0) {
       requireFormat(Checksums.hasValidChecksum(block, chunkLength), "has a wrong checksum");
-      requireFormat(block[SnapshotFile.CHUNK_HEADER_BYTES - 1] == SnapshotFile.FORMAT_VERSION, "has an unknown format version");
+      requireFormat(
+          block[SnapshotFile.CHUNK_HEADER_BYTES - 1] == SnapshotFile.FORMAT_VERSION,
+          "has an unknown format version");
       chunkConsumer.accept(Arrays.copyOfRange(block, SnapshotFile.CHUNK_HEADER_BYTES, chunkLength));
       offset += chunkLength;
     }
     if (offset < file.sizeBytes()) {
       requireFormat(block.length - chunkLength == SnapshotFile.CHUNK_HEADER_BYTES, "is truncated");
       chunkLength = ByteBuffer.wrap(block).getInt(chunkLength + Integer.BYTES);
-      requireFormat(chunkLength >= SnapshotFile.CHUNK_HEADER_BYTES && chunkLength <= file.sizeBytes() - offset, "has an invalid chunk length");
+      requireFormat(
+          chunkLength >= SnapshotFile.CHUNK_HEADER_BYTES
+              && chunkLength <= file.sizeBytes() - offset,
+          "has an invalid chunk length");
     }
   }
 
   private void requireFormat(boolean condition, String problem) throws IOException {
-    if (!condition) { throw new IOException(file.name() + " " + problem + " at offset " + offset); }
+    if (!condition) {
+      throw new IOException(file.name() + " " + problem + " at offset " + offset);
+    }
   }
 }

@@ -9,7 +9,9 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one snapshot file on the background queue. After a failure or an abort, no callback runs. */
+/**
+ * Writes one snapshot file on the background queue. After a failure or an abort, no callback runs.
+ */
 public final class SnapshotWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
@@ -26,16 +28,28 @@ public final class SnapshotWriter {
   public SnapshotWriter(Environment environment, Disk disk, int group) {
     this.disk = disk;
     counters = environment.counters();
-    name = SnapshotFile.NAME_PREFIX + group + "-" + HexFormat.of().toHexDigits(environment.random().nextLong());
+    name =
+        SnapshotFile.NAME_PREFIX
+            + group
+            + "-"
+            + HexFormat.of().toHexDigits(environment.random().nextLong());
     disk.writeFile(name, 0, new byte[0], continueWith(() -> {}));
   }
 
   /** Returns whether this writer has finished, failed or been aborted. */
-  public boolean isClosed() { return isClosed; }
+  public boolean isClosed() {
+    return isClosed;
+  }
 
   public void writeChunk(byte[] chunk, Runnable onWritten) {
     int length = SnapshotFile.CHUNK_HEADER_BYTES + chunk.length;
-    byte[] block = ByteBuffer.allocate(length).putInt(0).putInt(length).put(SnapshotFile.FORMAT_VERSION).put(chunk).array();
+    byte[] block =
+        ByteBuffer.allocate(length)
+            .putInt(0)
+            .putInt(length)
+            .put(SnapshotFile.FORMAT_VERSION)
+            .put(chunk)
+            .array();
     Checksums.writeChecksum(block, length);
     disk.writeFile(name, sizeBytes, block, continueWith(onWritten));
     sizeBytes += length;
@@ -47,10 +61,12 @@ public final class SnapshotWriter {
 
   /** Syncs the file and passes it to {@code onDurable}, which then owns it. */
   public void finishFile(Consumer<SnapshotFile> onDurable) {
-    disk.syncFile(name, continueWith(() -> {
-      isClosed = true;
-      onDurable.accept(new SnapshotFile(name, sizeBytes));
-    }));
+    disk.syncFile(
+        name,
+        continueWith(() -> {
+          isClosed = true;
+          onDurable.accept(new SnapshotFile(name, sizeBytes));
+        }));
   }
 
   /** Deletes the file, unless it has been finished. */
@@ -63,7 +79,9 @@ public final class SnapshotWriter {
 
   private Disk.Completion continueWith(Runnable nextStep) {
     return failure -> {
-      if (isClosed) { return; }
+      if (isClosed) {
+        return;
+      }
       if (failure == null) {
         nextStep.run();
       } else {

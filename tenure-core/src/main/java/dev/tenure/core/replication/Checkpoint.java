@@ -13,18 +13,30 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the state at {@code position}, or null if that is the empty state
  * @param firstSequence the first frame of the shared log that the replica needs
  */
-record Checkpoint(LogPosition position, Membership membership, @Nullable SnapshotFile snapshot, long firstSequence) {
+record Checkpoint(
+    LogPosition position,
+    Membership membership,
+    @Nullable SnapshotFile snapshot,
+    long firstSequence) {
   static Checkpoint readFrom(ByteReader reader) {
-    return new Checkpoint(LogPosition.readFrom(reader), Membership.readFrom(reader), reader.readBoolean() ? SnapshotFile.readFrom(reader) : null, reader.readVarLong());
+    return new Checkpoint(
+        LogPosition.readFrom(reader),
+        Membership.readFrom(reader),
+        reader.readBoolean() ? SnapshotFile.readFrom(reader) : null,
+        reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
     position.writeTo(writer);
     membership.writeTo(writer);
     writer.writeBoolean(snapshot != null);
-    if (snapshot != null) { snapshot.writeTo(writer); }
+    if (snapshot != null) {
+      snapshot.writeTo(writer);
+    }
     writer.writeVarLong(firstSequence);
   }
 
-  Checkpoint withSnapshot(@Nullable SnapshotFile file) { return new Checkpoint(position, membership, file, firstSequence); }
+  Checkpoint withSnapshot(@Nullable SnapshotFile file) {
+    return new Checkpoint(position, membership, file, firstSequence);
+  }
 }

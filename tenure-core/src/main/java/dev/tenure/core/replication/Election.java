@@ -2,19 +2,18 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.DiskHealth;
+import dev.tenure.core.replication.RaftMessage.VoteReply;
+import dev.tenure.core.replication.RaftMessage.VoteRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-import dev.tenure.core.replication.RaftMessage.VoteReply;
-import dev.tenure.core.replication.RaftMessage.VoteRequest;
-
 /**
  * A replica's campaigns and votes.
  *
- * <p>A campaign starts with a pre-vote, which changes no state and which a replica with a live leader
- * refuses. So a term is spent only when a majority has lost its leader.
+ * <p>A campaign starts with a pre-vote, which changes no state and which a replica with a live
+ * leader refuses. So a term is spent only when a majority has lost its leader.
  */
 final class Election {
   private static final int MIN_CAMPAIGN_TIMEOUT_TICKS = 2;
@@ -24,7 +23,9 @@ final class Election {
     final VoteRequest request;
     final Set<Address> supporters = new HashSet<>();
 
-    Campaign(VoteRequest request) { this.request = request; }
+    Campaign(VoteRequest request) {
+      this.request = request;
+    }
   }
 
   private final RaftGroup group;
@@ -33,14 +34,20 @@ final class Election {
   private int backoffTicks = MIN_CAMPAIGN_TIMEOUT_TICKS;
   private int bootstrapTicks;
 
-  Election(RaftGroup group) { this.group = group; }
+  Election(RaftGroup group) {
+    this.group = group;
+  }
 
   /** Called only while the replica is leaderless. */
   void onTick() {
-    if (!canCampaign()) { return; }
+    if (!canCampaign()) {
+      return;
+    }
     if (group.store.getTerm() == 0 && campaign == null) {
       boolean isPreferred = group.log.getMembership().voters().getFirst().equals(getLocalAddress());
-      if (isPreferred || ++bootstrapTicks >= Ticks.PREFERRED_LEADER_TIMEOUT) { startPreVote(); }
+      if (isPreferred || ++bootstrapTicks >= Ticks.PREFERRED_LEADER_TIMEOUT) {
+        startPreVote();
+      }
     } else if (--ticksUntilPreVote <= 0) {
       startPreVote();
     } else if (campaign != null && campaign.supporters.contains(getLocalAddress())) {
@@ -68,15 +75,22 @@ final class Election {
   }
 
   void startElection() {
-    if (!canCampaign()) { return; }
+    if (!canCampaign()) {
+      return;
+    }
     group.host.incrementCounter("replication.elections_started");
     group.enterTerm(group.store.getTerm() + 1, getLocalAddress());
     backoffTicks = Math.min(2 * backoffTicks, Ticks.MAX_CAMPAIGN_TIMEOUT / 2);
     Campaign started = createCampaign(/* isPreVote= */ false);
     // Recovery relies on a candidate's term being durable before anyone votes in it.
-    group.host.sharedLog().runWhenDurable(() -> {
-      if (started.equals(campaign)) { solicitVotes(started); }
-    });
+    group
+        .host
+        .sharedLog()
+        .runWhenDurable(() -> {
+          if (started.equals(campaign)) {
+            solicitVotes(started);
+          }
+        });
   }
 
   void handlePreVoteRequest(Address sender, long senderTerm, VoteRequest request) {
@@ -87,7 +101,9 @@ final class Election {
     }
     boolean isGranted = senderTerm >= group.store.getTerm() && canSupport(request.lastPosition());
     group.sendMessage(sender, new VoteReply(request.campaignId(), isGranted));
-    if (campaign == null || !campaign.request.isPreVote()) { return; }
+    if (campaign == null || !campaign.request.isPreVote()) {
+      return;
+    }
     int logOrder = request.lastPosition().compareTo(campaign.request.lastPosition());
     if (isGranted && (logOrder > 0 || sender.compareTo(getLocalAddress()) < 0)) {
       // Of two simultaneous pre-votes only one continues, which avoids a split vote.
@@ -104,27 +120,40 @@ final class Election {
     if ((vote == null || vote.equals(sender)) && canSupport(request.lastPosition())) {
       group.store.saveTermAndVote(group.store.getTerm(), sender);
       postponeCampaign();
-      group.host.sharedLog().runWhenDurable(() -> group.sendMessage(sender, new VoteReply(request.campaignId(), true)));
+      group
+          .host
+          .sharedLog()
+          .runWhenDurable(
+              () -> group.sendMessage(sender, new VoteReply(request.campaignId(), true)));
     }
   }
 
   void handleReply(Address sender, VoteReply reply) {
-    if (campaign != null && campaign.request.campaignId() == reply.campaignId() && reply.isGranted()) { countVote(campaign, sender); }
+    if (campaign != null
+        && campaign.request.campaignId() == reply.campaignId()
+        && reply.isGranted()) {
+      countVote(campaign, sender);
+    }
   }
 
   private boolean canCampaign() {
-    return group.store.isVerified() && !group.applier.isRestoring() && group.host.sharedLog().getHealth() == DiskHealth.HEALTHY
+    return group.store.isVerified()
+        && !group.applier.isRestoring()
+        && group.host.sharedLog().getHealth() == DiskHealth.HEALTHY
         && group.log.getMembership().voters().contains(getLocalAddress());
   }
 
   private boolean canSupport(LogPosition candidatePosition) {
-    return candidatePosition.isAtLeast(group.log.getEntries().getLastPosition()) && group.getRecovery().permitsVoteFor(candidatePosition)
+    return candidatePosition.isAtLeast(group.log.getEntries().getLastPosition())
+        && group.getRecovery().permitsVoteFor(candidatePosition)
         && group.host.sharedLog().getHealth() != DiskHealth.FAILED;
   }
 
   private Campaign createCampaign(boolean isPreVote) {
     long campaignId = group.host.environment().random().nextLong();
-    campaign = new Campaign(new VoteRequest(campaignId, isPreVote, group.log.getEntries().getLastPosition()));
+    campaign =
+        new Campaign(
+            new VoteRequest(campaignId, isPreVote, group.log.getEntries().getLastPosition()));
     return campaign;
   }
 
@@ -135,15 +164,25 @@ final class Election {
 
   private void sendRequests(Campaign current) {
     for (Address voter : group.log.getMembership().voters()) {
-      if (!voter.equals(getLocalAddress()) && !current.supporters.contains(voter)) { group.sendMessage(voter, current.request); }
+      if (!voter.equals(getLocalAddress()) && !current.supporters.contains(voter)) {
+        group.sendMessage(voter, current.request);
+      }
     }
   }
 
   private void countVote(Campaign current, Address voter) {
     current.supporters.add(voter);
-    if (!group.log.getMembership().hasMajority(current.supporters::contains)) { return; }
-    if (current.request.isPreVote()) { startElection(); } else { group.becomeLeader(); }
+    if (!group.log.getMembership().hasMajority(current.supporters::contains)) {
+      return;
+    }
+    if (current.request.isPreVote()) {
+      startElection();
+    } else {
+      group.becomeLeader();
+    }
   }
 
-  private Address getLocalAddress() { return group.host.getLocalAddress(); }
+  private Address getLocalAddress() {
+    return group.host.getLocalAddress();
+  }
 }

@@ -13,9 +13,13 @@ record Envelope(int group, long term, RaftMessage body) implements Message {
   static Envelope readFrom(ByteReader reader) {
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
-      throw new MalformedDataException("expected replication format version " + FORMAT_VERSION + ", got " + version);
+      throw new MalformedDataException(
+          "expected replication format version " + FORMAT_VERSION + ", got " + version);
     }
-    return new Envelope((int) reader.readSignedVarLong(), reader.readVarLong(), RaftMessage.readFrom(reader.readEnum(KINDS), reader));
+    return new Envelope(
+        (int) reader.readSignedVarLong(),
+        reader.readVarLong(),
+        RaftMessage.readFrom(reader.readEnum(KINDS), reader));
   }
 
   @Override

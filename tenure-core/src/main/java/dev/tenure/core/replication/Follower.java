@@ -2,14 +2,16 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.SnapshotFile;
-import org.jspecify.annotations.Nullable;
-
 import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendRejection;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
+import org.jspecify.annotations.Nullable;
 
-/** The role of a replica that hears from the leader of its term. It acknowledges only what is durable. */
+/**
+ * The role of a replica that hears from the leader of its term. It acknowledges only what is
+ * durable.
+ */
 final class Follower {
   private final RaftGroup group;
   private final ReplicaLog log;
@@ -30,7 +32,9 @@ final class Follower {
     this.leaderAddress = leaderAddress;
   }
 
-  Address getLeaderAddress() { return leaderAddress; }
+  Address getLeaderAddress() {
+    return leaderAddress;
+  }
 
   void onTick() {
     if (++silentTicks < Ticks.SILENCE_TIMEOUT) {
@@ -52,7 +56,9 @@ final class Follower {
       return;
     }
     if (!group.host.sharedLog().isBacklogged()) {
-      for (Entry entry : append.entries()) { log.putEntry(++index, entry); }
+      for (Entry entry : append.entries()) {
+        log.putEntry(++index, entry);
+      }
     }
     matchIndex = Math.max(matchIndex, index);
     log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
@@ -67,18 +73,27 @@ final class Follower {
     silentTicks = 0;
     if (receiver == null || receiver.getTransferId() < chunk.transferId()) {
       abortTransfer();
-      receiver = new SnapshotReceiver(group, leaderAddress, chunk.transferId(), file -> installSnapshot(chunk.position(), chunk.membership(), file));
+      receiver =
+          new SnapshotReceiver(
+              group,
+              leaderAddress,
+              chunk.transferId(),
+              file -> installSnapshot(chunk.position(), chunk.membership(), file));
     }
     receiver.handleChunk(chunk);
   }
 
   /** Replies if the leader would learn something from it. */
   void reportProgress() {
-    if (getDurableMatchIndex() > reportedIndex || round > reportedRound) { sendReply(); }
+    if (getDurableMatchIndex() > reportedIndex || round > reportedRound) {
+      sendReply();
+    }
   }
 
   void abortTransfer() {
-    if (receiver != null) { receiver.abortTransfer(); }
+    if (receiver != null) {
+      receiver.abortTransfer();
+    }
   }
 
   private void installSnapshot(LogPosition position, Membership membership, SnapshotFile file) {
@@ -91,11 +106,14 @@ final class Follower {
     matchIndex = Math.max(matchIndex, position.index());
   }
 
-  private long getDurableMatchIndex() { return Math.min(matchIndex, log.getDurableIndex()); }
+  private long getDurableMatchIndex() {
+    return Math.min(matchIndex, log.getDurableIndex());
+  }
 
   private void sendReply() {
     reportedIndex = getDurableMatchIndex();
     reportedRound = round;
-    group.sendMessage(leaderAddress, new AppendReply(reportedIndex, round, group.getRecovery().isTermKnown()));
+    group.sendMessage(
+        leaderAddress, new AppendReply(reportedIndex, round, group.getRecovery().isTermKnown()));
   }
 }

@@ -2,21 +2,21 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.DiskHealth;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendRejection;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.SnapshotReply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's pipeline to one other member, and what that member has acknowledged.
  *
- * <p>Entries are sent without waiting for replies, up to a window. There is no retransmission timer:
- * every append, including the empty one of each tick, names its predecessor, so a loss causes a
- * rejection, which rewinds the pipeline. A follower that needs evicted entries gets a snapshot.
+ * <p>Entries are sent without waiting for replies, up to a window. There is no retransmission
+ * timer: every append, including the empty one of each tick, names its predecessor, so a loss
+ * causes a rejection, which rewinds the pipeline. A follower that needs evicted entries gets a
+ * snapshot.
  */
 final class FollowerLink {
   private static final long WINDOW_BYTES = 2 << 20;
@@ -54,31 +54,51 @@ final class FollowerLink {
     windowStartIndex = sentIndex;
   }
 
-  Address getAddress() { return address; }
+  Address getAddress() {
+    return address;
+  }
 
-  long getMatchIndex() { return matchIndex; }
+  long getMatchIndex() {
+    return matchIndex;
+  }
 
   /** Returns the highest index in a binding reply. */
-  long getAcknowledgedIndex() { return acknowledgedIndex; }
+  long getAcknowledgedIndex() {
+    return acknowledgedIndex;
+  }
 
   /** Returns the highest confirmation round in a binding reply. */
-  long getAcknowledgedRound() { return acknowledgedRound; }
+  long getAcknowledgedRound() {
+    return acknowledgedRound;
+  }
 
-  long getTransferredBytes() { return transfer == null ? 0 : transfer.getSentBytes(); }
+  long getTransferredBytes() {
+    return transfer == null ? 0 : transfer.getSentBytes();
+  }
 
   /** Returns whether the follower can be expected to contribute to a majority. */
-  boolean isAvailable() { return isBinding && silentTicks < Ticks.QUORUM_TIMEOUT && diskHealth != DiskHealth.FAILED; }
+  boolean isAvailable() {
+    return isBinding && silentTicks < Ticks.QUORUM_TIMEOUT && diskHealth != DiskHealth.FAILED;
+  }
 
   /** Returns whether the follower is healthy and lacks only entries that are in flight. */
   boolean isCaughtUp() {
-    return isBinding && silentTicks < Ticks.SILENCE_TIMEOUT - 1 && diskHealth == DiskHealth.HEALTHY && transfer == null
-        && matchIndex >= Math.max(windowStartIndex, 1) && sentIndex == entries.getLastIndex();
+    return isBinding
+        && silentTicks < Ticks.SILENCE_TIMEOUT - 1
+        && diskHealth == DiskHealth.HEALTHY
+        && transfer == null
+        && matchIndex >= Math.max(windowStartIndex, 1)
+        && sentIndex == entries.getLastIndex();
   }
 
   /** Sends the entries that the window allows, and the confirmation round if it is new. */
   void sendPending() {
-    while (canSendEntries()) { sendAppend(collectEntries()); }
-    if (sentRound < leader.getRound()) { sendAppend(List.of()); }
+    while (canSendEntries()) {
+      sendAppend(collectEntries());
+    }
+    if (sentRound < leader.getRound()) {
+      sendAppend(List.of());
+    }
   }
 
   void onTick() {
@@ -107,8 +127,12 @@ final class FollowerLink {
   }
 
   boolean canSendEntries() {
-    return sentIndex < entries.getLastIndex() && sentIndex >= entries.getBaseIndex() && transfer == null && silentTicks < Ticks.QUORUM_TIMEOUT
-        && diskHealth != DiskHealth.FAILED && entries.getBytesBetween(windowStartIndex, sentIndex) < WINDOW_BYTES;
+    return sentIndex < entries.getLastIndex()
+        && sentIndex >= entries.getBaseIndex()
+        && transfer == null
+        && silentTicks < Ticks.QUORUM_TIMEOUT
+        && diskHealth != DiskHealth.FAILED
+        && entries.getBytesBetween(windowStartIndex, sentIndex) < WINDOW_BYTES;
   }
 
   private void handleAppendReply(AppendReply reply) {
@@ -120,7 +144,9 @@ final class FollowerLink {
       acknowledgedIndex = Math.max(acknowledgedIndex, reply.durableIndex());
       acknowledgedRound = Math.max(acknowledgedRound, reply.round());
     }
-    if (matchIndex >= entries.getBaseIndex()) { transfer = null; }
+    if (matchIndex >= entries.getBaseIndex()) {
+      transfer = null;
+    }
   }
 
   private void handleRejection(AppendRejection rejection) {
@@ -150,7 +176,10 @@ final class FollowerLink {
   private List<Entry> collectEntries() {
     List<Entry> batch = new ArrayList<>(2);
     long index = sentIndex;
-    while (index < entries.getLastIndex() && entries.getBytesBetween(sentIndex, index) < MAX_APPEND_BYTES) { batch.add(entries.getEntry(++index)); }
+    while (index < entries.getLastIndex()
+        && entries.getBytesBetween(sentIndex, index) < MAX_APPEND_BYTES) {
+      batch.add(entries.getEntry(++index));
+    }
     return batch;
   }
 
@@ -158,6 +187,8 @@ final class FollowerLink {
     LogPosition previous = entries.getPosition(Math.max(sentIndex, entries.getBaseIndex()));
     sentIndex += batch.size();
     sentRound = leader.getRound();
-    group.sendMessage(address, new Append(previous, batch, group.log.getCommitIndex(), entries.getBaseIndex(), sentRound));
+    group.sendMessage(
+        address,
+        new Append(previous, batch, group.log.getCommitIndex(), entries.getBaseIndex(), sentRound));
   }
 }

@@ -7,7 +7,11 @@ import dev.tenure.core.log.SharedLog;
 
 /** What all replicas of a node share. */
 record HostServices(Environment environment, Disk disk, SharedLog sharedLog, PeerMonitor peers) {
-  Address getLocalAddress() { return environment.network().getLocalAddress(); }
+  Address getLocalAddress() {
+    return environment.network().getLocalAddress();
+  }
 
-  void incrementCounter(String name) { environment.counters().increment(name); }
+  void incrementCounter(String name) {
+    environment.counters().increment(name);
+  }
 }

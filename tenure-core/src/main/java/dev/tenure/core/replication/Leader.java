@@ -3,6 +3,7 @@ package dev.tenure.core.replication;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.log.DiskHealth;
+import dev.tenure.core.replication.RaftMessage.Resignation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,8 +14,6 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-import dev.tenure.core.replication.RaftMessage.Resignation;
-
 /**
  * The role of a replica that won the election of its term.
  *
@@ -22,8 +21,8 @@ import dev.tenure.core.replication.RaftMessage.Resignation;
  * durably, with or without the leader. The leader is <em>established</em> once the entry that opens
  * its term has been applied; only then does it serve the state machine or change the membership.
  *
- * <p>Confirmations use no clock. All requests of one loop iteration share a numbered <em>round</em>,
- * which appends carry and replies echo.
+ * <p>Confirmations use no clock. All requests of one loop iteration share a numbered
+ * <em>round</em>, which appends carry and replies echo.
  */
 final class Leader implements Replica {
   /** Leaves room in a message for the smaller entries that are sent along with the largest. */
@@ -54,8 +53,13 @@ final class Leader implements Replica {
 
   @Override
   public void appendEntry(byte[] entry) {
-    if (hasEnded) { throw new IllegalStateException("group " + group.id + " is no longer led in term " + term); }
-    if (entry.length > MAX_ENTRY_BYTES) { throw new IllegalArgumentException("entry has " + entry.length + " bytes, but the limit is " + MAX_ENTRY_BYTES); }
+    if (hasEnded) {
+      throw new IllegalStateException("group " + group.id + " is no longer led in term " + term);
+    }
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "entry has " + entry.length + " bytes, but the limit is " + MAX_ENTRY_BYTES);
+    }
     log.putEntry(log.getLastIndex() + 1, new Entry(term, false, entry));
     scheduleFlush();
   }
@@ -68,22 +72,31 @@ final class Leader implements Replica {
     }
   }
 
-  boolean isEstablished() { return isEstablished; }
+  boolean isEstablished() {
+    return isEstablished;
+  }
 
-  long getRound() { return round; }
+  long getRound() {
+    return round;
+  }
 
-  long allocateTransferId() { return ++transferCount; }
+  long allocateTransferId() {
+    return ++transferCount;
+  }
 
   Map<Address, Long> getLagByMember() {
     Map<Address, Long> lagByMember = new TreeMap<>();
-    links.forEach(link -> lagByMember.put(link.getAddress(), log.getLastIndex() - link.getMatchIndex()));
+    links.forEach(
+        link -> lagByMember.put(link.getAddress(), log.getLastIndex() - link.getMatchIndex()));
     return lagByMember;
   }
 
   /** Returns the bytes sent so far by the snapshot transfers in progress. */
   long getTransferredBytes() {
     long bytes = 0;
-    for (FollowerLink link : links) { bytes += link.getTransferredBytes(); }
+    for (FollowerLink link : links) {
+      bytes += link.getTransferredBytes();
+    }
     return bytes;
   }
 
@@ -106,10 +119,14 @@ final class Leader implements Replica {
     List<Address> members = membership.getMembers();
     links.removeIf(link -> !members.contains(link.getAddress()));
     for (Address member : members) {
-      if (!member.equals(group.host.getLocalAddress()) && findLink(member) == null) { links.add(new FollowerLink(group, this, member)); }
+      if (!member.equals(group.host.getLocalAddress()) && findLink(member) == null) {
+        links.add(new FollowerLink(group, this, member));
+      }
     }
     voterLinks.clear();
-    links.stream().filter(link -> membership.voters().contains(link.getAddress())).forEach(voterLinks::add);
+    links.stream()
+        .filter(link -> membership.voters().contains(link.getAddress()))
+        .forEach(voterLinks::add);
     log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(term, membership));
     scheduleFlush();
   }
@@ -148,13 +165,16 @@ final class Leader implements Replica {
     FollowerLink link = findLink(sender);
     if (link != null) {
       link.handleReply(reply);
-      if (link.canSendEntries() || membershipChange != null) { scheduleFlush(); }
+      if (link.canSendEntries() || membershipChange != null) {
+        scheduleFlush();
+      }
       advanceCommitIndex();
     }
   }
 
   void advanceCommitIndex() {
-    long majorityIndex = computeMajorityValue(log.getDurableIndex(), FollowerLink::getAcknowledgedIndex);
+    long majorityIndex =
+        computeMajorityValue(log.getDurableIndex(), FollowerLink::getAcknowledgedIndex);
     // An entry of an earlier term can be replaced even though a majority has it (Raft, 5.4.2).
     if (majorityIndex >= firstIndexOfTerm) {
       log.advanceCommitIndex(majorityIndex);
@@ -172,7 +192,9 @@ final class Leader implements Replica {
   void endLeadership() {
     hasEnded = true;
     confirmations.clear();
-    if (isEstablished) { group.applier.getStateMachine().onLeadershipLost(); }
+    if (isEstablished) {
+      group.applier.getStateMachine().onLeadershipLost();
+    }
   }
 
   private void handleUnhealthyDisk() {
@@ -194,7 +216,9 @@ final class Leader implements Replica {
 
   private @Nullable FollowerLink findLink(Address member) {
     for (FollowerLink link : links) {
-      if (link.getAddress().equals(member)) { return link; }
+      if (link.getAddress().equals(member)) {
+        return link;
+      }
     }
     return null;
   }
@@ -208,17 +232,29 @@ final class Leader implements Replica {
 
   private void flushPending() {
     isFlushScheduled = false;
-    if (hasEnded) { return; }
-    if (!confirmations.isEmpty()) { round = confirmations.getLast().round(); }
+    if (hasEnded) {
+      return;
+    }
+    if (!confirmations.isEmpty()) {
+      round = confirmations.getLast().round();
+    }
     links.forEach(FollowerLink::sendPending);
-    if (membershipChange != null && isEstablished && membershipChange.advanceChange()) { membershipChange = null; }
-    if (voterLinks.isEmpty()) { completeConfirmations(); }
+    if (membershipChange != null && isEstablished && membershipChange.advanceChange()) {
+      membershipChange = null;
+    }
+    if (voterLinks.isEmpty()) {
+      completeConfirmations();
+    }
   }
 
   private void completeConfirmations() {
-    if (confirmations.isEmpty()) { return; }
+    if (confirmations.isEmpty()) {
+      return;
+    }
     long confirmedRound = computeMajorityValue(round, FollowerLink::getAcknowledgedRound);
-    while (!confirmations.isEmpty() && confirmations.getFirst().round() <= confirmedRound && confirmations.getFirst().lastIndex() <= group.applier.getAppliedIndex()) {
+    while (!confirmations.isEmpty()
+        && confirmations.getFirst().round() <= confirmedRound
+        && confirmations.getFirst().lastIndex() <= group.applier.getAppliedIndex()) {
       confirmations.removeFirst().callback().run();
     }
   }
@@ -226,7 +262,9 @@ final class Leader implements Replica {
   /** Returns the highest value that a majority of the voters, including this one, has reached. */
   private long computeMajorityValue(long localValue, ToLongFunction<FollowerLink> getValue) {
     long[] values = new long[voterLinks.size() + 1];
-    for (int index = 0; index < voterLinks.size(); index++) { values[index] = getValue.applyAsLong(voterLinks.get(index)); }
+    for (int index = 0; index < voterLinks.size(); index++) {
+      values[index] = getValue.applyAsLong(voterLinks.get(index));
+    }
     values[voterLinks.size()] = localValue;
     Arrays.sort(values);
     return values[(values.length - 1) / 2];
@@ -234,7 +272,9 @@ final class Leader implements Replica {
 
   private void evictReplicatedEntries() {
     long replicatedIndex = log.getLastIndex();
-    for (FollowerLink link : links) { replicatedIndex = Math.min(replicatedIndex, link.getMatchIndex()); }
+    for (FollowerLink link : links) {
+      replicatedIndex = Math.min(replicatedIndex, link.getMatchIndex());
+    }
     group.applier.evictAppliedEntries(replicatedIndex);
   }
 }

@@ -21,8 +21,16 @@ final class LogCompactor {
   private static final int RETRY_DELAY_TICKS = 10;
 
   /** A snapshot in progress, which is valid while the replica still has {@code oldCheckpoint}. */
-  private record Job(RaftGroup group, Checkpoint oldCheckpoint, Checkpoint newCheckpoint, SnapshotCursor cursor, SnapshotWriter writer) {
-    boolean isObsolete() { return !group.store.getCheckpoint().equals(oldCheckpoint) || group.applier.getAppliedIndex() < newCheckpoint.position().index(); }
+  private record Job(
+      RaftGroup group,
+      Checkpoint oldCheckpoint,
+      Checkpoint newCheckpoint,
+      SnapshotCursor cursor,
+      SnapshotWriter writer) {
+    boolean isObsolete() {
+      return !group.store.getCheckpoint().equals(oldCheckpoint)
+          || group.applier.getAppliedIndex() < newCheckpoint.position().index();
+    }
   }
 
   private final HostServices host;
@@ -54,14 +62,23 @@ final class LogCompactor {
 
   private void compactLog() {
     while (activeJob == null && host.sharedLog().getLiveBytes() > minLogBytes) {
-      RaftGroup oldest = groups.stream().min(Comparator.comparingLong(LogCompactor::getFirstSequence)).orElse(null);
-      host.sharedLog().releaseFramesBefore(oldest == null ? host.sharedLog().getOpenSequence() : getFirstSequence(oldest));
-      if (oldest == null || getLogFillRatio() <= 1 || oldest.applier.isRestoring()) { return; }
+      RaftGroup oldest =
+          groups.stream()
+              .min(Comparator.comparingLong(LogCompactor::getFirstSequence))
+              .orElse(null);
+      host.sharedLog()
+          .releaseFramesBefore(
+              oldest == null ? host.sharedLog().getOpenSequence() : getFirstSequence(oldest));
+      if (oldest == null || getLogFillRatio() <= 1 || oldest.applier.isRestoring()) {
+        return;
+      }
       moveCheckpoint(oldest);
     }
   }
 
-  private static long getFirstSequence(RaftGroup group) { return group.store.getCheckpoint().firstSequence(); }
+  private static long getFirstSequence(RaftGroup group) {
+    return group.store.getCheckpoint().firstSequence();
+  }
 
   private double getLogFillRatio() {
     long snapshotBytes = 0;
@@ -69,7 +86,8 @@ final class LogCompactor {
       SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
       snapshotBytes += snapshot == null ? 0 : snapshot.sizeBytes();
     }
-    return host.sharedLog().getLiveBytes() / (limitFactor * Math.max(minLogBytes, LOG_TO_SNAPSHOT_RATIO * snapshotBytes));
+    return host.sharedLog().getLiveBytes()
+        / (limitFactor * Math.max(minLogBytes, LOG_TO_SNAPSHOT_RATIO * snapshotBytes));
   }
 
   private void moveCheckpoint(RaftGroup group) {
@@ -79,7 +97,13 @@ final class LogCompactor {
       host.incrementCounter("replication.snapshots_reused");
       group.store.saveCheckpoint(newCheckpoint.withSnapshot(oldCheckpoint.snapshot()));
     } else {
-      activeJob = new Job(group, oldCheckpoint, newCheckpoint, group.applier.getStateMachine().openSnapshot(), new SnapshotWriter(host.environment(), host.disk(), group.id));
+      activeJob =
+          new Job(
+              group,
+              oldCheckpoint,
+              newCheckpoint,
+              group.applier.getStateMachine().openSnapshot(),
+              new SnapshotWriter(host.environment(), host.disk(), group.id));
       writeNextChunk(activeJob);
     }
   }
@@ -95,7 +119,10 @@ final class LogCompactor {
     } else {
       // Pacing ends when the log grows faster than paced snapshots can release it.
       long delayNs = getLogFillRatio() > 2 ? 0 : CHUNK_INTERVAL_NS;
-      job.writer().writeChunk(chunk, () -> host.environment().scheduler().schedule(delayNs, () -> writeNextChunk(job)));
+      job.writer()
+          .writeChunk(
+              chunk,
+              () -> host.environment().scheduler().schedule(delayNs, () -> writeNextChunk(job)));
     }
   }
 

@@ -7,12 +7,20 @@ import dev.tenure.core.codec.ByteWriter;
 record LogPosition(long term, long index) implements Comparable<LogPosition> {
   static final LogPosition START = new LogPosition(0, 0);
 
-  static LogPosition readFrom(ByteReader reader) { return new LogPosition(reader.readVarLong(), reader.readVarLong()); }
+  static LogPosition readFrom(ByteReader reader) {
+    return new LogPosition(reader.readVarLong(), reader.readVarLong());
+  }
 
-  void writeTo(ByteWriter writer) { writer.writeVarLong(term).writeVarLong(index); }
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(term).writeVarLong(index);
+  }
 
-  boolean isAtLeast(LogPosition other) { return compareTo(other) >= 0; }
+  boolean isAtLeast(LogPosition other) {
+    return compareTo(other) >= 0;
+  }
 
   @Override
-  public int compareTo(LogPosition other) { return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index); }
+  public int compareTo(LogPosition other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
 }

@@ -20,9 +20,13 @@ record Membership(List<Address> voters, List<Address> learners) {
     learners = List.copyOf(learners);
   }
 
-  static Membership readFrom(ByteReader reader) { return new Membership(reader.readList(Address::readFrom), reader.readList(Address::readFrom)); }
+  static Membership readFrom(ByteReader reader) {
+    return new Membership(reader.readList(Address::readFrom), reader.readList(Address::readFrom));
+  }
 
-  void writeTo(ByteWriter writer) { writer.writeList(voters, Address::writeTo).writeList(learners, Address::writeTo); }
+  void writeTo(ByteWriter writer) {
+    writer.writeList(voters, Address::writeTo).writeList(learners, Address::writeTo);
+  }
 
   List<Address> getMembers() {
     List<Address> members = new ArrayList<>(voters);
@@ -34,16 +38,24 @@ record Membership(List<Address> voters, List<Address> learners) {
   boolean hasMajority(Predicate<Address> condition) {
     int count = 0;
     for (Address voter : voters) {
-      if (condition.test(voter)) { count++; }
+      if (condition.test(voter)) {
+        count++;
+      }
     }
     return count > voters.size() / 2;
   }
 
-  Membership addLearner(Address member) { return new Membership(voters, copyWith(learners, member)); }
+  Membership addLearner(Address member) {
+    return new Membership(voters, copyWith(learners, member));
+  }
 
-  Membership promoteLearner(Address member) { return new Membership(copyWith(voters, member), copyWithout(learners, member)); }
+  Membership promoteLearner(Address member) {
+    return new Membership(copyWith(voters, member), copyWithout(learners, member));
+  }
 
-  Membership removeMember(Address member) { return new Membership(copyWithout(voters, member), copyWithout(learners, member)); }
+  Membership removeMember(Address member) {
+    return new Membership(copyWithout(voters, member), copyWithout(learners, member));
+  }
 
   private static List<Address> copyWith(List<Address> members, Address member) {
     List<Address> copy = new ArrayList<>(members);
@@ -51,5 +63,7 @@ record Membership(List<Address> voters, List<Address> learners) {
     return copy;
   }
 
-  private static List<Address> copyWithout(List<Address> members, Address member) { return members.stream().filter(other -> !other.equals(member)).toList(); }
+  private static List<Address> copyWithout(List<Address> members, Address member) {
+    return members.stream().filter(other -> !other.equals(member)).toList();
+  }
 }

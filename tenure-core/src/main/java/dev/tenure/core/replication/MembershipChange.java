@@ -23,7 +23,9 @@ final class MembershipChange {
   /** Takes the next step if one is possible now. Returns whether the target has been reached. */
   boolean advanceChange() {
     ReplicaLog log = group.log;
-    if (log.getMembershipIndexAt(log.getLastIndex()) > log.getCommitIndex()) { return false; }
+    if (log.getMembershipIndexAt(log.getLastIndex()) > log.getCommitIndex()) {
+      return false;
+    }
     Membership current = log.getMembership();
     Membership next = planStep(current);
     if (next != null) {
@@ -33,34 +35,50 @@ final class MembershipChange {
       }
       return false;
     }
-    if (!current.voters().containsAll(targetVoters)) { return false; }
-    if (targetVoters.contains(group.host.getLocalAddress())) { return true; }
+    if (!current.voters().containsAll(targetVoters)) {
+      return false;
+    }
+    if (targetVoters.contains(group.host.getLocalAddress())) {
+      return true;
+    }
     leader.transferLeadership(targetVoters::contains);
     return false;
   }
 
   private @Nullable Membership planStep(Membership current) {
     for (Address learner : current.learners()) {
-      if (!targetVoters.contains(learner)) { return current.removeMember(learner); }
+      if (!targetVoters.contains(learner)) {
+        return current.removeMember(learner);
+      }
     }
     Address leavingVoter = findLeavingVoter(current);
-    if (leavingVoter != null && shouldRemoveNow(current, leavingVoter)) { return current.removeMember(leavingVoter); }
+    if (leavingVoter != null && shouldRemoveNow(current, leavingVoter)) {
+      return current.removeMember(leavingVoter);
+    }
     for (Address target : targetVoters) {
-      if (!current.getMembers().contains(target)) { return current.addLearner(target); }
-      if (current.learners().contains(target) && leader.isCaughtUp(target)) { return current.promoteLearner(target); }
+      if (!current.getMembers().contains(target)) {
+        return current.addLearner(target);
+      }
+      if (current.learners().contains(target) && leader.isCaughtUp(target)) {
+        return current.promoteLearner(target);
+      }
     }
     return null;
   }
 
   /** Returns another voter that is not in the target, preferring an unavailable one. */
   private @Nullable Address findLeavingVoter(Membership current) {
-    return current.voters().stream().filter(voter -> !targetVoters.contains(voter) && !voter.equals(group.host.getLocalAddress()))
-        .min(Comparator.comparing(leader::isAvailable)).orElse(null);
+    return current.voters().stream()
+        .filter(
+            voter -> !targetVoters.contains(voter) && !voter.equals(group.host.getLocalAddress()))
+        .min(Comparator.comparing(leader::isAvailable))
+        .orElse(null);
   }
 
   /**
    * A voter normally leaves once its replacement votes. With an even number of voters, a dead one
-   * leaves first: that costs no fault tolerance, and {@link Recovery} of the learner would wait for it.
+   * leaves first: that costs no fault tolerance, and {@link Recovery} of the learner would wait for
+   * it.
    */
   private boolean shouldRemoveNow(Membership current, Address voter) {
     int voterCount = current.voters().size();

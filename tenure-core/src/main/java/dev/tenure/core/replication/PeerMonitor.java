@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Exchanges heartbeats with the nodes that share a group with this one, and tracks their health. */
+/**
+ * Exchanges heartbeats with the nodes that share a group with this one, and tracks their health.
+ */
 final class PeerMonitor {
   private static final class Peer {
     long silentTicks;
@@ -20,13 +22,17 @@ final class PeerMonitor {
   private final Network network;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
-  PeerMonitor(Network network) { this.network = network; }
+  PeerMonitor(Network network) {
+    this.network = network;
+  }
 
   /** Monitors exactly {@code members}, apart from the local node. */
   void setMembers(Set<Address> members) {
     peers.keySet().retainAll(members);
     for (Address member : members) {
-      if (!member.equals(network.getLocalAddress())) { peers.computeIfAbsent(member, _ -> new Peer()); }
+      if (!member.equals(network.getLocalAddress())) {
+        peers.computeIfAbsent(member, _ -> new Peer());
+      }
     }
   }
 
@@ -53,7 +59,13 @@ final class PeerMonitor {
 
   List<PeerStatus> getStatuses() {
     List<PeerStatus> statuses = new ArrayList<>();
-    peers.forEach((address, peer) -> statuses.add(new PeerStatus(address, peer.silentTicks < Ticks.SILENCE_TIMEOUT, peer.silentTicks * Ticks.INTERVAL_NS, peer.diskHealth == DiskHealth.HEALTHY)));
+    peers.forEach((address, peer) ->
+        statuses.add(
+            new PeerStatus(
+                address,
+                peer.silentTicks < Ticks.SILENCE_TIMEOUT,
+                peer.silentTicks * Ticks.INTERVAL_NS,
+                peer.diskHealth == DiskHealth.HEALTHY)));
     return statuses;
   }
 }

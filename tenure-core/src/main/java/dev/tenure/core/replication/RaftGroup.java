@@ -3,13 +3,6 @@ package dev.tenure.core.replication;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.log.SnapshotFile;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendRejection;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
@@ -18,12 +11,18 @@ import dev.tenure.core.replication.RaftMessage.Resignation;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.core.replication.RaftMessage.VoteReply;
 import dev.tenure.core.replication.RaftMessage.VoteRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The local replica of one group: its parts, its role, and the dispatch of its messages.
  *
- * <p>A replica is a {@link Leader}, a {@link Follower} of a live leader, or leaderless, in which case
- * its {@link Election} runs. A role object lasts for one term at most. The transitions are:
+ * <p>A replica is a {@link Leader}, a {@link Follower} of a live leader, or leaderless, in which
+ * case its {@link Election} runs. A role object lasts for one term at most. The transitions are:
  *
  * <ul>
  *   <li>leaderless to follower: a message from the leader of the current term;
@@ -50,8 +49,11 @@ final class RaftGroup {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
-  /** Calls {@code onChanged}, which must not call back, when the role, term or membership changes. */
-  RaftGroup(HostServices host, LogRecord.State state, StateMachine stateMachine, Runnable onChanged) {
+  /**
+   * Calls {@code onChanged}, which must not call back, when the role, term or membership changes.
+   */
+  RaftGroup(
+      HostServices host, LogRecord.State state, StateMachine stateMachine, Runnable onChanged) {
     this.id = state.group();
     this.host = host;
     this.onChanged = onChanged;
@@ -63,24 +65,42 @@ final class RaftGroup {
     recovery = new Recovery(this);
   }
 
-  Recovery getRecovery() { return recovery; }
+  Recovery getRecovery() {
+    return recovery;
+  }
 
-  @Nullable Leader getLeaderRole() { return leader; }
+  @Nullable Leader getLeaderRole() {
+    return leader;
+  }
 
   @Nullable Address getLeaderAddress() {
-    if (leader != null) { return host.getLocalAddress(); }
+    if (leader != null) {
+      return host.getLocalAddress();
+    }
     return follower == null ? null : follower.getLeaderAddress();
   }
 
   GroupStatus getStatus() {
     long commitIndex = log.getCommitIndex();
     Membership membership = log.getMembershipAt(commitIndex);
-    return new GroupStatus(id, store.getTerm(), getLeaderAddress(), leader != null && leader.isEstablished(), !store.isVerified(), membership.voters(), membership.learners(),
-        log.getMembershipIndexAt(commitIndex), log.getLastIndex(), commitIndex, leader == null ? Map.of() : leader.getLagByMember());
+    return new GroupStatus(
+        id,
+        store.getTerm(),
+        getLeaderAddress(),
+        leader != null && leader.isEstablished(),
+        !store.isVerified(),
+        membership.voters(),
+        membership.learners(),
+        log.getMembershipIndexAt(commitIndex),
+        log.getLastIndex(),
+        commitIndex,
+        leader == null ? Map.of() : leader.getLagByMember());
   }
 
   void sendMessage(Address destination, RaftMessage message) {
-    host.environment().network().send(destination, Channel.REPLICATION, new Envelope(id, store.getTerm(), message));
+    host.environment()
+        .network()
+        .send(destination, Channel.REPLICATION, new Envelope(id, store.getTerm(), message));
   }
 
   void onTick() {
@@ -99,9 +119,12 @@ final class RaftGroup {
       // These three never change the receiver's term, so their sender deposes nobody.
       case RecoveryQuery query -> sendMessage(sender, recovery.answerQuery(sender, query));
       case RecoveryReply reply -> recovery.handleReply(sender, term, reply);
-      case VoteRequest request when request.isPreVote() -> election.handlePreVoteRequest(sender, term, request);
+      case VoteRequest request when request.isPreVote() ->
+          election.handlePreVoteRequest(sender, term, request);
       default -> {
-        if (term > store.getTerm()) { enterTerm(term, null); }
+        if (term > store.getTerm()) {
+          enterTerm(term, null);
+        }
         if (message instanceof VoteReply reply) {
           election.handleReply(sender, reply);
         } else if (term == store.getTerm()) {
@@ -136,7 +159,9 @@ final class RaftGroup {
     }
     election.postponeCampaign();
     onChanged.run();
-    if (formerLeader != null) { formerLeader.endLeadership(); }
+    if (formerLeader != null) {
+      formerLeader.endLeadership();
+    }
   }
 
   /** Stops following a leader that is silent or has resigned, and campaigns at once. */
@@ -154,7 +179,10 @@ final class RaftGroup {
 
   /** Continues as a replica with an empty disk, because the snapshot is unreadable. */
   void discardState(IOException cause) {
-    LOGGER.warn("Group {} discards its local state and will copy it from its leader: {}", id, cause.toString());
+    LOGGER.warn(
+        "Group {} discards its local state and will copy it from its leader: {}",
+        id,
+        cause.toString());
     host.incrementCounter("replication.snapshots_unreadable");
     becomeLeaderless();
     store.saveVerified(false);
@@ -166,8 +194,13 @@ final class RaftGroup {
 
   void forceSoleMembership() {
     Membership sole = new Membership(List.of(host.getLocalAddress()), List.of());
-    if (store.isVerified() && log.getMembership().voters().equals(sole.voters())) { return; }
-    LOGGER.warn("Group {} is forced to continue from this replica alone, at index {}", id, log.getLastIndex());
+    if (store.isVerified() && log.getMembership().voters().equals(sole.voters())) {
+      return;
+    }
+    LOGGER.warn(
+        "Group {} is forced to continue from this replica alone, at index {}",
+        id,
+        log.getLastIndex());
     host.incrementCounter("replication.memberships_forced");
     enterTerm(store.getTerm() + FORCED_TERM_INCREMENT, host.getLocalAddress());
     log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(store.getTerm(), sole));
@@ -191,7 +224,9 @@ final class RaftGroup {
       case Resignation resignation when resignation.isSuccessor() -> election.startElection();
       case Resignation _ -> abandonLeader();
       default -> {
-        if (leader != null) { leader.handleReply(sender, message); }
+        if (leader != null) {
+          leader.handleReply(sender, message);
+        }
       }
     }
   }
@@ -199,7 +234,15 @@ final class RaftGroup {
   private Follower followLeader(Address sender) {
     Address knownLeader = getLeaderAddress();
     if (knownLeader != null && !knownLeader.equals(sender)) {
-      throw new IllegalStateException("group " + id + " has two leaders in term " + store.getTerm() + ": " + knownLeader + " and " + sender);
+      throw new IllegalStateException(
+          "group "
+              + id
+              + " has two leaders in term "
+              + store.getTerm()
+              + ": "
+              + knownLeader
+              + " and "
+              + sender);
     }
     if (follower == null) {
       election.onLeaderKnown();
@@ -210,8 +253,10 @@ final class RaftGroup {
     return follower;
   }
 
-  private void resetLog(LogPosition position, Membership membership, @Nullable SnapshotFile snapshot) {
-    Checkpoint checkpoint = new Checkpoint(position, membership, snapshot, host.sharedLog().getOpenSequence());
+  private void resetLog(
+      LogPosition position, Membership membership, @Nullable SnapshotFile snapshot) {
+    Checkpoint checkpoint =
+        new Checkpoint(position, membership, snapshot, host.sharedLog().getOpenSequence());
     store.saveCheckpoint(checkpoint);
     log.resetTo(checkpoint);
   }

@@ -7,21 +7,21 @@ import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.log.RecoveredLog;
 import dev.tenure.core.log.SharedLog;
+import dev.tenure.core.replication.RaftMessage.Heartbeat;
+import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.replication.RaftMessage.Heartbeat;
-import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
-import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 
 /**
  * Owns a node's replicas, and passes them their messages and ticks.
@@ -51,10 +51,16 @@ final class RaftHost implements ReplicationHost {
   public void start() {
     try {
       RecoveredLog recovered = RecoveredLog.readFrom(disk);
-      services = new HostServices(environment, disk, new SharedLog(environment, disk, options.segmentBytes(), recovered), peers);
+      services =
+          new HostServices(
+              environment,
+              disk,
+              new SharedLog(environment, disk, options.segmentBytes(), recovered),
+              peers);
       new ReplicaLoader(recovered, services).loadReplicas(this::addReplica);
     } catch (IOException failure) {
-      throw new UncheckedIOException("cannot read the data directory: " + failure.getMessage(), failure);
+      throw new UncheckedIOException(
+          "cannot read the data directory: " + failure.getMessage(), failure);
     }
     environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
     scheduleTick(new LogCompactor(getServices(), groups.values(), options.minLogBytes()));
@@ -67,12 +73,16 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
-  public void joinGroup(int group, List<Address> peers) { hostGroup(group, Membership.UNKNOWN, peers); }
+  public void joinGroup(int group, List<Address> peers) {
+    hostGroup(group, Membership.UNKNOWN, peers);
+  }
 
   @Override
   public void removeGroup(int group) {
     RaftGroup replica = groups.remove(group);
-    if (replica != null) { replica.deleteReplica(); }
+    if (replica != null) {
+      replica.deleteReplica();
+    }
   }
 
   @Override
@@ -84,17 +94,23 @@ final class RaftHost implements ReplicationHost {
   @Override
   public void transferLeadership(int group, Address target) {
     // Deferred, because the caller may be the state machine that is about to lose leadership.
-    environment.scheduler().execute(() -> runOnLeader(group, leader -> leader.transferLeadership(target::equals)));
+    environment
+        .scheduler()
+        .execute(() -> runOnLeader(group, leader -> leader.transferLeadership(target::equals)));
   }
 
   @Override
   public void forceSoleMembership(int group) {
     RaftGroup replica = groups.get(group);
-    if (replica != null) { replica.forceSoleMembership(); }
+    if (replica != null) {
+      replica.forceSoleMembership();
+    }
   }
 
   @Override
-  public List<Integer> getGroups() { return List.copyOf(groups.keySet()); }
+  public List<Integer> getGroups() {
+    return List.copyOf(groups.keySet());
+  }
 
   @Override
   public @Nullable GroupStatus getStatus(int group) {
@@ -109,10 +125,14 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
-  public List<PeerStatus> getPeers() { return peers.getStatuses(); }
+  public List<PeerStatus> getPeers() {
+    return peers.getStatuses();
+  }
 
   @Override
-  public @Nullable String getDiskFailure() { return services == null ? null : services.sharedLog().describeFailure(); }
+  public @Nullable String getDiskFailure() {
+    return services == null ? null : services.sharedLog().describeFailure();
+  }
 
   private static void requireDistinctMembers(List<Address> members) {
     if (members.isEmpty() || new HashSet<>(members).size() != members.size()) {
@@ -120,19 +140,29 @@ final class RaftHost implements ReplicationHost {
     }
   }
 
-  private HostServices getServices() { return Objects.requireNonNull(services, "the replication host has not been started"); }
+  private HostServices getServices() {
+    return Objects.requireNonNull(services, "the replication host has not been started");
+  }
 
   private void runOnLeader(int group, Consumer<Leader> action) {
     RaftGroup replica = groups.get(group);
     Leader leader = replica == null ? null : replica.getLeaderRole();
-    if (leader != null) { action.accept(leader); }
+    if (leader != null) {
+      action.accept(leader);
+    }
   }
 
   private void hostGroup(int group, Membership membership, List<Address> contacts) {
     RaftGroup replica = groups.get(group);
     if (replica == null) {
       SharedLog sharedLog = getServices().sharedLog();
-      LogRecord.State state = new LogRecord.State(group, 0, null, false, new Checkpoint(LogPosition.START, membership, null, sharedLog.getOpenSequence()));
+      LogRecord.State state =
+          new LogRecord.State(
+              group,
+              0,
+              null,
+              false,
+              new Checkpoint(LogPosition.START, membership, null, sharedLog.getOpenSequence()));
       sharedLog.appendRecord(state);
       replica = addReplica(state);
     }
@@ -141,24 +171,34 @@ final class RaftHost implements ReplicationHost {
 
   private RaftGroup addReplica(LogRecord.State state) {
     int group = state.group();
-    RaftGroup replica = new RaftGroup(getServices(), state, listener.createStateMachine(group), () -> markChanged(group));
+    RaftGroup replica =
+        new RaftGroup(
+            getServices(), state, listener.createStateMachine(group), () -> markChanged(group));
     groups.put(group, replica);
     return replica;
   }
 
   private void markChanged(int group) {
-    if (changedGroups.isEmpty()) { environment.scheduler().execute(this::publishChanges); }
+    if (changedGroups.isEmpty()) {
+      environment.scheduler().execute(this::publishChanges);
+    }
     changedGroups.add(group);
   }
 
   private void publishChanges() {
     Set<Address> members = new TreeSet<>();
-    groups.values().forEach(replica -> members.addAll(replica.log.getMembership().getMembers()));
+    for (RaftGroup replica : groups.values()) {
+      members.addAll(replica.log.getMembership().getMembers());
+      // An empty replica knows no membership, but its leader needs the health of its disk.
+      Optional.ofNullable(replica.getLeaderAddress()).ifPresent(members::add);
+    }
     peers.setMembers(members);
     List<Integer> changed = List.copyOf(changedGroups);
     changedGroups.clear();
     for (int group : changed) {
-      if (groups.containsKey(group)) { listener.onGroupChanged(group); }
+      if (groups.containsKey(group)) {
+        listener.onGroupChanged(group);
+      }
     }
   }
 
@@ -170,18 +210,27 @@ final class RaftHost implements ReplicationHost {
     } else if (replica != null) {
       replica.handleMessage(sender, envelope.term(), envelope.body());
     } else if (envelope.body() instanceof RecoveryQuery query) {
-      environment.network().send(sender, Channel.REPLICATION, new Envelope(envelope.group(), 0, RecoveryReply.ofMissingReplica(query.nonce())));
+      environment
+          .network()
+          .send(
+              sender,
+              Channel.REPLICATION,
+              new Envelope(envelope.group(), 0, RecoveryReply.ofMissingReplica(query.nonce())));
     }
   }
 
   private void scheduleTick(LogCompactor compactor) {
-    environment.scheduler().schedule(Ticks.INTERVAL_NS, () -> {
-      peers.onTick(getServices().sharedLog().getHealth());
-      List.copyOf(groups.values()).forEach(RaftGroup::onTick);
-      limitEntryCaches();
-      compactor.onTick();
-      scheduleTick(compactor);
-    });
+    environment
+        .scheduler()
+        .schedule(
+            Ticks.INTERVAL_NS,
+            () -> {
+              peers.onTick(getServices().sharedLog().getHealth());
+              List.copyOf(groups.values()).forEach(RaftGroup::onTick);
+              limitEntryCaches();
+              compactor.onTick();
+              scheduleTick(compactor);
+            });
   }
 
   /**
@@ -190,8 +239,12 @@ final class RaftHost implements ReplicationHost {
    */
   private void limitEntryCaches() {
     long totalBytes = 0;
-    for (RaftGroup replica : groups.values()) { totalBytes += replica.applier.getCachedBytes(); }
-    if (totalBytes <= options.entryCacheBytes()) { return; }
+    for (RaftGroup replica : groups.values()) {
+      totalBytes += replica.applier.getCachedBytes();
+    }
+    if (totalBytes <= options.entryCacheBytes()) {
+      return;
+    }
     environment.counters().increment("replication.cache_overflows");
     for (RaftGroup replica : groups.values()) {
       Leader leader = replica.getLeaderRole();

@@ -1,6 +1,8 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -9,9 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
-import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 
 /**
  * Verifies a replica whose disk may be empty, old or damaged, by asking the other members.
@@ -23,13 +22,14 @@ import dev.tenure.core.replication.RaftMessage.RecoveryReply;
  *
  * <ol>
  *   <li>No floor: it accepts entries, but does not vote, and its replies are not binding.
- *   <li>Below the floor: it has adopted the highest term and abstains in it. Its replies are binding,
- *       and it votes as if its log ended at the floor, so a group in which every replica is
- *       recovering can still elect the most up-to-date one.
+ *   <li>Below the floor: it has adopted the highest term and abstains in it. Its replies are
+ *       binding, and it votes as if its log ended at the floor, so a group in which every replica
+ *       is recovering can still elect the most up-to-date one.
  *   <li>Verified: its log has reached the floor, and it is an ordinary replica.
  * </ol>
  *
- * <p>A new group starts in the same way, since a founder cannot tell a first start from a wiped disk.
+ * <p>A new group starts in the same way, since a founder cannot tell a first start from a wiped
+ * disk.
  */
 final class Recovery {
   private final RaftGroup group;
@@ -48,15 +48,23 @@ final class Recovery {
   }
 
   /** Returns whether the replica's term is at least any that it ever voted or acknowledged in. */
-  boolean isTermKnown() { return group.store.isVerified() || floor != null; }
+  boolean isTermKnown() {
+    return group.store.isVerified() || floor != null;
+  }
 
-  boolean permitsVoteFor(LogPosition candidatePosition) { return group.store.isVerified() || (floor != null && candidatePosition.isAtLeast(floor)); }
+  boolean permitsVoteFor(LogPosition candidatePosition) {
+    return group.store.isVerified() || (floor != null && candidatePosition.isAtLeast(floor));
+  }
 
   /** Queries {@code addresses} too, which is how a replica without a membership finds its group. */
   void addContacts(List<Address> addresses) {
-    if (group.store.isVerified()) { return; }
+    if (group.store.isVerified()) {
+      return;
+    }
     for (Address address : addresses) {
-      if (!address.equals(group.host.getLocalAddress()) && contacts.add(address)) { group.sendMessage(address, new RecoveryQuery(nonce)); }
+      if (!address.equals(group.host.getLocalAddress()) && contacts.add(address)) {
+        group.sendMessage(address, new RecoveryQuery(nonce));
+      }
     }
   }
 
@@ -82,12 +90,19 @@ final class Recovery {
   }
 
   private RecoveryReply describeReplica(long queryNonce) {
-    return new RecoveryReply(queryNonce, incarnation, group.log.getEntries().getLastPosition(), group.log.getMembership(), group.log.getRecentMembers());
+    return new RecoveryReply(
+        queryNonce,
+        incarnation,
+        group.log.getEntries().getLastPosition(),
+        group.log.getMembership(),
+        group.log.getRecentMembers());
   }
 
   private void sendQueries() {
     for (Address contact : contacts) {
-      if (!hasReplicaReplied(contact)) { group.sendMessage(contact, new RecoveryQuery(nonce)); }
+      if (!hasReplicaReplied(contact)) {
+        group.sendMessage(contact, new RecoveryQuery(nonce));
+      }
     }
   }
 
@@ -98,9 +113,15 @@ final class Recovery {
 
   private void finishRoundIfComplete() {
     replies.put(group.host.getLocalAddress(), describeReplica(nonce));
-    RecoveryReply best = Collections.max(replies.values(), Comparator.comparing(RecoveryReply::lastPosition).thenComparingInt(reply -> reply.recentMembers().size()));
+    RecoveryReply best =
+        Collections.max(
+            replies.values(),
+            Comparator.comparing(RecoveryReply::lastPosition)
+                .thenComparingInt(reply -> reply.recentMembers().size()));
     addContacts(best.recentMembers());
-    if (!haveAllMembersReplied(best) && !isConfirmedNonVoter(best)) { return; }
+    if (!haveAllMembersReplied(best) && !isConfirmedNonVoter(best)) {
+      return;
+    }
     boolean isStable = isRoundStable(best);
     previousReplies = new TreeMap<>(replies);
     replies.clear();
@@ -118,7 +139,9 @@ final class Recovery {
    */
   private boolean haveAllMembersReplied(RecoveryReply best) {
     List<Address> voters = best.membership().voters();
-    return !voters.isEmpty() && voters.stream().allMatch(this::hasReplicaReplied) && replies.keySet().containsAll(best.recentMembers());
+    return !voters.isEmpty()
+        && voters.stream().allMatch(this::hasReplicaReplied)
+        && replies.keySet().containsAll(best.recentMembers());
   }
 
   /**
@@ -127,24 +150,31 @@ final class Recovery {
    */
   private boolean isConfirmedNonVoter(RecoveryReply best) {
     List<Address> voters = best.membership().voters();
-    return voters.size() % 2 == 1 && !voters.contains(group.host.getLocalAddress()) && best.membership().hasMajority(this::hasReplicaReplied);
+    return voters.size() % 2 == 1
+        && !voters.contains(group.host.getLocalAddress())
+        && best.membership().hasMajority(this::hasReplicaReplied);
   }
 
   /**
    * A round is not atomic: between two replies, a leader can commit an entry with this replica's
-   * forgotten acknowledgment, and then crash before its own sync. So a round counts only if no member
-   * has restarted since the round before it.
+   * forgotten acknowledgment, and then crash before its own sync. So a round counts only if no
+   * member has restarted since the round before it.
    */
   private boolean isRoundStable(RecoveryReply best) {
     for (Address member : best.recentMembers()) {
       RecoveryReply current = replies.get(member);
       RecoveryReply previous = previousReplies.get(member);
-      if (current != null && (previous == null || previous.incarnation() != current.incarnation())) { return false; }
+      if (current != null
+          && (previous == null || previous.incarnation() != current.incarnation())) {
+        return false;
+      }
     }
     return true;
   }
 
-  /** A later round replaces the floor, which may have been an unsynced entry that no longer exists. */
+  /**
+   * A later round replaces the floor, which may have been an unsynced entry that no longer exists.
+   */
   private void adoptFloor(LogPosition position) {
     if (floor == null) {
       // A vote for itself, without a campaign, is an abstention.
@@ -159,7 +189,9 @@ final class Recovery {
   }
 
   private void verifyIfCaughtUp() {
-    if (!group.store.isVerified() && floor != null && group.log.getEntries().getLastPosition().isAtLeast(floor)) {
+    if (!group.store.isVerified()
+        && floor != null
+        && group.log.getEntries().getLastPosition().isAtLeast(floor)) {
       group.host.incrementCounter("replication.verified_by_peers");
       group.store.saveVerified(true);
     }

@@ -1,21 +1,22 @@
 package dev.tenure.core.replication;
 
-import java.util.Set;
-import java.util.TreeSet;
-import dev.tenure.core.log.SnapshotFile;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.log.RecoveredLog;
+import dev.tenure.core.log.SnapshotFile;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a node's replicas at startup, in two passes over the log: the first finds each replica's
- * last checkpoint, and the second applies the entries after it, so memory does not grow with the log.
+ * last checkpoint, and the second applies the entries after it, so memory does not grow with the
+ * log.
  */
 final class ReplicaLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLoader.class);
@@ -57,10 +58,13 @@ final class ReplicaLoader {
     files.removeIf(file -> !SnapshotFile.isSnapshotName(file));
     for (RaftGroup group : groups.values()) {
       SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
-      if (snapshot != null) { files.remove(snapshot.name()); }
+      if (snapshot != null) {
+        files.remove(snapshot.name());
+      }
     }
     // The record that replaced a snapshot may have been recovered from the page cache.
-    host.sharedLog().runWhenDurable(() -> files.forEach(file -> SnapshotFile.deleteFile(host.disk(), file)));
+    host.sharedLog()
+        .runWhenDurable(() -> files.forEach(file -> SnapshotFile.deleteFile(host.disk(), file)));
   }
 
   private Collection<LogRecord.State> readStates() throws IOException {
@@ -81,7 +85,9 @@ final class ReplicaLoader {
     while (records.hasRemaining()) {
       LogRecord record = LogRecord.readFrom(records);
       RaftGroup group = groups.get(record.group());
-      if (record instanceof LogRecord.Append append && group != null && sequence >= group.store.getCheckpoint().firstSequence()) {
+      if (record instanceof LogRecord.Append append
+          && group != null
+          && sequence >= group.store.getCheckpoint().firstSequence()) {
         group.log.replayRecord(append);
         group.applier.applyCommittedEntries();
         group.applier.limitCachedBytes(RETAINED_BYTES);
@@ -95,10 +101,14 @@ final class ReplicaLoader {
       host.incrementCounter("replication.verified_by_marker");
       return;
     }
-    LOGGER.info("Group {} may have lost acknowledged data; it counts again once its other members have answered", group.id);
+    LOGGER.info(
+        "Group {} may have lost acknowledged data; it counts again once its other members have answered",
+        group.id);
     host.incrementCounter("replication.unverified_restarts");
     group.store.saveVerified(false);
     long lastTerm = group.log.getEntries().getLastPosition().term();
-    if (lastTerm > group.store.getTerm()) { group.enterTerm(lastTerm, null); }
+    if (lastTerm > group.store.getTerm()) {
+      group.enterTerm(lastTerm, null);
+    }
   }
 }

@@ -20,7 +20,9 @@ final class ReplicaLog {
     final long sequence;
     long lastIndex;
 
-    PendingSync(long sequence) { this.sequence = sequence; }
+    PendingSync(long sequence) {
+      this.sequence = sequence;
+    }
   }
 
   private final int group;
@@ -41,28 +43,47 @@ final class ReplicaLog {
   }
 
   /** Returns the cached entries, for reading only. */
-  EntryCache getEntries() { return entries; }
+  EntryCache getEntries() {
+    return entries;
+  }
 
-  long getLastIndex() { return entries.getLastIndex(); }
+  long getLastIndex() {
+    return entries.getLastIndex();
+  }
 
-  long getDurableIndex() { return durableIndex; }
+  long getDurableIndex() {
+    return durableIndex;
+  }
 
-  long getCommitIndex() { return commitIndex; }
+  long getCommitIndex() {
+    return commitIndex;
+  }
 
   /** Returns the membership in effect, which may be uncommitted. */
-  Membership getMembership() { return membershipsByIndex.lastEntry().getValue(); }
+  Membership getMembership() {
+    return membershipsByIndex.lastEntry().getValue();
+  }
 
-  Membership getMembershipAt(long index) { return Objects.requireNonNull(membershipsByIndex.floorEntry(index)).getValue(); }
+  Membership getMembershipAt(long index) {
+    return Objects.requireNonNull(membershipsByIndex.floorEntry(index)).getValue();
+  }
 
   /** Returns the index of the last membership at or before {@code index}. */
-  long getMembershipIndexAt(long index) { return Objects.requireNonNull(membershipsByIndex.floorKey(index)); }
+  long getMembershipIndexAt(long index) {
+    return Objects.requireNonNull(membershipsByIndex.floorKey(index));
+  }
 
   /** Returns the members of every membership from the last committed one on. */
   List<Address> getRecentMembers() {
-    return membershipsByIndex.tailMap(getMembershipIndexAt(commitIndex)).values().stream().flatMap(membership -> membership.getMembers().stream()).distinct().toList();
+    return membershipsByIndex.tailMap(getMembershipIndexAt(commitIndex)).values().stream()
+        .flatMap(membership -> membership.getMembers().stream())
+        .distinct()
+        .toList();
   }
 
-  /** Stores {@code entry} at {@code index}, unless it is there, replacing any conflicting suffix. */
+  /**
+   * Stores {@code entry} at {@code index}, unless it is there, replacing any conflicting suffix.
+   */
   void putEntry(long index, Entry entry) {
     if (cacheEntry(index, entry)) {
       writeEntry(index);
@@ -70,7 +91,9 @@ final class ReplicaLog {
     }
   }
 
-  /** Replays a record at startup. One that does not connect to the log follows a gap and is skipped. */
+  /**
+   * Replays a record at startup. One that does not connect to the log follows a gap and is skipped.
+   */
   void replayRecord(LogRecord.Append record) {
     long index = record.previous().index() + 1;
     if (index > commitIndex && entries.containsPosition(record.previous())) {
@@ -81,7 +104,9 @@ final class ReplicaLog {
   }
 
   void advanceCommitIndex(long index) {
-    if (index <= commitIndex) { return; }
+    if (index <= commitIndex) {
+      return;
+    }
     long previousIndex = commitIndex;
     commitIndex = index;
     if (membershipsByIndex.lastKey() > previousIndex) {
@@ -96,7 +121,9 @@ final class ReplicaLog {
   /** Frees the memory of the entries up to {@code index}, which must have been applied. */
   void evictThrough(long index) {
     entries.evictThrough(index);
-    if (membershipsByIndex.size() > 1) { membershipsByIndex.headMap(getMembershipIndexAt(entries.getBaseIndex())).clear(); }
+    if (membershipsByIndex.size() > 1) {
+      membershipsByIndex.headMap(getMembershipIndexAt(entries.getBaseIndex())).clear();
+    }
   }
 
   /**
@@ -104,8 +131,14 @@ final class ReplicaLog {
    * written again, so that one that stays uncommitted retains no old segment.
    */
   Checkpoint beginCheckpoint(long index) {
-    for (long later = index + 1; later <= getLastIndex(); later++) { writeEntry(later); }
-    return new Checkpoint(entries.getPosition(index), getMembershipAt(index), null, host.sharedLog().getOpenSequence());
+    for (long later = index + 1; later <= getLastIndex(); later++) {
+      writeEntry(later);
+    }
+    return new Checkpoint(
+        entries.getPosition(index),
+        getMembershipAt(index),
+        null,
+        host.sharedLog().getOpenSequence());
   }
 
   /** Discards all entries and continues after {@code checkpoint}. */
@@ -122,9 +155,17 @@ final class ReplicaLog {
   /** Returns false if the log has the entry already. */
   private boolean cacheEntry(long index, Entry entry) {
     if (index <= getLastIndex()) {
-      if (entries.containsPosition(new LogPosition(entry.term(), index))) { return false; }
+      if (entries.containsPosition(new LogPosition(entry.term(), index))) {
+        return false;
+      }
       if (index <= commitIndex) {
-        throw new IllegalStateException("group " + group + ": an entry of term " + entry.term() + " contradicts committed " + entries.getPosition(index));
+        throw new IllegalStateException(
+            "group "
+                + group
+                + ": an entry of term "
+                + entry.term()
+                + " contradicts committed "
+                + entries.getPosition(index));
       }
       truncateAfter(index - 1);
     }
@@ -146,11 +187,16 @@ final class ReplicaLog {
 
   private void limitDurableIndex(long index) {
     durableIndex = Math.min(durableIndex, index);
-    for (PendingSync sync : pendingSyncs) { sync.lastIndex = Math.min(sync.lastIndex, index); }
+    for (PendingSync sync : pendingSyncs) {
+      sync.lastIndex = Math.min(sync.lastIndex, index);
+    }
   }
 
   private void writeEntry(long index) {
-    host.sharedLog().appendRecord(new LogRecord.Append(group, entries.getPosition(index - 1), commitIndex, entries.getEntry(index)));
+    host.sharedLog()
+        .appendRecord(
+            new LogRecord.Append(
+                group, entries.getPosition(index - 1), commitIndex, entries.getEntry(index)));
   }
 
   private void trackDurability() {

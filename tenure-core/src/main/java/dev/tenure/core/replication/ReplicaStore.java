@@ -18,24 +18,38 @@ final class ReplicaStore {
     this.state = state;
   }
 
-  long getTerm() { return state.term(); }
-
-  @Nullable Address getVote() { return state.vote(); }
-
-  /** Returns whether this replica is known to hold all that it ever acknowledged. */
-  boolean isVerified() { return state.isVerified(); }
-
-  Checkpoint getCheckpoint() { return state.checkpoint(); }
-
-  void saveTermAndVote(long term, @Nullable Address vote) { saveState(new LogRecord.State(state.group(), term, vote, isVerified(), getCheckpoint())); }
-
-  void saveVerified(boolean isVerified) { saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified, getCheckpoint())); }
-
-  void saveCheckpoint(Checkpoint checkpoint) {
-    if (!Objects.equals(checkpoint.snapshot(), getCheckpoint().snapshot())) { deleteSnapshotWhenDurable(); }
-    saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified(), checkpoint));
+  long getTerm() {
+    return state.term();
   }
 
+  @Nullable Address getVote() {
+    return state.vote();
+  }
+
+  /** Returns whether this replica is known to hold all that it ever acknowledged. */
+  boolean isVerified() {
+    return state.isVerified();
+  }
+
+  Checkpoint getCheckpoint() {
+    return state.checkpoint();
+  }
+
+  void saveTermAndVote(long term, @Nullable Address vote) {
+    saveState(new LogRecord.State(state.group(), term, vote, isVerified(), getCheckpoint()));
+  }
+
+  void saveVerified(boolean isVerified) {
+    saveState(
+        new LogRecord.State(state.group(), getTerm(), getVote(), isVerified, getCheckpoint()));
+  }
+
+  void saveCheckpoint(Checkpoint checkpoint) {
+    if (!Objects.equals(checkpoint.snapshot(), getCheckpoint().snapshot())) {
+      deleteSnapshotWhenDurable();
+    }
+    saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified(), checkpoint));
+  }
 
   private void saveState(LogRecord.State newState) {
     state = newState;
@@ -44,6 +58,8 @@ final class ReplicaStore {
 
   private void deleteSnapshotWhenDurable() {
     SnapshotFile snapshot = getCheckpoint().snapshot();
-    if (snapshot != null) { host.sharedLog().runWhenDurable(() -> SnapshotFile.deleteFile(host.disk(), snapshot.name())); }
+    if (snapshot != null) {
+      host.sharedLog().runWhenDurable(() -> SnapshotFile.deleteFile(host.disk(), snapshot.name()));
+    }
   }
 }

@@ -3,13 +3,12 @@ package dev.tenure.core.replication;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.SnapshotFile;
 import dev.tenure.core.log.SnapshotWriter;
+import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
+import dev.tenure.core.replication.RaftMessage.SnapshotReply;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
-import dev.tenure.core.replication.RaftMessage.SnapshotReply;
 
 /**
  * Writes a snapshot from the leader to a file. The replica's state is untouched until the file is
@@ -25,7 +24,8 @@ final class SnapshotReceiver {
   private int nextChunkIndex;
   private int writtenChunkCount;
 
-  SnapshotReceiver(RaftGroup group, Address leaderAddress, long transferId, Consumer<SnapshotFile> onReceived) {
+  SnapshotReceiver(
+      RaftGroup group, Address leaderAddress, long transferId, Consumer<SnapshotFile> onReceived) {
     this.group = group;
     this.leaderAddress = leaderAddress;
     this.transferId = transferId;
@@ -33,30 +33,44 @@ final class SnapshotReceiver {
     writer = new SnapshotWriter(group.host.environment(), group.host.disk(), group.id);
   }
 
-  long getTransferId() { return transferId; }
+  long getTransferId() {
+    return transferId;
+  }
 
   void handleChunk(SnapshotChunk chunk) {
-    if (chunk.transferId() != transferId || writer.isClosed()) { return; }
+    if (chunk.transferId() != transferId || writer.isClosed()) {
+      return;
+    }
     if (chunk.chunkIndex() < nextChunkIndex) {
       sendReply();
     } else if (chunk.chunkIndex() < nextChunkIndex + SnapshotSender.WINDOW_CHUNKS) {
       reorderedChunks.put(chunk.chunkIndex(), chunk);
-      for (SnapshotChunk next = reorderedChunks.remove(nextChunkIndex); next != null; next = reorderedChunks.remove(++nextChunkIndex)) { writeChunk(next.data()); }
+      for (SnapshotChunk next = reorderedChunks.remove(nextChunkIndex);
+          next != null;
+          next = reorderedChunks.remove(++nextChunkIndex)) {
+        writeChunk(next.data());
+      }
     }
   }
 
-  void abortTransfer() { writer.abortFile(); }
+  void abortTransfer() {
+    writer.abortFile();
+  }
 
   private void writeChunk(byte @Nullable [] data) {
     if (data == null) {
       writer.finishFile(onReceived);
     } else {
-      writer.writeChunk(data, () -> {
-        writtenChunkCount++;
-        sendReply();
-      });
+      writer.writeChunk(
+          data,
+          () -> {
+            writtenChunkCount++;
+            sendReply();
+          });
     }
   }
 
-  private void sendReply() { group.sendMessage(leaderAddress, new SnapshotReply(transferId, writtenChunkCount)); }
+  private void sendReply() {
+    group.sendMessage(leaderAddress, new SnapshotReply(transferId, writtenChunkCount));
+  }
 }

@@ -1,14 +1,13 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
-import java.util.ArrayDeque;
-
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.core.replication.RaftMessage.SnapshotReply;
+import java.util.ArrayDeque;
 
 /**
- * Streams a fuzzy snapshot from the leader's live state machine to one follower. A chunk is read only
- * when the window has room, so the follower's disk sets the pace.
+ * Streams a fuzzy snapshot from the leader's live state machine to one follower. A chunk is read
+ * only when the window has room, so the follower's disk sets the pace.
  */
 final class SnapshotSender {
   /** The number of chunks that may be sent but not yet written by the follower. */
@@ -35,31 +34,41 @@ final class SnapshotSender {
     cursor = group.applier.getStateMachine().openSnapshot();
   }
 
-  long getSnapshotIndex() { return position.index(); }
+  long getSnapshotIndex() {
+    return position.index();
+  }
 
-  long getSentBytes() { return sentBytes; }
+  long getSentBytes() {
+    return sentBytes;
+  }
 
-  boolean hasTimedOut() { return stalledTicks >= Ticks.TRANSFER_TIMEOUT; }
+  boolean hasTimedOut() {
+    return stalledTicks >= Ticks.TRANSFER_TIMEOUT;
+  }
 
   void fillWindow() {
     while (!isExhausted && unacknowledgedChunks.size() < WINDOW_CHUNKS) {
       byte[] data = cursor.readChunk();
       isExhausted = data == null;
       sentBytes += data == null ? 0 : data.length;
-      SnapshotChunk chunk = new SnapshotChunk(transferId, position, membership, nextChunkIndex++, data);
+      SnapshotChunk chunk =
+          new SnapshotChunk(transferId, position, membership, nextChunkIndex++, data);
       unacknowledgedChunks.add(chunk);
       group.sendMessage(destination, chunk);
     }
   }
 
   void handleReply(SnapshotReply reply) {
-    if (reply.transferId() == transferId && unacknowledgedChunks.removeIf(chunk -> chunk.chunkIndex() < reply.writtenChunkCount())) {
+    if (reply.transferId() == transferId
+        && unacknowledgedChunks.removeIf(chunk -> chunk.chunkIndex() < reply.writtenChunkCount())) {
       stalledTicks = 0;
       fillWindow();
     }
   }
 
   void onTick() {
-    if (++stalledTicks % 2 == 0) { unacknowledgedChunks.forEach(chunk -> group.sendMessage(destination, chunk)); }
+    if (++stalledTicks % 2 == 0) {
+      unacknowledgedChunks.forEach(chunk -> group.sendMessage(destination, chunk));
+    }
   }
 }

@@ -26,45 +26,67 @@ final class StateApplier {
     this.disk = disk;
   }
 
-  StateMachine getStateMachine() { return stateMachine; }
+  StateMachine getStateMachine() {
+    return stateMachine;
+  }
 
-  long getAppliedIndex() { return appliedIndex; }
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
 
   /** Returns whether the state machine holds only part of a snapshot. */
-  boolean isRestoring() { return activeReader != null; }
+  boolean isRestoring() {
+    return activeReader != null;
+  }
 
   void applyCommittedEntries() {
     while (appliedIndex < log.getCommitIndex() && !isRestoring()) {
       Entry entry = log.getEntries().getEntry(++appliedIndex);
-      if (!entry.isMembership()) { stateMachine.applyEntry(entry.data()); }
+      if (!entry.isMembership()) {
+        stateMachine.applyEntry(entry.data());
+      }
     }
   }
 
   /** Frees the memory of the applied entries up to {@code index}. */
-  void evictAppliedEntries(long index) { log.evictThrough(Math.min(index, appliedIndex)); }
+  void evictAppliedEntries(long index) {
+    log.evictThrough(Math.min(index, appliedIndex));
+  }
 
   /** Returns the size of the applied entries that are still cached. */
-  long getCachedBytes() { return log.getEntries().getBytesBetween(0, appliedIndex); }
+  long getCachedBytes() {
+    return log.getEntries().getBytesBetween(0, appliedIndex);
+  }
 
   /** Evicts the oldest applied entries until at most {@code maxBytes} of them remain. */
   void limitCachedBytes(long maxBytes) {
-    while (getCachedBytes() > maxBytes) { log.evictThrough(log.getEntries().getBaseIndex() + 1); }
+    while (getCachedBytes() > maxBytes) {
+      log.evictThrough(log.getEntries().getBaseIndex() + 1);
+    }
   }
 
   /** Restores {@code checkpoint} into the empty state machine at startup. */
   void restoreBlocking(Checkpoint checkpoint) throws IOException {
     appliedIndex = checkpoint.position().index();
-    if (checkpoint.snapshot() != null) { new SnapshotReader(disk, checkpoint.snapshot(), stateMachine::restoreChunk).readBlocking(); }
+    if (checkpoint.snapshot() != null) {
+      new SnapshotReader(disk, checkpoint.snapshot(), stateMachine::restoreChunk).readBlocking();
+    }
   }
 
-  /** Replaces the state by the {@code snapshot} at {@code index}, and then resumes applying entries. */
+  /**
+   * Replaces the state by the {@code snapshot} at {@code index}, and then resumes applying entries.
+   */
   void restoreInBackground(SnapshotFile snapshot, long index, Consumer<IOException> onFailure) {
     clearState();
     appliedIndex = index;
     activeReader = new SnapshotReader(disk, snapshot, stateMachine::restoreChunk);
     activeReader.readInBackground(failure -> {
       activeReader = null;
-      if (failure == null) { applyCommittedEntries(); } else { onFailure.accept(failure); }
+      if (failure == null) {
+        applyCommittedEntries();
+      } else {
+        onFailure.accept(failure);
+      }
     });
   }
 

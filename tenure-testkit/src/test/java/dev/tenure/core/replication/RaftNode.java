@@ -1,0 +1,74 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.testkit.simulation.SimulatedDisk;
+import dev.tenure.testkit.simulation.SimulatedProcess;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One simulated machine that runs only a {@link ReplicationHost}. */
+final class RaftNode implements ReplicationHost.Listener {
+  final Address address;
+  final SimulatedDisk disk;
+  SimulatedProcess process;
+  ReplicationHost host;
+
+  private final RaftCluster cluster;
+  private final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
+
+  RaftNode(RaftCluster cluster, Address address) {
+    this.cluster = cluster;
+    this.address = address;
+    disk = new SimulatedDisk(cluster.simulation);
+  }
+
+  /** Starts a new process, killing any that runs. */
+  void restartProcess() {
+    if (process != null) {
+      process.crash();
+    }
+    process = new SimulatedProcess(cluster.simulation);
+    stateMachines.clear();
+    Environment attached = cluster.network.attachProcess(process, address);
+    Environment environment =
+        new Environment(process, attached.network(), process, attached.random(), cluster.counters);
+    host =
+        ReplicationHost.create(
+            environment, disk.attachProcess(process), ReplicationOptions.SMALL, this);
+    host.start();
+  }
+
+  void losePower() {
+    process.crash();
+    disk.losePower();
+  }
+
+  boolean isRunning() {
+    return !process.isCrashed() && !process.isPaused();
+  }
+
+  boolean isLeader(int group) {
+    return isRunning() && stateMachines.containsKey(group) && getStateMachine(group).isLeader();
+  }
+
+  CheckedStateMachine getStateMachine(int group) {
+    return stateMachines.get(group);
+  }
+
+  @Override
+  public StateMachine createStateMachine(int group) {
+    stateMachines.put(group, new CheckedStateMachine(cluster.getHistory(group)));
+    return getStateMachine(group);
+  }
+
+  @Override
+  public void onGroupChanged(int group) {
+    cluster.recordStatus(host.getStatus(group));
+  }
+
+  @Override
+  public String toString() {
+    return address + " " + host.getGroups().stream().map(host::getStatus).toList() + "\n";
+  }
+}
