@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
 
 /** The admin commands of a node that has joined a cluster. */
 public final class ClusterCommands {
+  /** Returns the node's cluster map. It takes no arguments. */
+  public static final String GET_MAP = "get-map";
+
   /**
    * Makes the node's replica of a shard its only voter. The argument is the shard, as four bytes.
    * It can lose acknowledged events, and is only for a shard that has lost its majority
@@ -28,6 +31,9 @@ public final class ClusterCommands {
 
   static void registerCommands(AdminRegistry registry, NodeServices services) {
     ClusterCommands commands = new ClusterCommands(services);
+    registry.registerCommand(
+        GET_MAP,
+        (_, callback) -> callback.accept(AdminResult.ofSuccess(services.getMap().encode())));
     registry.registerCommand(MapEditRequest.COMMAND, commands::editMap);
     registry.registerCommand(
         RECOVER_SHARD,

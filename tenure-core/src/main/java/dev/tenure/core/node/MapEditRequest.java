@@ -7,6 +7,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.MapEdits;
+import java.util.List;
 
 /** An operator's change to the cluster map: the arguments of the admin command {@link #COMMAND}. */
 public sealed interface MapEditRequest extends Message {
@@ -19,7 +20,8 @@ public sealed interface MapEditRequest extends Message {
   static MapEditRequest readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case SetDraining.TAG -> new SetDraining(Address.readFrom(reader), reader.readBoolean());
+      case SetDraining.TAG ->
+          new SetDraining(reader.readList(Address::readFrom), reader.readBoolean());
       case MoveReplica.TAG ->
           new MoveReplica(reader.readInt(), Address.readFrom(reader), Address.readFrom(reader));
       case MoveLeader.TAG -> new MoveLeader(reader.readInt(), Address.readFrom(reader));
@@ -27,19 +29,25 @@ public sealed interface MapEditRequest extends Message {
     };
   }
 
-  /** Starts or cancels the drain of {@code node}. */
-  record SetDraining(Address node, boolean isDraining) implements MapEditRequest {
+  /** Starts or cancels the drain of all {@code nodes}, or of none. */
+  record SetDraining(List<Address> nodes, boolean isDraining) implements MapEditRequest {
     static final int TAG = 0;
 
     @Override
     public ClusterMap applyTo(ClusterMap map) {
-      return isDraining ? MapEdits.drainNode(map, node) : MapEdits.cancelDrain(map, node);
+      ClusterMap editedMap = map;
+      for (Address node : nodes) {
+        editedMap =
+            isDraining
+                ? MapEdits.drainNode(editedMap, node)
+                : MapEdits.cancelDrain(editedMap, node);
+      }
+      return editedMap;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      node.writeTo(writer.writeByte(TAG));
-      writer.writeBoolean(isDraining);
+      writer.writeByte(TAG).writeList(nodes, Address::writeTo).writeBoolean(isDraining);
     }
   }
 

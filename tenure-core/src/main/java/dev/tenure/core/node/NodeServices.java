@@ -50,6 +50,10 @@ final class NodeServices implements ReplicationHost.Listener {
     placement.start();
   }
 
+  ClusterMap getMap() {
+    return routing.getRouter().getMap();
+  }
+
   HostedShards getShards() {
     return shards;
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -139,7 +140,8 @@ final class Reconciler {
               assignment.version(),
               isSettled(status, assignment),
               hasContexts ? shards.getSizeBytes(shard) : 0,
-              hasContexts ? shards.getEventCount(shard) : 0));
+              hasContexts ? shards.getEventCount(shard) : 0,
+              new TreeMap<>(status.lagByMember())));
     }
     return reports;
   }

@@ -5,6 +5,8 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSettled whether the committed Raft membership is exactly that assignment's replicas
  * @param sizeBytes the size of the shard's keys and values
  * @param eventCount increases with each event that this replica serves as the leader
+ * @param lagByFollower on a leader, the number of entries that each other replica lacks
  */
 public record ReplicaReport(
     Address node,
@@ -25,7 +28,8 @@ public record ReplicaReport(
     long assignmentVersion,
     boolean isSettled,
     long sizeBytes,
-    long eventCount) {
+    long eventCount,
+    SortedMap<Address, Long> lagByFollower) {
   private static final Role[] ROLES = Role.values();
 
   /** What the replica is doing. The wire format depends on the order of the constants. */
@@ -49,7 +53,16 @@ public record ReplicaReport(
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        readLags(reader));
+  }
+
+  private static SortedMap<Address, Long> readLags(ByteReader reader) {
+    SortedMap<Address, Long> lags = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      lags.put(Address.readFrom(reader), reader.readVarLong());
+    }
+    return lags;
   }
 
   public void writeTo(ByteWriter writer) {
@@ -63,7 +76,12 @@ public record ReplicaReport(
         .writeVarLong(assignmentVersion)
         .writeBoolean(isSettled)
         .writeVarLong(sizeBytes)
-        .writeVarLong(eventCount);
+        .writeVarLong(eventCount)
+        .writeVarInt(lagByFollower.size());
+    lagByFollower.forEach((follower, lag) -> {
+      follower.writeTo(writer);
+      writer.writeVarLong(lag);
+    });
   }
 
   public boolean isLeader() {

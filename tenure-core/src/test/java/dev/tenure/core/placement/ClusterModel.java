@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -155,6 +156,7 @@ final class ClusterModel {
             assignment.version(),
             isSettled,
             sizesBytes.getOrDefault(shard, 0L),
-            0));
+            0,
+            new TreeMap<>()));
   }
 }

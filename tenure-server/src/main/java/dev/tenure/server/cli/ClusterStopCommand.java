@@ -1,6 +1,5 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
@@ -22,10 +21,7 @@ final class ClusterStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LaunchSettings settings =
-        LocalCluster.readSettings(directory)
-            .orElseThrow(() -> new IOException(directory + " is not the directory of a cluster"));
-    LocalCluster cluster = LocalCluster.open(directory, settings);
+    LocalCluster cluster = LocalCluster.openExisting(directory);
     long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
     cluster.killAllNodes();
     System.out.printf("Stopped %d of %d nodes.%n", runningCount, cluster.getNodes().size());

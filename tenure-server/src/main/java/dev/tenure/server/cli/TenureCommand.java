@@ -17,6 +17,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       CredentialsCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      MoveCommand.class,
+      RecoverCommand.class,
     })
 public final class TenureCommand {
   @Option(

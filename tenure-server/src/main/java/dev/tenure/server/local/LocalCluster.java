@@ -68,6 +68,14 @@ public final class LocalCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** Opens the cluster in {@code directory} with the settings that it last used. */
+  public static LocalCluster openExisting(Path directory) throws IOException {
+    return open(
+        directory,
+        readSettings(directory)
+            .orElseThrow(() -> new IOException(directory + " is not the directory of a cluster")));
+  }
+
   /** Returns the settings that the cluster in {@code directory} last used, if there is one. */
   public static Optional<LaunchSettings> readSettings(Path directory) {
     Path file = directory.resolve(SETTINGS_FILE);

@@ -1,0 +1,105 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.topology.ClusterStatus;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tenure move}. */
+@Command(
+    name = "move",
+    description = "Moves a context, a replica or a shard's leadership under load.",
+    subcommands = {MoveCommand.MoveReplica.class, MoveCommand.MoveLeader.class})
+final class MoveCommand {
+  @Command(name = "replica", description = "Moves one replica of a shard to another node.")
+  static final class MoveReplica implements Callable<Integer> {
+    @Mixin ClusterOption cluster;
+    @Mixin WaitOption waitOption;
+
+    @Option(
+        names = "--shard",
+        required = true,
+        paramLabel = "SHARD",
+        converter = ShardConverter.class,
+        description = "A shard's number, or 'metadata'.")
+    int shard;
+
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "The node that has the replica.")
+    Address source;
+
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "The node that receives it.")
+    Address destination;
+
+    @Override
+    public Integer call() throws IOException {
+      try (AdminSession session = cluster.openAdminSession()) {
+        ClusterOperator operator = new ClusterOperator(session);
+        operator.editMap(new MapEditRequest.MoveReplica(shard, source, destination));
+        ClusterMap map =
+            operator
+                .awaitStatus("the move", waitOption.getTimeout(), status -> status.isSettled(shard))
+                .map();
+        System.out.printf(
+            "Shard %s is on %s.%n",
+            ClusterStatus.getShardName(shard), map.getAssignment(shard).replicas());
+        return ExitCode.OK;
+      }
+    }
+  }
+
+  @Command(name = "leader", description = "Makes another replica the preferred leader of a shard.")
+  static final class MoveLeader implements Callable<Integer> {
+    @Mixin ClusterOption cluster;
+    @Mixin WaitOption waitOption;
+
+    @Option(
+        names = "--shard",
+        required = true,
+        paramLabel = "SHARD",
+        converter = ShardConverter.class,
+        description = "A shard's number, or 'metadata'.")
+    int shard;
+
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "The replica that is to lead.")
+    Address destination;
+
+    @Override
+    public Integer call() throws IOException {
+      try (AdminSession session = cluster.openAdminSession()) {
+        ClusterOperator operator = new ClusterOperator(session);
+        operator.editMap(new MapEditRequest.MoveLeader(shard, destination));
+        ClusterMap map =
+            operator
+                .awaitStatus(
+                    "the handover",
+                    waitOption.getTimeout(),
+                    status -> status.hasPreferredLeader(shard))
+                .map();
+        System.out.printf(
+            "%s leads shard %s.%n",
+            map.getAssignment(shard).getPreferredLeader(), ClusterStatus.getShardName(shard));
+        return ExitCode.OK;
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.server.topology.StatusDocument;
+import dev.tenure.server.topology.StatusDocument.NodeRow;
+import dev.tenure.server.topology.StatusDocument.ReplicaRow;
+import dev.tenure.server.topology.StatusDocument.ShardRow;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tenure status}. */
+@Command(name = "status", description = "Shows nodes, shards, leaders and replication lag.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster;
+
+  @Option(names = "--json", description = "Print JSON, which includes every node's counters.")
+  boolean isJson;
+
+  @Option(
+      names = "--check",
+      description = "Exit with status 1 unless every node is ready and every shard has a leader.")
+  boolean isCheck;
+
+  @Override
+  public Integer call() throws IOException {
+    try (AdminSession session = cluster.openAdminSession()) {
+      StatusDocument status = StatusDocument.of(new ClusterOperator(session).fetchStatus());
+      System.out.println(isJson ? status.toJson() : formatStatus(status));
+      return isCheck && !status.problems().isEmpty() ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+  }
+
+  private static String formatStatus(StatusDocument status) {
+    String heading =
+        "Cluster %s: %d nodes, %d shards, replication factor %d, placement %s, map version %d%n"
+            .formatted(
+                status.clusterId(),
+                status.nodes().size(),
+                status.shards().size() - 1,
+                status.replicationFactor(),
+                status.placement(),
+                status.mapVersion());
+    String summary =
+        status.problems().isEmpty()
+            ? "Every node is ready and every shard has a leader."
+            : "Problems:\n  " + String.join("\n  ", status.problems());
+    return String.join(
+        "\n", heading, formatNodes(status.nodes()), formatShards(status.shards()), summary);
+  }
+
+  private static String formatNodes(List<NodeRow> nodes) {
+    TextTable table =
+        new TextTable("NODE", "STATE", "READY", "ZONE", "MACHINE", "LEADERS", "REPLICAS", "DATA");
+    for (NodeRow node : nodes) {
+      table.addRow(
+          node.address(),
+          node.state(),
+          node.problem().isEmpty() ? "yes" : "no",
+          node.zone().isEmpty() ? "-" : node.zone(),
+          node.machine(),
+          node.leaderCount(),
+          node.replicaCount(),
+          formatSize(node.sizeBytes()));
+    }
+    return table.toString();
+  }
+
+  private static String formatShards(List<ShardRow> shards) {
+    TextTable table =
+        new TextTable(
+            "SHARD", "LEADER", "TERM", "COMMIT", "DATA", "OTHER REPLICAS (LAG IN ENTRIES)");
+    for (ShardRow shard : shards) {
+      String followers =
+          shard.replicas().stream()
+              .filter(replica -> !replica.address().equals(shard.leader()))
+              .map(StatusCommand::formatReplica)
+              .collect(Collectors.joining(", "));
+      table.addRow(
+          ClusterStatus.getShardName(shard.id()),
+          Objects.requireNonNullElse(shard.leader(), "none"),
+          shard.term(),
+          shard.commitIndex(),
+          formatSize(shard.sizeBytes()),
+          followers);
+    }
+    return table.toString();
+  }
+
+  private static String formatReplica(ReplicaRow replica) {
+    return "%s (%s%s%s)"
+        .formatted(
+            replica.address(),
+            Objects.toString(replica.lagEntries(), "?"),
+            replica.role().equals("follower") ? "" : " " + replica.role(),
+            replica.retiring() ? " retiring" : "");
+  }
+
+  private static String formatSize(long sizeBytes) {
+    return String.format(Locale.ROOT, "%.1f MiB", sizeBytes / (double) (1 << 20));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tenure.server.cli;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Rows of text in left-aligned columns. */
+final class TextTable {
+  private static final int COLUMN_GAP = 2;
+
+  private final List<List<String>> rows = new ArrayList<>();
+  private final int[] widths;
+
+  TextTable(String... headings) {
+    widths = new int[headings.length];
+    addRow((Object[]) headings);
+  }
+
+  /** Adds a row with one value for each heading. */
+  void addRow(Object... values) {
+    List<String> row = Stream.of(values).map(String::valueOf).toList();
+    Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
+    rows.add(row);
+  }
+
+  @Override
+  public String toString() {
+    String format =
+        Arrays.stream(widths)
+            .mapToObj(width -> "%-" + (width + COLUMN_GAP) + "s")
+            .collect(Collectors.joining());
+    return rows.stream()
+        .map(row -> format.formatted(row.toArray()).stripTrailing() + "\n")
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tenure.server.topology;
+
+import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.ClusterCommands;
+import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.placement.Member;
+import dev.tenure.server.AdminSession;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/** Blocking operations on the members and shards of a running cluster. */
+public final class ClusterOperator {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Opening a connection to every member of a large cluster takes time of its own. */
+  private static final Duration QUERY_TIMEOUT_PER_NODE = Duration.ofMillis(20);
+
+  private final AdminSession session;
+
+  /** Creates an operator that uses {@code session}, which the caller closes. */
+  public ClusterOperator(AdminSession session) {
+    this.session = session;
+  }
+
+  public ClusterStatus fetchStatus() throws IOException {
+    ClusterMap knownMap = session.awaitMap();
+    Map<Address, NodeStatus> nodes = queryMembers(knownMap.members());
+    ClusterMap map = fetchNewestMap(knownMap, nodes.values());
+    nodes.putAll(
+        queryMembers(
+            map.members().stream()
+                .filter(member -> knownMap.findMember(member.address()) == null)
+                .toList()));
+    nodes.values().removeIf(node -> map.findMember(node.address()) == null);
+    nodes.replaceAll((address, node) ->
+        node.clusterId() == 0 || node.clusterId() == map.clusterId()
+            ? node
+            : new NodeStatus(
+                address,
+                "its data directory belongs to another cluster",
+                node.clusterId(),
+                0,
+                List.of(),
+                node.counters()));
+    return new ClusterStatus(map, nodes);
+  }
+
+  /**
+   * Returns the first status for which {@code condition} holds.
+   *
+   * @throws IOException with {@code description} if {@code timeout} passes first
+   */
+  public ClusterStatus awaitStatus(
+      String description, Duration timeout, Predicate<ClusterStatus> condition) throws IOException {
+    long startNs = System.nanoTime();
+    while (true) {
+      ClusterStatus status = fetchStatus();
+      if (condition.test(status)) {
+        return status;
+      }
+      if (System.nanoTime() - startNs > timeout.toNanos()) {
+        throw new IOException(
+            "%s has not finished after %d s, and continues in the background; problems: %s"
+                .formatted(description, timeout.toSeconds(), status.getProblems()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns once the metadata group has committed {@code edit}. Replicas move afterwards. */
+  public void editMap(MapEditRequest edit) throws IOException {
+    awaitSuccess(
+        session.sendToLeader(
+            ClusterMap.METADATA_SHARD, MapEditRequest.COMMAND, edit, COMMAND_TIMEOUT));
+  }
+
+  /**
+   * Makes the replica on {@code survivor} the only voter of {@code shard}, which can lose events.
+   */
+  public void recoverShard(int shard, Address survivor) throws IOException {
+    awaitSuccess(
+        session.sendToNode(
+            survivor,
+            ClusterCommands.RECOVER_SHARD,
+            writer -> writer.writeInt(shard),
+            COMMAND_TIMEOUT));
+  }
+
+  private Map<Address, NodeStatus> queryMembers(List<Member> members) {
+    Duration timeout = QUERY_TIMEOUT.plus(QUERY_TIMEOUT_PER_NODE.multipliedBy(members.size()));
+    List<CompletableFuture<AdminResult>> results =
+        members.stream()
+            .map(member ->
+                session.sendToNode(
+                    member.address(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout))
+            .toList();
+    Map<Address, NodeStatus> nodes = new TreeMap<>();
+    results.stream()
+        .map(CompletableFuture::join)
+        .filter(AdminResult::isSuccess)
+        .map(result -> NodeStatus.readFrom(new ByteReader(result.body())))
+        .forEach(node -> nodes.put(node.address(), node));
+    return nodes;
+  }
+
+  private ClusterMap fetchNewestMap(ClusterMap knownMap, Collection<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node ->
+            node.clusterId() == knownMap.clusterId() && node.mapVersion() > knownMap.version())
+        .max(Comparator.comparingLong(NodeStatus::mapVersion))
+        .map(node ->
+            session
+                .sendToNode(
+                    node.address(),
+                    ClusterCommands.GET_MAP,
+                    AdminClient.NO_ARGUMENTS,
+                    QUERY_TIMEOUT)
+                .join())
+        .filter(AdminResult::isSuccess)
+        .map(result -> ClusterMap.readFrom(new ByteReader(result.body())))
+        .orElse(knownMap);
+  }
+
+  private static AdminResult awaitSuccess(CompletableFuture<AdminResult> future)
+      throws IOException {
+    AdminResult result = future.join();
+    if (!result.isSuccess()) {
+      throw new IOException(result.getText());
+    }
+    return result;
+  }
+}

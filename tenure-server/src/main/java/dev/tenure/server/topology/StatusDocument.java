@@ -1,0 +1,132 @@
+package dev.tenure.server.topology;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.placement.Assignment;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.placement.Member;
+import dev.tenure.core.placement.ReplicaReport;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What {@code tenure status} prints. The components, in snake case, are the keys of its JSON. */
+public record StatusDocument(
+    String clusterId,
+    long mapVersion,
+    String placement,
+    int replicationFactor,
+    List<String> problems,
+    List<NodeRow> nodes,
+    List<ShardRow> shards,
+    SortedMap<String, Long> counters) {
+  /** One member. Its counts leave out the metadata group. */
+  public record NodeRow(
+      String address,
+      String state,
+      String zone,
+      String machine,
+      String problem,
+      long leaderCount,
+      int replicaCount,
+      long sizeBytes,
+      SortedMap<String, Long> counters) {}
+
+  /**
+   * One shard, or the metadata group with id -1. The figures are its leader's, or 0 without one.
+   */
+  public record ShardRow(
+      int id,
+      @Nullable String leader,
+      boolean settled,
+      long term,
+      long commitIndex,
+      long sizeBytes,
+      List<ReplicaRow> replicas) {}
+
+  /** One replica. {@code lagEntries} is null if no leader tracks it. */
+  public record ReplicaRow(
+      String address, String role, boolean retiring, @Nullable Long lagEntries) {}
+
+  public static StatusDocument of(ClusterStatus status) {
+    ClusterMap map = status.map();
+    return new StatusDocument(
+        HexFormat.of().toHexDigits(map.clusterId()),
+        map.version(),
+        formatEnum(map.policy()),
+        map.replicationFactor(),
+        status.getProblems(),
+        map.members().stream()
+            .sorted(Comparator.comparing(Member::address))
+            .map(member -> createNodeRow(status, member))
+            .toList(),
+        map.getShardIds().stream().map(shard -> createShardRow(status, shard)).toList(),
+        status.sumCounters());
+  }
+
+  public String toJson() {
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .build()
+        .writerWithDefaultPrettyPrinter()
+        .writeValueAsString(this);
+  }
+
+  private static NodeRow createNodeRow(ClusterStatus status, Member member) {
+    NodeStatus node = status.nodes().get(member.address());
+    List<ReplicaReport> replicas =
+        status.getNodeReplicas(member.address()).stream()
+            .filter(replica -> replica.shard() != ClusterMap.METADATA_SHARD)
+            .toList();
+    return new NodeRow(
+        member.address().toString(),
+        formatEnum(member.state()),
+        member.zone(),
+        member.machine(),
+        status.getNodeProblem(member.address()),
+        replicas.stream().filter(ReplicaReport::isLeader).count(),
+        replicas.size(),
+        replicas.stream().mapToLong(ReplicaReport::sizeBytes).sum(),
+        node == null ? new TreeMap<>() : node.counters());
+  }
+
+  private static ShardRow createShardRow(ClusterStatus status, int shard) {
+    Assignment assignment = status.map().getAssignment(shard);
+    ReplicaReport leader = status.findLeader(shard);
+    Map<Address, String> roles = new HashMap<>();
+    status
+        .getReplicas(shard)
+        .forEach(replica -> roles.put(replica.node(), formatEnum(replica.role())));
+    List<ReplicaRow> replicas =
+        assignment.getHosts().stream()
+            .map(host ->
+                new ReplicaRow(
+                    host.toString(),
+                    roles.getOrDefault(host, "unreachable"),
+                    assignment.retiring().contains(host),
+                    leader == null ? null : leader.lagByFollower().get(host)))
+            .toList();
+    return leader == null
+        ? new ShardRow(shard, null, false, 0, 0, 0, replicas)
+        : new ShardRow(
+            shard,
+            leader.node().toString(),
+            status.isSettled(shard),
+            leader.term(),
+            leader.commitIndex(),
+            leader.sizeBytes(),
+            replicas);
+  }
+
+  private static String formatEnum(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}
