@@ -26,7 +26,9 @@ final class BufferedUnit {
   /** Holds the current value, unless the unit was written after the counter was last opened. */
   @Nullable Counter counter;
 
-  BufferedUnit(byte[] key) {
+  private boolean isCounterDiscarded;
+
+BufferedUnit(byte[] key) {
     this.key = key;
   }
 
@@ -41,7 +43,9 @@ final class BufferedUnit {
         : CounterCodec.encode(counter.readExact("a read of the stored unit"));
   }
 
-  Guard createGuard() {
+  void discardWrites() { isWritten = false; isCounterDiscarded = true; }
+
+Guard createGuard() {
     if (dependency == Dependency.NONE) {
       return counter == null ? Guard.ANY : counter.toGuard();
     } else if (dependency == Dependency.VALUE || counter != null) {
@@ -57,7 +61,7 @@ final class BufferedUnit {
    */
   Effect createEffect(boolean isNewContext) {
     if (!isWritten) {
-      Effect effect = counter == null ? Effect.NONE : counter.toEffect();
+      Effect effect = counter == null || isCounterDiscarded ? Effect.NONE : counter.toEffect();
       boolean isEscrow = !isNewContext && dependency == Dependency.NONE;
       return counter == null || isEscrow || effect == Effect.Simple.KEEP
           ? effect

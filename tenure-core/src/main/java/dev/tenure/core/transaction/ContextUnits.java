@@ -160,7 +160,9 @@ public final class ContextUnits {
 
   /** Returns a unit that never changes within one incarnation of the context. It takes no claim. */
   public byte @Nullable [] readConstant(byte[] unitKey) {
-    return isNew ? readUnit(unitKey) : readFromView(unitKey);
+    byte[] value = isNew ? null : readFromView(unitKey);
+    // An absent unit is guarded, because a move or a deletion may be what removed it.
+    return value != null ? value : readUnit(unitKey);
   }
 
   /** Returns and guards the value that a unit had before this run, whatever the run has written. */
@@ -273,10 +275,15 @@ public final class ContextUnits {
     return unit.storedValue;
   }
 
+  void discardWrites() {
+    header = storedHeader;
+    units.values().forEach(BufferedUnit::discardWrites);
+  }
+
   /** Adds this context's claims to {@code footprint}, if it has any. */
-  void collectClaims(List<ContextClaims> footprint, boolean hasEffects) {
+  void collectClaims(List<ContextClaims> footprint) {
     ContextKey context = getKey();
-    if (isNew && collectDirectoryClaim(footprint, hasEffects && header != null)) {
+    if (isNew && collectDirectoryClaim(footprint, header != null)) {
       return;
     }
     List<Claim> claims = new ArrayList<>(units.size() + 2);
@@ -285,12 +292,12 @@ public final class ContextUnits {
           new Claim(
               UnitKeys.HEADER,
               Guard.ofValue(storedHeaderBytes),
-              hasEffects ? createHeaderEffect() : Effect.NONE));
+              createHeaderEffect()));
     }
     int headerClaimCount = claims.size();
     for (BufferedUnit unit : units.values()) {
       Guard guard = isNew ? Guard.ANY : unit.createGuard();
-      Effect effect = hasEffects ? unit.createEffect(isNew) : Effect.NONE;
+      Effect effect = unit.createEffect(isNew);
       if (guard != Guard.Presence.UNKNOWN || effect != Effect.Simple.KEEP) {
         claims.add(new Claim(unit.key, guard, effect));
       }

@@ -5,17 +5,20 @@ import dev.tenure.core.unit.ContextKey;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One node's {@link CounterProfile}s, by context class and field. Thread-safe. */
 public final class CounterProfiles {
   private final Map<Long, CounterProfile> profiles = new ConcurrentHashMap<>();
 
-  /** Returns the profile that {@code unitKey} shares across all contexts of one class. */
-  public CounterProfile getProfile(ContextKey context, byte[] unitKey) {
-    Long profileKey = ((long) context.getClassId() << Integer.SIZE) + Arrays.hashCode(unitKey);
-    CounterProfile profile = profiles.get(profileKey);
-    return profile != null
-        ? profile
-        : profiles.computeIfAbsent(profileKey, _ -> new CounterProfile());
+  /** Returns the profile that {@code unitKey} shares across one class, or null if no run has used it. */
+  public @Nullable CounterProfile findProfile(ContextKey context, byte[] unitKey) { return profiles.get(computeProfileKey(context, unitKey)); }
+
+  CounterProfile getProfile(ContextKey context, byte[] unitKey) {
+    CounterProfile profile = findProfile(context, unitKey);
+    return profile != null ? profile : profiles.computeIfAbsent(computeProfileKey(context, unitKey), _ -> new CounterProfile());
   }
+
+  /** A collision is harmless, since a profile never affects a result. */
+  private static long computeProfileKey(ContextKey context, byte[] unitKey) { return ((long) context.getClassId() << Integer.SIZE) + Arrays.hashCode(unitKey); }
 }

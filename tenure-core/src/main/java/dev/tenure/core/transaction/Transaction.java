@@ -1,4 +1,5 @@
 package dev.tenure.core.transaction;
+import java.util.function.Consumer;
 
 import dev.tenure.core.escrow.CounterProfile;
 import dev.tenure.core.hook.AbortReason;
@@ -42,7 +43,8 @@ public final class Transaction {
   private final List<ContextUnits> openedUnits = new ArrayList<>();
   private final List<ContextKey> prefetchHints = new ArrayList<>();
 
-  private int unitCount;
+  private boolean isRolledBack;
+private int unitCount;
   private long byteCount;
 
   private record Location(int shard, ContextKey context) {}
@@ -148,19 +150,42 @@ public final class Transaction {
     return scope.abort(AbortReason.CACHE_MISS, "");
   }
 
+  /** Applies {@code action} to every item even if some miss, so that one batch fetches for all. */
+  public <T> void forEachBatchingMisses(Iterable<T> items, Consumer<T> action) {
+    for (T item : items) {
+      try {
+        action.accept(item);
+      } catch (RunAbortedError e) {
+        if (!hasMissed()) {
+          throw e;
+        }
+      }
+    }
+    if (hasMissed()) {
+      throw abortOnMiss();
+    }
+  }
+
+  /** Drops every write so far and keeps the guards. Later accesses are exempt from the limits. */
+  public void discardWrites() {
+    isRolledBack = true;
+    openedUnits.forEach(ContextUnits::discardWrites);
+  }
+
   /** Returns the run's guards and, if {@code hasEffects}, its writes. */
   public Footprint buildFootprint(boolean hasEffects) {
-    List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
+    if (!hasEffects) { discardWrites(); }
+List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
     for (ContextUnits units : openedUnits) {
       if (!isReplacedByNewContext(units)) {
-        units.collectClaims(contexts, hasEffects);
+        units.collectClaims(contexts);
       }
     }
     return new Footprint(contexts);
   }
 
   void countUnit(int keyLength) {
-    if (++unitCount > MAX_UNITS) {
+    if (++unitCount > MAX_UNITS && !isRolledBack) {
       throw scope.abort(
           AbortReason.LIMIT_EXCEEDED,
           "the event accesses more than "
@@ -168,15 +193,14 @@ public final class Transaction {
               + " contexts, fields and collection entries; split it into several events");
     }
     countBytes(keyLength);
-    // After a miss the runtime may read on, to have further misses fetched in the same batch.
-    if (scope.getAbortReason() != AbortReason.CACHE_MISS) {
+    if (!hasMissed() && !isRolledBack) {
       countSteps(STEPS_PER_UNIT);
     }
   }
 
   void countBytes(int addedBytes) {
     byteCount += addedBytes;
-    if (byteCount > MAX_BYTES) {
+    if (byteCount > MAX_BYTES && !isRolledBack) {
       throw scope.abort(
           AbortReason.LIMIT_EXCEEDED,
           "the event writes more than " + MAX_BYTES + " bytes; split it into several events");
@@ -210,7 +234,9 @@ public final class Transaction {
     return units;
   }
 
-  private void registerUnits(ContextUnits units) {
+  private boolean hasMissed() { return scope.getAbortReason() == AbortReason.CACHE_MISS; }
+
+private void registerUnits(ContextUnits units) {
     openedUnits.add(units);
     countUnit(0);
   }

@@ -1,0 +1,99 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Moves contexts to another shard within one run.
+ *
+ * <p>A move deletes every unit at the source, writes it at the destination and updates the directory,
+ * all in one footprint. Every other event that uses the context claims the header at the source, so it
+ * commits before the move or plans again after it.
+ */
+final class ContextMover {
+  /** A move takes no further members once it has this many units or bytes, so that it stays short. */
+  private static final int SUBTREE_UNIT_BUDGET = 20_000;
+
+  private static final int SUBTREE_BYTE_BUDGET = 4 << 20;
+
+  private final Transaction transaction;
+  private final OwnershipGraph graph;
+  private final int destination;
+  private final Set<ContextKey> visited = new HashSet<>();
+  private int unitCount;
+  private long byteCount;
+
+  ContextMover(Transaction transaction, OwnershipGraph graph, int destination) {
+    int shardCount = transaction.getView().getShardCount();
+    if (destination < 0 || destination >= shardCount) {
+      throw new IllegalArgumentException("the destination shard must be from 0 to " + (shardCount - 1) + ", but is " + destination);
+    }
+    this.transaction = transaction;
+    this.graph = graph;
+    this.destination = destination;
+  }
+
+  /**
+   * Moves {@code roots} and, breadth first, at most {@code maxDescendants} contexts beneath them that
+   * live with their only owner.
+   *
+   * @return how many contexts moved
+   */
+  int moveContexts(List<ContextUnits> roots, int maxDescendants) {
+    List<ContextUnits> queue = new ArrayList<>();
+    for (ContextUnits root : roots) {
+      root.claimHeader();
+      if (root.getShard() != destination && visited.add(root.getKey())) {
+        queue.add(root);
+      }
+    }
+    int rootCount = queue.size();
+    int movedCount = 0;
+    while (movedCount < queue.size() && (movedCount < rootCount || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET))) {
+      ContextUnits source = queue.get(movedCount++);
+      enqueueMembers(source, queue, (long) rootCount + maxDescendants);
+      moveContext(source);
+    }
+    return movedCount;
+  }
+
+  private void enqueueMembers(ContextUnits owner, List<ContextUnits> queue, long maxQueueSize) {
+    if (queue.size() >= maxQueueSize) {
+      return;
+    }
+    graph.readMemberPage(owner, UnitKeys.MIN, SUBTREE_UNIT_BUDGET, key -> {
+      if (queue.size() < maxQueueSize && visited.add(key)) {
+        ContextUnits member = transaction.openContext(key);
+        // The choice of members affects no result, so it needs no guard.
+        if (member.isResident() && member.getShard() == owner.getShard() && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2).size() == 1) {
+          queue.add(member);
+        }
+      }
+    });
+  }
+
+  private void moveContext(ContextUnits source) {
+    ContextUnits copy = transaction.openAtOtherShard(source, destination);
+    copy.writeHeader(source.peekHeader());
+    source.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, unit -> {
+      copy.writeUnit(unit.key(), unit.value());
+      source.deleteUnit(unit.key());
+      unitCount++;
+      byteCount += unit.key().length + unit.value().length;
+    });
+    int hashShard = source.getKey().getHashShard(transaction.getView().getShardCount());
+    Header forward = new Header.Forward(destination);
+    source.writeHeader(source.getShard() == hashShard ? forward : null);
+    if (hashShard != source.getShard() && hashShard != destination) {
+      transaction.openAtOtherShard(source, hashShard).writeHeader(forward);
+    }
+  }
+}
