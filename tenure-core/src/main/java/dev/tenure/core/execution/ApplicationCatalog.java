@@ -1,10 +1,10 @@
 package dev.tenure.core.execution;
-import dev.tenure.core.schema.FieldKind;
 
 import dev.tenure.ContextNotFoundException;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.ownership.ContextCatalog;
 import dev.tenure.core.schema.ClassModel;
+import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
@@ -28,39 +28,62 @@ final class ApplicationCatalog implements ContextCatalog {
     }
   }
 
-  Schema getSchema() { return schema; }
+  Schema getSchema() {
+    return schema;
+  }
 
   ContextClass getContextClass(int classId) {
     ContextClass contextClass = classesById.get(classId);
     if (contextClass == null) {
-      throw new IllegalArgumentException("the deployed application has no context class with id " + Integer.toHexString(classId));
+      throw new IllegalArgumentException(
+          "the deployed application has no context class with id " + Integer.toHexString(classId));
     }
     return contextClass;
   }
 
   @Override
-  public boolean mayHaveMembers(int classId) { return getContextClass(classId).mayHaveMembers; }
+  public boolean mayHaveMembers(int classId) {
+    return getContextClass(classId).mayHaveMembers;
+  }
 
   @Override
-  public List<KeyRange> getMemberRanges(int classId) { return getContextClass(classId).memberRanges; }
+  public List<KeyRange> getMemberRanges(int classId) {
+    return getContextClass(classId).memberRanges;
+  }
 
   @Override
   public String describeContext(ContextKey context) {
     ContextClass rootClass = classesById.get(context.getClassId());
-    return rootClass == null ? context.toString() : rootClass.model.getType().getSimpleName() + "/" + context.getId();
+    return rootClass == null
+        ? context.toString()
+        : rootClass.model.getType().getSimpleName() + "/" + context.getId();
   }
 
-  ContextNotFoundException createNotFoundException(ContextKey context) { return new ContextNotFoundException(describeContext(context) + " does not exist"); }
+  ContextNotFoundException createNotFoundException(ContextKey context) {
+    return new ContextNotFoundException(describeContext(context) + " does not exist");
+  }
 
   ContextKey parseContextKey(String name) {
     int separator = name.indexOf('/');
     if (separator < 0) {
-      throw new IllegalArgumentException("'" + name + "' does not name a context; expected Class/id");
+      throw new IllegalArgumentException(
+          "'" + name + "' does not name a context; expected Class/id");
     }
     String className = name.substring(0, separator);
-    List<ClassModel> matches = schema.getClasses().stream().filter(model -> model.getType().getName().equals(className) || model.getType().getSimpleName().equals(className)).toList();
+    List<ClassModel> matches =
+        schema.getClasses().stream()
+            .filter(model ->
+                model.getType().getName().equals(className)
+                    || model.getType().getSimpleName().equals(className))
+            .toList();
     if (matches.size() != 1) {
-      throw new IllegalArgumentException("'" + className + "' names " + matches.size() + " context classes; expected one of " + schema.getClasses().stream().map(model -> model.getType().getName()).toList());
+      throw new IllegalArgumentException(
+          "'"
+              + className
+              + "' names "
+              + matches.size()
+              + " context classes; expected one of "
+              + schema.getClasses().stream().map(model -> model.getType().getName()).toList());
     }
     return new ContextKey(matches.getFirst().getRootId(), name.substring(separator + 1));
   }
@@ -68,20 +91,25 @@ final class ApplicationCatalog implements ContextCatalog {
   String describeUnit(ContextKey context, byte[] unitKey) {
     if (Arrays.equals(unitKey, UnitKeys.HEADER)) {
       return "(header)";
-    } else if (Arrays.equals(unitKey, UnitKeys.ADMISSION)) {
-      return "(exclusive admission)";
+    
     } else if (context.isSystem()) {
       return HexFormat.of().formatHex(unitKey);
     } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.DOMINANCE)) {
       return "(dominance)";
     } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.OWNERS)) {
-      return unitKey.length == UnitKeys.OWNERS.length ? "(owners)" : "(owner " + describeContext(UnitKeys.parseOwnerKey(unitKey)) + ")";
+      return unitKey.length == UnitKeys.OWNERS.length
+          ? "(owners)"
+          : "(owner " + describeContext(UnitKeys.parseOwnerKey(unitKey)) + ")";
     }
     return describeField(context, unitKey);
   }
 
   private String describeField(ContextKey context, byte[] unitKey) {
-    List<FieldModel> fields = schema.getClasses().stream().filter(model -> model.getRootId() == context.getClassId()).flatMap(model -> model.getFields().stream()).toList();
+    List<FieldModel> fields =
+        schema.getClasses().stream()
+            .filter(model -> model.getRootId() == context.getClassId())
+            .flatMap(model -> model.getFields().stream())
+            .toList();
     for (FieldModel field : fields) {
       if (Arrays.equals(unitKey, field.getUnitKey())) {
         return field.getName() + (field.getKind() == FieldKind.COLLECTION ? ".size()" : "");
@@ -96,7 +124,10 @@ final class ApplicationCatalog implements ContextCatalog {
     StringBuilder text = new StringBuilder();
     for (int index = offset; index < bytes.length; index++) {
       byte next = bytes[index];
-      text.append(next >= ' ' && next <= '~' && next != '\\' ? Character.toString(next) : "\\x" + HexFormat.of().toHexDigits(next));
+      text.append(
+          next >= ' ' && next <= '~' && next != '\\'
+              ? Character.toString(next)
+              : "\\x" + HexFormat.of().toHexDigits(next));
     }
     return text.toString();
   }

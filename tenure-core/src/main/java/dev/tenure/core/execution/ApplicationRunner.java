@@ -20,17 +20,25 @@ public final class ApplicationRunner implements EventRunner {
   private final ApplicationCatalog catalog;
   private final CounterProfiles counterProfiles = new CounterProfiles();
 
-  public ApplicationRunner(ApplicationCode code) { this.catalog = new ApplicationCatalog(code); }
+  public ApplicationRunner(ApplicationCode code) {
+    this.catalog = new ApplicationCatalog(code);
+  }
 
   @Override
   public RunResult runEvent(EventInput input, StateView view) {
     RunResult result = new EventRun(catalog, counterProfiles, input, view, false).executeEvent();
-    return result != null ? result : Objects.requireNonNull(new EventRun(catalog, counterProfiles, input, view, true).executeEvent());
+    return result != null
+        ? result
+        : Objects.requireNonNull(
+            new EventRun(catalog, counterProfiles, input, view, true).executeEvent());
   }
 
   @Override
   public @Nullable ContextKey findDominator(EventInput input, StateView view) {
-    byte[] payload = input.origin() == EventInput.Origin.FOLLOW_UP ? view.readUnit(view.getCoordinatorShard(), SystemContexts.OUTBOX, input.payload()) : input.payload();
+    byte[] payload =
+        input.origin() == EventInput.Origin.FOLLOW_UP
+            ? view.readUnit(view.getCoordinatorShard(), SystemContexts.OUTBOX, input.payload())
+            : input.payload();
     try {
       ContextKey target = payload == null ? null : Invocation.decode(payload).target();
       return target == null || target.isSystem() ? null : Dominators.findDominator(view, target);
@@ -41,21 +49,29 @@ public final class ApplicationRunner implements EventRunner {
   }
 
   /** Returns a name such as {@code Course/CS101}. */
-  public String describeContext(ContextKey context) { return catalog.describeContext(context); }
+  public String describeContext(ContextKey context) {
+    return catalog.describeContext(context);
+  }
 
   /**
    * Parses the result of {@link #describeContext}. The class name may be qualified.
    *
    * @throws IllegalArgumentException if {@code name} does not name exactly one context class
    */
-  public ContextKey parseContextKey(String name) { return catalog.parseContextKey(name); }
-
-  /** Returns a name such as {@code enrolled}, {@code roster.size()} or {@code (owner Course/CS101)}. */
-  public String describeUnit(ContextKey context, byte[] unitKey) { return catalog.describeUnit(context, unitKey); }
+  public ContextKey parseContextKey(String name) {
+    return catalog.parseContextKey(name);
+  }
 
   /**
-   * Returns the source line that last made this node read the counter {@code unitKey} exactly, in any
-   * context of the class of {@code context}, or null if none has.
+   * Returns a name such as {@code enrolled}, {@code roster.size()} or {@code (owner Course/CS101)}.
+   */
+  public String describeUnit(ContextKey context, byte[] unitKey) {
+    return catalog.describeUnit(context, unitKey);
+  }
+
+  /**
+   * Returns the source line that last made this node read the counter {@code unitKey} exactly, in
+   * any context of the class of {@code context}, or null if none has.
    */
   public @Nullable String findExactReadSite(ContextKey context, byte[] unitKey) {
     CounterProfile profile = counterProfiles.findProfile(context, unitKey);

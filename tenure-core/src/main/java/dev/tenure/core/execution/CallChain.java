@@ -12,17 +12,32 @@ final class CallChain {
   private final RunScope scope;
   private final List<String> methodNames = new ArrayList<>();
 
-  CallChain(RunScope scope) { this.scope = scope; }
+  CallChain(RunScope scope) {
+    this.scope = scope;
+  }
 
   void enterMethod(String methodName) {
     if (methodNames.size() == MAX_DEPTH) {
-      throw scope.abort(AbortReason.LIMIT_EXCEEDED, "the event nests more than " + MAX_DEPTH + " calls of contexts on its stack: " + methodNames.getFirst() + " -> ... -> " + methodNames.getLast() + " -> " + methodName);
+      throw scope.abort(
+          AbortReason.LIMIT_EXCEEDED,
+          "the event nests more than "
+              + MAX_DEPTH
+              + " calls of contexts on its stack: "
+              + methodNames.getFirst()
+              + " -> ... -> "
+              + methodNames.getLast()
+              + " -> "
+              + methodName);
     }
     methodNames.add(methodName);
   }
 
-  void exitMethod() { methodNames.removeLast(); }
+  void exitMethod() {
+    methodNames.removeLast();
+  }
 
   @Override
-  public String toString() { return methodNames.isEmpty() ? "(constructor)" : String.join(" -> ", methodNames); }
+  public String toString() {
+    return methodNames.isEmpty() ? "(constructor)" : String.join(" -> ", methodNames);
+  }
 }

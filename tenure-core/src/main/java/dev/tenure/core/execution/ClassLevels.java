@@ -11,12 +11,12 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Derives the initial level of each context class from the class graph, in which an edge leads from a
- * class to each class that its fields can hold.
+ * Derives the initial level of each context class from the class graph, in which an edge leads from
+ * a class to each class that its fields can hold.
  *
- * <p>A class's rank is the number of classes that reach it and that it does not reach. Ranks increase
- * along every edge except those among mutually recursive classes, so only such edges ever change a
- * level.
+ * <p>A class's rank is the number of classes that reach it and that it does not reach. Ranks
+ * increase along every edge except those among mutually recursive classes, so only such edges ever
+ * change a level.
  */
 final class ClassLevels {
   /** Leaves room for recursive structures between two ranks. */
@@ -30,11 +30,16 @@ final class ClassLevels {
 
   long getInitialLevel(ClassModel model) {
     Set<ClassModel> reachable = Objects.requireNonNull(reachableClasses.get(model));
-    long rank = reachableClasses.entrySet().stream().filter(other -> other.getValue().contains(model) && !reachable.contains(other.getKey())).count();
+    long rank =
+        reachableClasses.entrySet().stream()
+            .filter(
+                other -> other.getValue().contains(model) && !reachable.contains(other.getKey()))
+            .count();
     return (rank + 1) * RANK_GAP;
   }
 
-  private static Set<ClassModel> findReachableClasses(ClassModel start, Collection<ClassModel> classes) {
+  private static Set<ClassModel> findReachableClasses(
+      ClassModel start, Collection<ClassModel> classes) {
     Set<ClassModel> reachable = new HashSet<>();
     ArrayDeque<ClassModel> unvisited = new ArrayDeque<>(List.of(start));
     while (!unvisited.isEmpty()) {
@@ -49,6 +54,8 @@ final class ClassLevels {
   }
 
   private static boolean canHold(ClassModel owner, ClassModel member) {
-    return owner.getFields().stream().flatMap(field -> field.getMemberClasses().stream()).anyMatch(type -> type.isAssignableFrom(member.getType()));
+    return owner.getFields().stream()
+        .flatMap(field -> field.getMemberClasses().stream())
+        .anyMatch(type -> type.isAssignableFrom(member.getType()));
   }
 }

@@ -1,18 +1,17 @@
 package dev.tenure.core.execution;
-import dev.tenure.core.schema.FieldKind;
 
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
+import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 import dev.tenure.core.schema.ClassModel;
+import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 
 /** A context class, with what runs need beyond its {@link ClassModel}. Thread-safe. */
 final class ContextClass {
@@ -22,8 +21,8 @@ final class ContextClass {
   final boolean mayHaveMembers;
 
   /**
-   * Everything but the units that are known to hold no context, so that references in a field that a
-   * deployment removed are still found.
+   * Everything but the units that are known to hold no context, so that references in a field that
+   * a deployment removed are still found.
    */
   final List<KeyRange> memberRanges;
 

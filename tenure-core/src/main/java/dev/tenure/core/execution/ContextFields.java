@@ -1,10 +1,10 @@
 package dev.tenure.core.execution;
-import dev.tenure.core.schema.FieldKind;
 
 import dev.tenure.OwnershipException;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
@@ -30,7 +30,9 @@ final class ContextFields {
   private final ContextClass contextClass;
   private final boolean isViewAtomic;
 
-  /** By field index: the value, {@link Counter} or {@link CollectionField}, unless unread or null. */
+  /**
+   * By field index: the value, {@link Counter} or {@link CollectionField}, unless unread or null.
+   */
   private final @Nullable Object[] slots;
 
   /**
@@ -39,7 +41,8 @@ final class ContextFields {
    * @param isViewAtomic whether the view cannot change during the run. Only then is a final field
    *     certain to belong to the incarnation in the header, and read without a claim
    */
-  ContextFields(CollectionHost host, ContextUnits units, ContextClass contextClass, boolean isViewAtomic) {
+  ContextFields(
+      CollectionHost host, ContextUnits units, ContextClass contextClass, boolean isViewAtomic) {
     this.host = host;
     this.units = units;
     this.contextClass = contextClass;
@@ -53,8 +56,10 @@ final class ContextFields {
     }
     Object value = slots[field.getIndex()];
     if (value == null) {
-      boolean isConstant = isViewAtomic && field.isFinal() && field.getKind() != FieldKind.MUTABLE_VALUE;
-      byte[] stored = isConstant ? units.readConstant(field.getUnitKey()) : units.readUnit(field.getUnitKey());
+      boolean isConstant =
+          isViewAtomic && field.isFinal() && field.getKind() != FieldKind.MUTABLE_VALUE;
+      byte[] stored =
+          isConstant ? units.readConstant(field.getUnitKey()) : units.readUnit(field.getUnitKey());
       value = field.getCodec().decode(stored, host);
       slots[field.getIndex()] = value;
     }
@@ -121,7 +126,8 @@ final class ContextFields {
     }
     List<ContextKey> added = new ArrayList<>();
     List<ContextKey> removed = new ArrayList<>();
-    deltas.forEach((member, delta) -> (delta > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(delta), member)));
+    deltas.forEach((member, delta) ->
+        (delta > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(delta), member)));
     removed.forEach(units::prefetchContext);
     for (int index = 0; index < added.size(); index++) {
       try {

@@ -1,11 +1,12 @@
 package dev.tenure.core.execution;
-import dev.tenure.core.schema.FieldKind;
 
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.execution.OwnershipCheck.Status;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
@@ -14,8 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.core.execution.OwnershipCheck.Status;
 
 /**
  * One context in one run: the state behind the object that application code sees. Nothing is read
@@ -46,7 +45,8 @@ final class ContextInstance implements ContextState, CollectionHost {
   }
 
   /** Creates the instance of a context that application code is constructing as {@code object}. */
-  ContextInstance(ContextTable table, ContextClass contextClass, ContextUnits units, Object object) {
+  ContextInstance(
+      ContextTable table, ContextClass contextClass, ContextUnits units, Object object) {
     this.table = table;
     this.contextClass = contextClass;
     this.units = units;
@@ -57,13 +57,16 @@ final class ContextInstance implements ContextState, CollectionHost {
   }
 
   static ContextInstance of(Object context) {
-    if (context instanceof ContextObject object && object.tenure$getState() instanceof ContextInstance instance) {
+    if (context instanceof ContextObject object
+        && object.tenure$getState() instanceof ContextInstance instance) {
       return instance;
     }
     throw new IllegalArgumentException(context.getClass().getName() + " is not a @Context class");
   }
 
-  ContextKey getKey() { return key != null ? key : Objects.requireNonNull(units).getKey(); }
+  ContextKey getKey() {
+    return key != null ? key : Objects.requireNonNull(units).getKey();
+  }
 
   Object getObject() {
     if (object == null) {
@@ -72,12 +75,18 @@ final class ContextInstance implements ContextState, CollectionHost {
     return object;
   }
 
-  boolean isDeleted() { return isDeleted; }
+  boolean isDeleted() {
+    return isDeleted;
+  }
 
-  boolean hasLoadedFields() { return fields != null; }
+  boolean hasLoadedFields() {
+    return fields != null;
+  }
 
   /** Returns, once the code has ended, whether it deleted the context or its constructor threw. */
-  boolean isDiscarded() { return isDeleted || isUnderConstruction; }
+  boolean isDiscarded() {
+    return isDeleted || isUnderConstruction;
+  }
 
   void markDeleted() {
     checkUse();
@@ -133,16 +142,24 @@ final class ContextInstance implements ContextState, CollectionHost {
   }
 
   @Override
-  public Counter getCounter(int fieldIndex) { return getFields().getCounter(contextClass.fields[fieldIndex]); }
+  public Counter getCounter(int fieldIndex) {
+    return getFields().getCounter(contextClass.fields[fieldIndex]);
+  }
 
   @Override
-  public void enterMethod(String methodName) { table.getCallChain().enterMethod(methodName); }
+  public void enterMethod(String methodName) {
+    table.getCallChain().enterMethod(methodName);
+  }
 
   @Override
-  public void exitMethod() { table.getCallChain().exitMethod(); }
+  public void exitMethod() {
+    table.getCallChain().exitMethod();
+  }
 
   @Override
-  public void finishConstruction() { isUnderConstruction = false; }
+  public void finishConstruction() {
+    isUnderConstruction = false;
+  }
 
   @Override
   public Object resolveContext(ContextKey memberKey, Class<?> declaredType) {
@@ -152,7 +169,9 @@ final class ContextInstance implements ContextState, CollectionHost {
   }
 
   @Override
-  public ContextKey getContextKey(Object context) { return of(context).getKey(); }
+  public ContextKey getContextKey(Object context) {
+    return of(context).getKey();
+  }
 
   @Override
   public void addMember(ContextKey memberKey) {
@@ -176,17 +195,27 @@ final class ContextInstance implements ContextState, CollectionHost {
   }
 
   @Override
-  public void countSteps(int stepCount) { table.getTransaction().countSteps(stepCount); }
+  public void countSteps(int stepCount) {
+    table.getTransaction().countSteps(stepCount);
+  }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // A run has one instance per context.
-  public boolean equals(@Nullable Object other) { return this == other; }
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
 
   @Override
-  public int hashCode() { return getKey().hashCode(); }
+  public int hashCode() {
+    return getKey().hashCode();
+  }
 
   @Override
-  public String toString() { return contextClass.model.getType().getSimpleName() + "/" + (key == null ? "(no id yet)" : key.getId()); }
+  public String toString() {
+    return contextClass.model.getType().getSimpleName()
+        + "/"
+        + (key == null ? "(no id yet)" : key.getId());
+  }
 
   private ContextFields getFields() {
     if (fields == null) {

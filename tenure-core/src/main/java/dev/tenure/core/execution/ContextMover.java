@@ -14,12 +14,14 @@ import java.util.Set;
 /**
  * Moves contexts to another shard within one run.
  *
- * <p>A move deletes every unit at the source, writes it at the destination and updates the directory,
- * all in one footprint. Every other event that uses the context claims the header at the source, so it
- * commits before the move or plans again after it.
+ * <p>A move deletes every unit at the source, writes it at the destination and updates the
+ * directory, all in one footprint. Every other event that uses the context claims the header at the
+ * source, so it commits before the move or plans again after it.
  */
 final class ContextMover {
-  /** A move takes no further members once it has this many units or bytes, so that it stays short. */
+  /**
+   * A move takes no further members once it has this many units or bytes, so that it stays short.
+   */
   private static final int SUBTREE_UNIT_BUDGET = 20_000;
 
   private static final int SUBTREE_BYTE_BUDGET = 4 << 20;
@@ -34,7 +36,11 @@ final class ContextMover {
   ContextMover(Transaction transaction, OwnershipGraph graph, int destination) {
     int shardCount = transaction.getView().getShardCount();
     if (destination < 0 || destination >= shardCount) {
-      throw new IllegalArgumentException("the destination shard must be from 0 to " + (shardCount - 1) + ", but is " + destination);
+      throw new IllegalArgumentException(
+          "the destination shard must be from 0 to "
+              + (shardCount - 1)
+              + ", but is "
+              + destination);
     }
     this.transaction = transaction;
     this.graph = graph;
@@ -42,8 +48,8 @@ final class ContextMover {
   }
 
   /**
-   * Moves {@code roots} and, breadth first, at most {@code maxDescendants} contexts beneath them that
-   * live with their only owner.
+   * Moves {@code roots} and, breadth first, at most {@code maxDescendants} contexts beneath them
+   * that live with their only owner.
    *
    * @return how many contexts moved
    */
@@ -57,7 +63,9 @@ final class ContextMover {
     }
     int rootCount = queue.size();
     int movedCount = 0;
-    while (movedCount < queue.size() && (movedCount < rootCount || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET))) {
+    while (movedCount < queue.size()
+        && (movedCount < rootCount
+            || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET))) {
       ContextUnits source = queue.get(movedCount++);
       enqueueMembers(source, queue, (long) rootCount + maxDescendants);
       moveContext(source);
@@ -69,26 +77,36 @@ final class ContextMover {
     if (queue.size() >= maxQueueSize) {
       return;
     }
-    graph.readMemberPage(owner, UnitKeys.MIN, SUBTREE_UNIT_BUDGET, key -> {
-      if (queue.size() < maxQueueSize && visited.add(key)) {
-        ContextUnits member = transaction.openContext(key);
-        // The choice of members affects no result, so it needs no guard.
-        if (member.isResident() && member.getShard() == owner.getShard() && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2).size() == 1) {
-          queue.add(member);
-        }
-      }
-    });
+    graph.readMemberPage(
+        owner,
+        UnitKeys.MIN,
+        SUBTREE_UNIT_BUDGET,
+        key -> {
+          if (queue.size() < maxQueueSize && visited.add(key)) {
+            ContextUnits member = transaction.openContext(key);
+            // The choice of members affects no result, so it needs no guard.
+            if (member.isResident()
+                && member.getShard() == owner.getShard()
+                && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2).size()
+                    == 1) {
+              queue.add(member);
+            }
+          }
+        });
   }
 
   private void moveContext(ContextUnits source) {
     ContextUnits copy = transaction.openAtOtherShard(source, destination);
     copy.writeHeader(source.peekHeader());
-    source.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, unit -> {
-      copy.writeUnit(unit.key(), unit.value());
-      source.deleteUnit(unit.key());
-      unitCount++;
-      byteCount += unit.key().length + unit.value().length;
-    });
+    source.forEachUnit(
+        UnitKeys.DOMINANCE,
+        UnitKeys.END,
+        unit -> {
+          copy.writeUnit(unit.key(), unit.value());
+          source.deleteUnit(unit.key());
+          unitCount++;
+          byteCount += unit.key().length + unit.value().length;
+        });
     int hashShard = source.getKey().getHashShard(transaction.getView().getShardCount());
     Header forward = new Header.Forward(destination);
     source.writeHeader(source.getShard() == hashShard ? forward : null);

@@ -32,7 +32,12 @@ final class ContextTable implements ContextResolver {
   private @Nullable OwnershipGraph graph;
   private @Nullable ContextInstance target;
 
-  ContextTable(ApplicationCatalog catalog, Transaction transaction, RunScope scope, EventInput input, boolean isStrict) {
+  ContextTable(
+      ApplicationCatalog catalog,
+      Transaction transaction,
+      RunScope scope,
+      EventInput input,
+      boolean isStrict) {
     this.catalog = catalog;
     this.transaction = transaction;
     this.input = input;
@@ -40,16 +45,26 @@ final class ContextTable implements ContextResolver {
     this.ownershipCheck = new OwnershipCheck(this, isStrict);
   }
 
-  Transaction getTransaction() { return transaction; }
+  Transaction getTransaction() {
+    return transaction;
+  }
 
-  CallChain getCallChain() { return callChain; }
+  CallChain getCallChain() {
+    return callChain;
+  }
 
-  OwnershipCheck getOwnershipCheck() { return ownershipCheck; }
+  OwnershipCheck getOwnershipCheck() {
+    return ownershipCheck;
+  }
 
-  boolean isViewAtomic() { return input.isOnEventLoop(); }
+  boolean isViewAtomic() {
+    return input.isOnEventLoop();
+  }
 
   /** Returns the instances that have a key, in the order of their creation. */
-  List<ContextInstance> getInstances() { return instances; }
+  List<ContextInstance> getInstances() {
+    return instances;
+  }
 
   /** Makes the context {@code key} the event's target. */
   void enterTarget(ContextKey key) {
@@ -57,17 +72,27 @@ final class ContextTable implements ContextResolver {
     target.status = OwnershipCheck.Status.OWNED;
   }
 
-  String describeTarget() { return String.valueOf(target); }
+  String describeTarget() {
+    return String.valueOf(target);
+  }
 
-  @Nullable ContextInstance findInstance(ContextKey key) { return instancesByKey.get(key); }
+  @Nullable ContextInstance findInstance(ContextKey key) {
+    return instancesByKey.get(key);
+  }
 
-  /** Returns the instance for {@code key}. It reads the header only if the concrete class needs it. */
+  /**
+   * Returns the instance for {@code key}. It reads the header only if the concrete class needs it.
+   */
   ContextInstance getInstance(ContextKey key) {
     ContextInstance instance = instancesByKey.get(key);
     if (instance == null) {
       ContextClass contextClass = catalog.getContextClass(key.getClassId());
       if (contextClass.model.hasSubclasses()) {
-        instance = new ContextInstance(this, catalog.getContextClass(openExistingContext(key).peekHeader().classId()), key);
+        instance =
+            new ContextInstance(
+                this,
+                catalog.getContextClass(openExistingContext(key).peekHeader().classId()),
+                key);
         // The run now depends on the header, which an instance claims once it has its units.
         instance.getUnits();
       } else {
@@ -100,10 +125,14 @@ final class ContextTable implements ContextResolver {
   }
 
   ContextState beginConstruction(ContextObject object) {
-    ContextClass contextClass = catalog.getContextClass(catalog.getSchema().getClassModel(object.getClass()).getId());
+    ContextClass contextClass =
+        catalog.getContextClass(catalog.getSchema().getClassModel(object.getClass()).getId());
     // An event creates a key at most once, so its seed tells two incarnations of one key apart.
-    Header.Resident header = new Header.Resident(contextClass.model.getId(), contextClass.initialLevel, input.randomSeed());
-    ContextInstance instance = new ContextInstance(this, contextClass, transaction.createContext(header), object);
+    Header.Resident header =
+        new Header.Resident(
+            contextClass.model.getId(), contextClass.initialLevel, input.randomSeed());
+    ContextInstance instance =
+        new ContextInstance(this, contextClass, transaction.createContext(header), object);
     if (target == null) {
       target = instance;
     }
@@ -111,15 +140,26 @@ final class ContextTable implements ContextResolver {
   }
 
   /** Takes {@code id} for a context under construction, and returns its key. */
-  ContextKey registerNewContext(ContextInstance instance, ContextClass contextClass, @Nullable String id) {
+  ContextKey registerNewContext(
+      ContextInstance instance, ContextClass contextClass, @Nullable String id) {
     if (id == null || id.length() > MAX_ID_LENGTH) {
-      throw new IllegalArgumentException("the @Id of a " + contextClass.model.getType().getSimpleName() + " must be a string of at most " + MAX_ID_LENGTH + " characters, but " + (id == null ? "is null" : "has " + id.length()));
+      throw new IllegalArgumentException(
+          "the @Id of a "
+              + contextClass.model.getType().getSimpleName()
+              + " must be a string of at most "
+              + MAX_ID_LENGTH
+              + " characters, but "
+              + (id == null ? "is null" : "has " + id.length()));
     }
     ContextKey key = new ContextKey(contextClass.model.getRootId(), id);
     if (!transaction.bindKey(instance.getUnits(), key)) {
       ContextInstance existing = instancesByKey.get(key);
       boolean isDeleted = existing != null && existing.isDeleted();
-      throw new DuplicateContextException(catalog.describeContext(key) + (isDeleted ? " exists until this event commits; reuse its id in a later event" : " already exists"));
+      throw new DuplicateContextException(
+          catalog.describeContext(key)
+              + (isDeleted
+                  ? " exists until this event commits; reuse its id in a later event"
+                  : " already exists"));
     }
     registerInstance(key, instance);
     return key;
@@ -160,7 +200,9 @@ final class ContextTable implements ContextResolver {
   }
 
   @Override
-  public ContextKey getContextKey(Object context) { return ContextInstance.of(context).getKey(); }
+  public ContextKey getContextKey(Object context) {
+    return ContextInstance.of(context).getKey();
+  }
 
   private void registerInstance(ContextKey key, ContextInstance instance) {
     instancesByKey.put(key, instance);

@@ -14,13 +14,31 @@ import java.util.HexFormat;
  * @param reason the exception or the limit
  * @param invocation the encoded {@link dev.tenure.core.schema.Invocation}
  */
-public record DeadLetter(String id, Instant failureTime, String target, String method, String reason, byte[] invocation) {
+public record DeadLetter(
+    String id,
+    Instant failureTime,
+    String target,
+    String method,
+    String reason,
+    byte[] invocation) {
   public static DeadLetter decode(Unit unit) {
     ByteReader reader = new ByteReader(unit.value());
-    return new DeadLetter(HexFormat.of().formatHex(unit.key()), Instant.ofEpochMilli(reader.readLong()), reader.readString(), reader.readString(), reader.readString(), reader.readBytes());
+    return new DeadLetter(
+        HexFormat.of().formatHex(unit.key()),
+        Instant.ofEpochMilli(reader.readLong()),
+        reader.readString(),
+        reader.readString(),
+        reader.readString(),
+        reader.readBytes());
   }
 
   byte[] encode() {
-    return new ByteWriter().writeLong(failureTime.toEpochMilli()).writeString(target).writeString(method).writeString(reason).writeBytes(invocation).toByteArray();
+    return new ByteWriter()
+        .writeLong(failureTime.toEpochMilli())
+        .writeString(target)
+        .writeString(method)
+        .writeString(reason)
+        .writeBytes(invocation)
+        .toByteArray();
   }
 }

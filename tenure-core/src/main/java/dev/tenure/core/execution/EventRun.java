@@ -14,11 +14,9 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
-import dev.tenure.core.unit.ContextKey;
+import dev.tenure.spi.CurrentEvent;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.spi.CurrentEvent;
 
 /**
  * One run of one event, from the payload to the {@link RunResult}.
@@ -42,7 +40,12 @@ final class EventRun implements RunHandler {
   private String rejectionReason = "";
 
   /** Opens the run's scope on this thread. {@link #executeEvent} closes it. */
-  EventRun(ApplicationCatalog catalog, CounterProfiles counterProfiles, EventInput input, StateView view, boolean isStrict) {
+  EventRun(
+      ApplicationCatalog catalog,
+      CounterProfiles counterProfiles,
+      EventInput input,
+      StateView view,
+      boolean isStrict) {
     this.catalog = catalog;
     this.input = input;
     this.scope = RunScope.open(this, input.stepBudget(), input.isOnEventLoop());
@@ -51,7 +54,9 @@ final class EventRun implements RunHandler {
     this.outbox = new Outbox(transaction, input);
   }
 
-  /** Returns the result, or null if the event has to run again with a strict {@link OwnershipCheck}. */
+  /**
+   * Returns the result, or null if the event has to run again with a strict {@link OwnershipCheck}.
+   */
   @Nullable RunResult executeEvent() {
     try (scope) {
       CurrentEvent.bindRuntime(new EventServices(table, outbox, input));
@@ -61,7 +66,10 @@ final class EventRun implements RunHandler {
       }
     } catch (Throwable thrown) {
       scope.noteThrown(thrown);
-      var _ = scope.abort(AbortReason.LIMIT_EXCEEDED, "encoding the event's exception threw " + thrown.getClass().getName());
+      var _ =
+          scope.abort(
+              AbortReason.LIMIT_EXCEEDED,
+              "encoding the event's exception threw " + thrown.getClass().getName());
     } finally {
       CurrentEvent.unbindRuntime();
     }
@@ -69,19 +77,32 @@ final class EventRun implements RunHandler {
   }
 
   @Override
-  public ContextState beginConstruction(ContextObject object) { return table.beginConstruction(object); }
+  public ContextState beginConstruction(ContextObject object) {
+    return table.beginConstruction(object);
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return transaction.getView().isAbandoned();
+  }
 
   private void runCode() {
     try {
       byte[] payload = isFollowUp() ? outbox.takeFollowUp() : input.payload();
       if (payload != null) {
         invocation = Invocation.decode(payload);
-        result = invocation.kind() == Invocation.Kind.SYSTEM_EVENT ? runSystemEvent(invocation) : runApplicationEvent(invocation);
+        result =
+            invocation.kind() == Invocation.Kind.SYSTEM_EVENT
+                ? runSystemEvent(invocation)
+                : runApplicationEvent(invocation);
       }
     } catch (Throwable thrown) {
       scope.noteThrown(thrown);
       if (scope.getAbortReason() == null) {
-        rejectEvent(thrown instanceof MalformedDataException ? new IllegalArgumentException("malformed data: " + thrown.getMessage()) : thrown);
+        rejectEvent(
+            thrown instanceof MalformedDataException
+                ? new IllegalArgumentException("malformed data: " + thrown.getMessage())
+                : thrown);
       }
     }
   }
@@ -106,7 +127,11 @@ final class EventRun implements RunHandler {
     // The target and every context among the arguments must exist.
     table.getInstances().forEach(ContextInstance::getUnits);
     Object returned = method.invoke(target, arguments);
-    byte[] encoded = method.encodeResult(method.isConstructor() ? Tenure.getRef(Objects.requireNonNull(returned)) : returned, table);
+    if (method.isConstructor()) {
+      ContextInstance.of(Objects.requireNonNull(returned)).finishConstruction();
+      returned = Tenure.getRef(returned);
+    }
+    byte[] encoded = method.encodeResult(returned, table);
     table.flushMutableValues();
     if (table.hasGraphChanges()) {
       new GraphCompletion(catalog, table).completeChanges(outbox);
@@ -118,7 +143,14 @@ final class EventRun implements RunHandler {
     MethodModel method = catalog.getSchema().findMethod(event.methodId());
     boolean isCreation = event.kind() != Invocation.Kind.CALL;
     if (method == null || method.isConstructor() != isCreation) {
-      throw new IllegalArgumentException("the deployed application has no public " + (isCreation ? "constructor" : "method") + " with id " + Integer.toHexString(event.methodId()) + " for " + catalog.describeContext(event.target()) + "; the caller may use another version of the class");
+      throw new IllegalArgumentException(
+          "the deployed application has no public "
+              + (isCreation ? "constructor" : "method")
+              + " with id "
+              + Integer.toHexString(event.methodId())
+              + " for "
+              + catalog.describeContext(event.target())
+              + "; the caller may use another version of the class");
     }
     return method;
   }
@@ -137,32 +169,31 @@ final class EventRun implements RunHandler {
     if (abortReason == AbortReason.NEEDS_WORKER) {
       return RunResult.Incomplete.NEEDS_WORKER;
     } else if (abortReason == AbortReason.CACHE_MISS) {
-      prefetchContexts();
+      Prefetcher.prefetchUnusedContexts(table, invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }
     table.getInstances().forEach(ContextInstance::claimExistence);
     if (isFollowUp() && (isRejected || abortReason != null)) {
       return planDeadLetter(abortReason != null ? scope.getAbortMessage() : rejectionReason);
     } else if (abortReason != null) {
-      return new RunResult.LimitExceeded(transaction.buildFootprint(false), scope.getAbortMessage());
+      return new RunResult.LimitExceeded(
+          transaction.buildFootprint(false), scope.getAbortMessage());
     }
     return new RunResult.Planned(transaction.buildFootprint(!isRejected), isRejected, result);
   }
 
-  private void prefetchContexts() {
-    if (invocation != null && invocation.kind() != Invocation.Kind.SYSTEM_EVENT) {
-      transaction.prefetchContext(invocation.target());
-      //ARGS
-    }
-    Prefetcher.prefetchUnusedContexts(table);
-  }
-
   private RunResult planDeadLetter(String reason) {
     transaction.discardWrites();
-    MethodModel method = invocation == null ? null : catalog.getSchema().findMethod(invocation.methodId());
-    outbox.storeDeadLetter(invocation == null ? "" : catalog.describeContext(invocation.target()), method == null ? "(unknown)" : method.toString(), reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+    MethodModel method =
+        invocation == null ? null : catalog.getSchema().findMethod(invocation.methodId());
+    outbox.storeDeadLetter(
+        invocation == null ? "" : catalog.describeContext(invocation.target()),
+        method == null ? "(unknown)" : method.toString(),
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
     return new RunResult.Planned(transaction.buildFootprint(true), false, new byte[0]);
   }
 
-  private boolean isFollowUp() { return input.origin() == EventInput.Origin.FOLLOW_UP; }
+  private boolean isFollowUp() {
+    return input.origin() == EventInput.Origin.FOLLOW_UP;
+  }
 }

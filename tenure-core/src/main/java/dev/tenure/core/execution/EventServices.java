@@ -7,14 +7,13 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodReferences;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.spi.EventRuntime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-
-import dev.tenure.spi.EventRuntime;
 
 /** Implements the static methods of {@link dev.tenure.Tenure} for one run. */
 final class EventServices implements EventRuntime {
@@ -31,17 +30,25 @@ final class EventServices implements EventRuntime {
 
   @Override
   @SuppressWarnings("unchecked") // A Ref<T> names a context of T's hierarchy.
-  public <T> Optional<T> findContext(Ref<T> ref) { return Optional.ofNullable((T) table.findContext(StoredNames.getContextKey(ref))); }
+  public <T> Optional<T> findContext(Ref<T> ref) {
+    return Optional.ofNullable((T) table.findContext(StoredNames.getContextKey(ref)));
+  }
 
   @Override
   @SuppressWarnings("unchecked") // The class of a T extends T.
-  public <T> Ref<T> getRef(T context) { return Ref.of((Class<? extends T>) context.getClass(), table.getContextKey(context).getId()); }
+  public <T> Ref<T> getRef(T context) {
+    return Ref.of((Class<? extends T>) context.getClass(), table.getContextKey(context).getId());
+  }
 
   @Override
-  public void deleteContext(Object context) { ContextInstance.of(context).markDeleted(); }
+  public void deleteContext(Object context) {
+    ContextInstance.of(context).markDeleted();
+  }
 
   @Override
-  public Instant getTime() { return Instant.ofEpochMilli(input.timeMs()); }
+  public Instant getTime() {
+    return Instant.ofEpochMilli(input.timeMs());
+  }
 
   @Override
   public RandomGenerator getRandom() {
@@ -52,10 +59,14 @@ final class EventServices implements EventRuntime {
   }
 
   @Override
-  public Timer scheduleEvent(Duration delay, Ref<?> target, MethodReference method, Object[] arguments) {
-    return outbox.scheduleEvent(delay, Invocation.ofCall(target, MethodReferences.resolve(method), arguments, table));
+  public Timer scheduleEvent(
+      Duration delay, Ref<?> target, MethodReference method, Object[] arguments) {
+    return outbox.scheduleEvent(
+        delay, Invocation.ofCall(target, MethodReferences.resolve(method), arguments, table));
   }
 
   @Override
-  public boolean cancelTimer(Timer timer) { return outbox.cancelTimer(timer); }
+  public boolean cancelTimer(Timer timer) {
+    return outbox.cancelTimer(timer);
+  }
 }

@@ -34,19 +34,26 @@ final class GraphCompletion {
   void completeChanges(Outbox outbox) {
     transaction.forEachBatchingMisses(deleted, this::releaseMembers);
     deleted.forEach(this::requireNoOwner);
-    SystemEvents.sendDominatorTasks(new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
+    SystemEvents.sendDominatorTasks(
+        new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
     transaction.forEachBatchingMisses(deleted, GraphCompletion::deleteUnits);
     if (transaction.getView().isPlacedByOwnership()) {
       placeNewContexts();
     }
   }
 
-  private void releaseMembers(ContextUnits owner) { graph.readMembers(owner).forEach(member -> graph.removeReference(owner, member)); }
+  private void releaseMembers(ContextUnits owner) {
+    graph.readMembers(owner).forEach(member -> graph.removeReference(owner, member));
+  }
 
   private void requireNoOwner(ContextUnits context) {
     List<ContextKey> owners = graph.readOwners(context, 1);
     if (!owners.isEmpty()) {
-      throw new OwnershipException(catalog.describeContext(context.getKey()) + " cannot be deleted while " + catalog.describeContext(owners.getFirst()) + " holds it. Remove it from all its owners, in this event or an earlier one.");
+      throw new OwnershipException(
+          catalog.describeContext(context.getKey())
+              + " cannot be deleted while "
+              + catalog.describeContext(owners.getFirst())
+              + " holds it. Remove it from all its owners, in this event or an earlier one.");
     }
   }
 

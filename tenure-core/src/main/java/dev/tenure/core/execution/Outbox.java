@@ -1,6 +1,4 @@
 package dev.tenure.core.execution;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 
 import dev.tenure.Timer;
 import dev.tenure.core.codec.ByteWriter;
@@ -14,23 +12,25 @@ import dev.tenure.core.unit.Unit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run's access to pending follow-up events.
  *
- * <p>A follow-up is a unit of {@link SystemContexts#OUTBOX} on the shard that coordinated its sender,
- * so it commits or rolls back with the sender. Its key is the due time, the time of sending, the
- * sender's seed and a sequence number, and its value is an {@link Invocation}. Its own run and a
- * cancellation both delete the unit under a guard, so exactly one of them commits.
+ * <p>A follow-up is a unit of {@link SystemContexts#OUTBOX} on the shard that coordinated its
+ * sender, so it commits or rolls back with the sender. Its key is the due time, the time of
+ * sending, the sender's seed and a sequence number, and its value is an {@link Invocation}. Its own
+ * run and a cancellation both delete the unit under a guard, so exactly one of them commits.
  */
 final class Outbox {
   static final Duration MAX_DELAY = Duration.ofDays(365_000);
 
   /** The shard and the key of the outbox unit. */
-private static final Pattern TIMER_ID = Pattern.compile("([0-9]{1,9})-([0-7][0-9a-f]{55})");
+  private static final Pattern TIMER_ID = Pattern.compile("([0-9]{1,9})-([0-7][0-9a-f]{55})");
 
-private final Transaction transaction;
+  private final Transaction transaction;
   private final EventInput input;
   private int sentCount;
 
@@ -41,7 +41,8 @@ private final Transaction transaction;
 
   Timer scheduleEvent(Duration delay, Invocation invocation) {
     if (delay.isNegative() || delay.compareTo(MAX_DELAY) > 0) {
-      throw new IllegalArgumentException("delay must be from 0 to " + MAX_DELAY.toDays() + " days, but is " + delay);
+      throw new IllegalArgumentException(
+          "delay must be from 0 to " + MAX_DELAY.toDays() + " days, but is " + delay);
     }
     Instant dueTime = Instant.ofEpochMilli(input.timeMs()).plus(delay);
     // An event with no delay is due at time 0, so that no jump of a clock postpones it.
@@ -49,7 +50,13 @@ private final Transaction transaction;
     ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
     byte[] key;
     do {
-      key = new ByteWriter(32).writeLong(dueMs).writeLong(input.timeMs()).writeLong(input.randomSeed()).writeInt(sentCount++).toByteArray();
+      key =
+          new ByteWriter(32)
+              .writeLong(dueMs)
+              .writeLong(input.timeMs())
+              .writeLong(input.randomSeed())
+              .writeInt(sentCount++)
+              .toByteArray();
     } while (outbox.isUnitPresent(key));
     outbox.writeUnit(key, invocation.encode());
     return new Timer(dueTime, outbox.getShard() + "-" + HexFormat.of().formatHex(key));
@@ -58,9 +65,11 @@ private final Transaction transaction;
   boolean cancelTimer(Timer timer) {
     Matcher id = TIMER_ID.matcher(timer.id());
     if (!id.matches() || Integer.parseInt(id.group(1)) >= transaction.getView().getShardCount()) {
-      throw new IllegalArgumentException("timer id '" + timer.id() + "' was not assigned by this cluster");
+      throw new IllegalArgumentException(
+          "timer id '" + timer.id() + "' was not assigned by this cluster");
     }
-    ContextUnits outbox = transaction.openSystemContext(Integer.parseInt(id.group(1)), SystemContexts.OUTBOX);
+    ContextUnits outbox =
+        transaction.openSystemContext(Integer.parseInt(id.group(1)), SystemContexts.OUTBOX);
     byte[] key = HexFormat.of().parseHex(id.group(2));
     boolean isPending = outbox.isUnitPresentOrAssume(key, true);
     if (isPending) {
@@ -69,7 +78,10 @@ private final Transaction transaction;
     return isPending;
   }
 
-  /** Removes the follow-up that this run executes, and returns its invocation, or null if it is gone. */
+  /**
+   * Removes the follow-up that this run executes, and returns its invocation, or null if it is
+   * gone.
+   */
   byte @Nullable [] takeFollowUp() {
     ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
     byte[] invocation = outbox.readUnit(input.payload());
@@ -81,7 +93,14 @@ private final Transaction transaction;
   void storeDeadLetter(String target, String method, String reason) {
     byte[] invocation = takeFollowUp();
     if (invocation != null) {
-      DeadLetter letter = new DeadLetter(HexFormat.of().formatHex(input.payload()), Instant.ofEpochMilli(input.timeMs()), target, method, reason, invocation);
+      DeadLetter letter =
+          new DeadLetter(
+              HexFormat.of().formatHex(input.payload()),
+              Instant.ofEpochMilli(input.timeMs()),
+              target,
+              method,
+              reason,
+              invocation);
       openLocalContext(SystemContexts.DEAD_LETTERS).writeUnit(input.payload(), letter.encode());
     }
   }
@@ -92,10 +111,13 @@ private final Transaction transaction;
     byte[] letter = letters.readUnit(key);
     letters.deleteUnit(key);
     if (letter != null && isRetried) {
-      scheduleEvent(Duration.ZERO, Invocation.decode(DeadLetter.decode(new Unit(key, letter)).invocation()));
+      scheduleEvent(
+          Duration.ZERO, Invocation.decode(DeadLetter.decode(new Unit(key, letter)).invocation()));
     }
     return letter != null;
   }
 
-  private ContextUnits openLocalContext(ContextKey context) { return transaction.openSystemContext(transaction.getView().getCoordinatorShard(), context); }
+  private ContextUnits openLocalContext(ContextKey context) {
+    return transaction.openSystemContext(transaction.getView().getCoordinatorShard(), context);
+  }
 }

@@ -18,7 +18,11 @@ import java.util.Objects;
  */
 final class OwnershipCheck {
   /** What a run knows about its right to use one context. */
-  enum Status { UNUSED, PENDING, OWNED }
+  enum Status {
+    UNUSED,
+    PENDING,
+    OWNED
+  }
 
   private final ContextTable table;
   private final boolean isStrict;
@@ -39,8 +43,15 @@ final class OwnershipCheck {
       // The run may have adopted the context or an ancestor by changing a mutable value.
       table.flushMutableValues();
       if (instance.status != Status.OWNED && !claimPath(instance)) {
-        throw new OwnershipException(instance + " is not owned, directly or indirectly, by the event's target " + table.describeTarget() + ". Call chain: " + table.getCallChain()
-            + ". Send the event to a context that owns both, or send " + instance + " a follow-up event with Tenure.sendEvent.");
+        throw new OwnershipException(
+            instance
+                + " is not owned, directly or indirectly, by the event's target "
+                + table.describeTarget()
+                + ". Call chain: "
+                + table.getCallChain()
+                + ". Send the event to a context that owns both, or send "
+                + instance
+                + " a follow-up event with Tenure.sendEvent.");
       }
     }
   }
@@ -57,15 +68,19 @@ final class OwnershipCheck {
   }
 
   /** Returns whether the run was aborted in order to be repeated in strict mode. */
-  boolean needsStrictRun() { return needsStrictRun; }
+  boolean needsStrictRun() {
+    return needsStrictRun;
+  }
 
   private boolean claimPath(ContextInstance instance) {
     // A pending ancestor will do, since it is validated in turn and the graph has no cycle.
-    OwnershipPaths.Anchor anchor = OwnershipPaths.claimPath(table.getTransaction(), instance.getUnits(), this::isUsed);
+    OwnershipPaths.Anchor anchor =
+        OwnershipPaths.claimPath(table.getTransaction(), instance.getUnits(), this::isUsed);
     if (anchor == null) {
       return false;
     }
-    Objects.requireNonNull(table.findInstance(anchor.context())).noteProvenIncarnation(anchor.incarnation());
+    Objects.requireNonNull(table.findInstance(anchor.context()))
+        .noteProvenIncarnation(anchor.incarnation());
     instance.status = Status.OWNED;
     return true;
   }

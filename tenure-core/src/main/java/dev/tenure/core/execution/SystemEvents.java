@@ -28,34 +28,53 @@ public final class SystemEvents {
   private SystemEvents() {}
 
   /**
-   * Returns the payload of an event that moves {@code contexts} to {@code shard}, with at most {@code
-   * maxDescendants} of the contexts beneath them that live with their only owner.
+   * Returns the payload of an event that moves {@code contexts} to {@code shard}, with at most
+   * {@code maxDescendants} of the contexts beneath them that live with their only owner.
    */
   public static byte[] encodeMove(List<ContextKey> contexts, int shard, int maxDescendants) {
-    ByteWriter arguments = new ByteWriter().writeInt(shard).writeInt(maxDescendants).writeList(contexts, ContextKey::writeTo);
+    ByteWriter arguments =
+        new ByteWriter()
+            .writeInt(shard)
+            .writeInt(maxDescendants)
+            .writeList(contexts, ContextKey::writeTo);
     return Invocation.ofSystemEvent(contexts.getFirst(), MOVE, arguments.toByteArray()).encode();
   }
 
   /** Returns how many contexts a move with {@code result} moved. */
-  public static int decodeMovedCount(byte[] result) { return new ByteReader(result).readVarInt(); }
-
-  /** Returns the payload of a read-only event whose result is the {@link Neighborhood} of {@code context}. */
-  public static byte[] encodeDescribe(ContextKey context) { return Invocation.ofSystemEvent(context, DESCRIBE, new byte[0]).encode(); }
+  public static int decodeMovedCount(byte[] result) {
+    return new ByteReader(result).readVarInt();
+  }
 
   /**
-   * Returns the payload of an event, for the shard that stores the {@link DeadLetter} {@code id}, that
-   * removes the letter and, if {@code isRetried}, sends its follow-up again.
+   * Returns the payload of a read-only event whose result is the {@link Neighborhood} of {@code
+   * context}.
+   */
+  public static byte[] encodeDescribe(ContextKey context) {
+    return Invocation.ofSystemEvent(context, DESCRIBE, new byte[0]).encode();
+  }
+
+  /**
+   * Returns the payload of an event, for the shard that stores the {@link DeadLetter} {@code id},
+   * that removes the letter and, if {@code isRetried}, sends its follow-up again.
    */
   public static byte[] encodeResolveDeadLetter(String id, boolean isRetried) {
-    ByteWriter arguments = new ByteWriter().writeBytes(HexFormat.of().parseHex(id)).writeBoolean(isRetried);
-    return Invocation.ofSystemEvent(SystemContexts.DEAD_LETTERS, RESOLVE_DEAD_LETTER, arguments.toByteArray()).encode();
+    ByteWriter arguments =
+        new ByteWriter().writeBytes(HexFormat.of().parseHex(id)).writeBoolean(isRetried);
+    return Invocation.ofSystemEvent(
+            SystemContexts.DEAD_LETTERS, RESOLVE_DEAD_LETTER, arguments.toByteArray())
+        .encode();
   }
 
   static void sendDominatorTasks(List<DominatorRefresh.Task> tasks, Outbox outbox) {
     for (int start = 0; start < tasks.size(); start += DominatorRefresh.MAX_TASKS_PER_EVENT) {
-      List<DominatorRefresh.Task> batch = tasks.subList(start, Math.min(tasks.size(), start + DominatorRefresh.MAX_TASKS_PER_EVENT));
-      byte[] arguments = new ByteWriter().writeList(batch, DominatorRefresh.Task::writeTo).toByteArray();
-      outbox.scheduleEvent(Duration.ZERO, Invocation.ofSystemEvent(batch.getFirst().context(), REFRESH_DOMINATORS, arguments));
+      List<DominatorRefresh.Task> batch =
+          tasks.subList(
+              start, Math.min(tasks.size(), start + DominatorRefresh.MAX_TASKS_PER_EVENT));
+      byte[] arguments =
+          new ByteWriter().writeList(batch, DominatorRefresh.Task::writeTo).toByteArray();
+      outbox.scheduleEvent(
+          Duration.ZERO,
+          Invocation.ofSystemEvent(batch.getFirst().context(), REFRESH_DOMINATORS, arguments));
     }
   }
 
@@ -65,27 +84,39 @@ public final class SystemEvents {
     OwnershipGraph graph = table.beginGraphChange();
     return switch (invocation.methodId()) {
       case MOVE -> moveContexts(arguments, table, graph);
-      case DESCRIBE -> Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
+      case DESCRIBE ->
+          Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
       case REFRESH_DOMINATORS -> {
-        sendDominatorTasks(new DominatorRefresh(graph).performTasks(arguments.readList(DominatorRefresh.Task::readFrom)), outbox);
+        sendDominatorTasks(
+            new DominatorRefresh(graph)
+                .performTasks(arguments.readList(DominatorRefresh.Task::readFrom)),
+            outbox);
         yield new byte[0];
       }
       case RESOLVE_DEAD_LETTER -> {
         byte[] key = arguments.readBytes();
         if (!outbox.resolveDeadLetter(key, arguments.readBoolean())) {
-          throw new IllegalArgumentException("this shard has no dead letter " + HexFormat.of().formatHex(key));
+          throw new IllegalArgumentException(
+              "this shard has no dead letter " + HexFormat.of().formatHex(key));
         }
         yield new byte[0];
       }
-      default -> throw new IllegalArgumentException("there is no system event with number " + invocation.methodId());
+      default ->
+          throw new IllegalArgumentException(
+              "there is no system event with number " + invocation.methodId());
     };
   }
 
-  private static byte[] moveContexts(ByteReader arguments, ContextTable table, OwnershipGraph graph) {
+  private static byte[] moveContexts(
+      ByteReader arguments, ContextTable table, OwnershipGraph graph) {
     ContextMover mover = new ContextMover(table.getTransaction(), graph, arguments.readInt());
     int maxDescendants = arguments.readInt();
     List<ContextUnits> roots = new ArrayList<>();
-    table.getTransaction().forEachBatchingMisses(arguments.readList(ContextKey::readFrom), key -> roots.add(table.openExistingContext(key)));
+    table
+        .getTransaction()
+        .forEachBatchingMisses(
+            arguments.readList(ContextKey::readFrom),
+            key -> roots.add(table.openExistingContext(key)));
     return new ByteWriter().writeVarInt(mover.moveContexts(roots, maxDescendants)).toByteArray();
   }
 }

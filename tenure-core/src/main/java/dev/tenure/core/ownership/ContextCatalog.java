@@ -14,6 +14,9 @@ public interface ContextCatalog {
   /** Returns whether the concrete class {@code classId} has a field that can hold a context. */
   boolean mayHaveMembers(int classId);
 
-  /** Returns ascending ranges that cover every unit of class {@code classId} that can hold a context. */
+  /**
+   * Returns ascending ranges that cover every unit of class {@code classId} that can hold a
+   * context.
+   */
   List<KeyRange> getMemberRanges(int classId);
 }

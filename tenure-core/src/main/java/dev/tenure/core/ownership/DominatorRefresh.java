@@ -14,9 +14,9 @@ import java.util.Set;
  * Brings {@link Dominators} up to date after ownership changes.
  *
  * <p>A change of a context's owners affects what it and its descendants open. The changing event
- * refreshes leaves and new contexts itself, and leaves any subtree to follow-up events, each of which
- * does a bounded amount of work. All their reads are guarded, so each context's last refresh follows
- * the last change above it.
+ * refreshes leaves and new contexts itself, and leaves any subtree to follow-up events, each of
+ * which does a bounded amount of work. All their reads are guarded, so each context's last refresh
+ * follows the last change above it.
  */
 public final class DominatorRefresh {
   /** The most tasks that one follow-up event performs. */
@@ -33,7 +33,9 @@ public final class DominatorRefresh {
    * descendants, and the context itself if {@code startKey} is empty.
    */
   public record Task(ContextKey context, byte[] startKey) {
-    public static Task readFrom(ByteReader reader) { return new Task(ContextKey.readFrom(reader), reader.readBytes()); }
+    public static Task readFrom(ByteReader reader) {
+      return new Task(ContextKey.readFrom(reader), reader.readBytes());
+    }
 
     public void writeTo(ByteWriter writer) {
       context.writeTo(writer);
@@ -54,17 +56,21 @@ public final class DominatorRefresh {
   public List<Task> refreshChangedMembers(Set<ContextUnits> deleted) {
     deleted.forEach(dominators::refreshContext);
     List<Task> tasks = new ArrayList<>();
-    graph.getTransaction().forEachBatchingMisses(graph.getChangedMembers(), member -> {
-      if (!member.isResident() || deleted.contains(member)) {
-        return;
-      }
-      // The members of a new context are all among the changed members.
-      if (member.isNew() || isLeafWithFewOwners(member)) {
-        dominators.refreshContext(member);
-      } else {
-        tasks.add(new Task(member.getKey(), UnitKeys.MIN));
-      }
-    });
+    graph
+        .getTransaction()
+        .forEachBatchingMisses(
+            graph.getChangedMembers(),
+            member -> {
+              if (!member.isResident() || deleted.contains(member)) {
+                return;
+              }
+              // The members of a new context are all among the changed members.
+              if (member.isNew() || isLeafWithFewOwners(member)) {
+                dominators.refreshContext(member);
+              } else {
+                tasks.add(new Task(member.getKey(), UnitKeys.MIN));
+              }
+            });
     return tasks;
   }
 
@@ -74,8 +80,11 @@ public final class DominatorRefresh {
     Set<ContextKey> queuedMembers = new HashSet<>();
     int doneCount = 0;
     while (doneCount < Math.min(queue.size(), MAX_TASKS_PER_EVENT)) {
-      List<Task> batch = List.copyOf(queue.subList(doneCount, Math.min(queue.size(), MAX_TASKS_PER_EVENT)));
-      graph.getTransaction().forEachBatchingMisses(batch, task -> performTask(task, queue, queuedMembers));
+      List<Task> batch =
+          List.copyOf(queue.subList(doneCount, Math.min(queue.size(), MAX_TASKS_PER_EVENT)));
+      graph
+          .getTransaction()
+          .forEachBatchingMisses(batch, task -> performTask(task, queue, queuedMembers));
       doneCount += batch.size();
     }
     return queue.subList(doneCount, queue.size());
@@ -87,11 +96,16 @@ public final class DominatorRefresh {
       return;
     }
     if (graph.getCatalog().mayHaveMembers(context.peekHeader().classId())) {
-      byte[] nextKey = graph.readMemberPage(context, task.startKey(), PAGE_UNITS, member -> {
-        if (queuedMembers.add(member)) {
-          queue.add(new Task(member, UnitKeys.MIN));
-        }
-      });
+      byte[] nextKey =
+          graph.readMemberPage(
+              context,
+              task.startKey(),
+              PAGE_UNITS,
+              member -> {
+                if (queuedMembers.add(member)) {
+                  queue.add(new Task(member, UnitKeys.MIN));
+                }
+              });
       if (nextKey != null) {
         queue.add(new Task(task.context(), nextKey));
       }
@@ -103,6 +117,10 @@ public final class DominatorRefresh {
 
   private boolean isLeafWithFewOwners(ContextUnits member) {
     return !graph.getCatalog().mayHaveMembers(member.peekHeader().classId())
-        && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, MAX_OWNERS_REFRESHED_INLINE).size() < MAX_OWNERS_REFRESHED_INLINE;
+        && member
+                .peekStoredUnits(
+                    UnitKeys.OWNERS, UnitKeys.ENTRIES, false, MAX_OWNERS_REFRESHED_INLINE)
+                .size()
+            < MAX_OWNERS_REFRESHED_INLINE;
   }
 }

@@ -22,19 +22,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maintains which contexts are <i>closed</i>: nothing beneath them has an owner outside them.
  *
- * <p>A context with several owners <i>opens</i> every context that is an ancestor-or-self of some of
- * those owners but not of all. It stores that set, and each context counts how many others open it, so
- * a context is closed exactly if its <i>open count</i> is zero. The count is an escrow counter, so
- * that ownership changes beneath one context do not conflict.
+ * <p>A context with several owners <i>opens</i> every context that is an ancestor-or-self of some
+ * of those owners but not of all. It stores that set, and each context counts how many others open
+ * it, so a context is closed exactly if its <i>open count</i> is zero. The count is an escrow
+ * counter, so that ownership changes beneath one context do not conflict.
  *
  * <p>An instance serves one run, after that run's last ownership change.
  */
 public final class Dominators {
   /** The key of a context's open count. */
   @SuppressWarnings("MutablePublicArray")
-  public static final byte[] OPEN_COUNT_KEY = UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {0});
+  public static final byte[] OPEN_COUNT_KEY =
+      UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {0});
 
-  private static final byte[] OPENED_SET_KEY = UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {1});
+  private static final byte[] OPENED_SET_KEY =
+      UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {1});
 
   private final OwnershipGraph graph;
   private final Map<ContextKey, List<ContextKey>> ownersByMember = new HashMap<>();
@@ -42,7 +44,9 @@ public final class Dominators {
 
   /** Has the incarnation, so that a context that reuses a deleted one's id is never decremented. */
   private record Ancestor(ContextKey context, long incarnation) {
-    static Ancestor readFrom(ByteReader reader) { return new Ancestor(ContextKey.readFrom(reader), reader.readLong()); }
+    static Ancestor readFrom(ByteReader reader) {
+      return new Ancestor(ContextKey.readFrom(reader), reader.readLong());
+    }
 
     void writeTo(ByteWriter writer) {
       context.writeTo(writer);
@@ -50,11 +54,13 @@ public final class Dominators {
     }
   }
 
-  Dominators(OwnershipGraph graph) { this.graph = graph; }
+  Dominators(OwnershipGraph graph) {
+    this.graph = graph;
+  }
 
   /**
-   * Returns {@code target} if it is closed, else its nearest closed ancestor, or null for the implicit
-   * root. Every upward path passes through every closed ancestor, so any one path will do.
+   * Returns {@code target} if it is closed, else its nearest closed ancestor, or null for the
+   * implicit root. Every upward path passes through every closed ancestor, so any one path will do.
    *
    * @throws CacheMissException if {@code view} does
    */
@@ -67,7 +73,8 @@ public final class Dominators {
       if (CounterCodec.decode(view.readUnit(shard, context, OPEN_COUNT_KEY)) == 0) {
         return context;
       }
-      List<Unit> edges = view.scanUnits(shard, context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 1);
+      List<Unit> edges =
+          view.scanUnits(shard, context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 1);
       if (edges.isEmpty()) {
         return null;
       }
@@ -76,11 +83,15 @@ public final class Dominators {
     return null;
   }
 
-  /** Recomputes the set that {@code member} opens, and adjusts the open counts by the difference. */
+  /**
+   * Recomputes the set that {@code member} opens, and adjusts the open counts by the difference.
+   */
   void refreshContext(ContextUnits member) {
     Set<Ancestor> opened = computeOpenedSet(readOwners(member));
     byte[] stored = member.readUnit(OPENED_SET_KEY);
-    Set<Ancestor> previous = new LinkedHashSet<>(stored == null ? List.of() : new ByteReader(stored).readList(Ancestor::readFrom));
+    Set<Ancestor> previous =
+        new LinkedHashSet<>(
+            stored == null ? List.of() : new ByteReader(stored).readList(Ancestor::readFrom));
     if (opened.equals(previous)) {
       return;
     }
@@ -89,7 +100,8 @@ public final class Dominators {
     if (opened.isEmpty()) {
       member.deleteUnit(OPENED_SET_KEY);
     } else {
-      member.writeUnit(OPENED_SET_KEY, new ByteWriter().writeList(opened, Ancestor::writeTo).toByteArray());
+      member.writeUnit(
+          OPENED_SET_KEY, new ByteWriter().writeList(opened, Ancestor::writeTo).toByteArray());
     }
   }
 
@@ -99,7 +111,8 @@ public final class Dominators {
     }
     Map<Ancestor, Integer> ownerCounts = new LinkedHashMap<>();
     for (ContextKey owner : owners) {
-      List<Ancestor> ancestors = ancestorsByContext.computeIfAbsent(owner, this::readAncestorsAndSelf);
+      List<Ancestor> ancestors =
+          ancestorsByContext.computeIfAbsent(owner, this::readAncestorsAndSelf);
       graph.getTransaction().countSteps(ancestors.size());
       ancestors.forEach(ancestor -> ownerCounts.merge(ancestor, 1, Integer::sum));
     }
@@ -123,16 +136,19 @@ public final class Dominators {
   }
 
   private List<ContextKey> readOwners(ContextUnits member) {
-    return ownersByMember.computeIfAbsent(member.getKey(), _ -> {
-      List<ContextKey> owners = graph.readOwners(member, Integer.MAX_VALUE);
-      owners.forEach(member::prefetchContext);
-      return owners;
-    });
+    return ownersByMember.computeIfAbsent(
+        member.getKey(),
+        _ -> {
+          List<ContextKey> owners = graph.readOwners(member, Integer.MAX_VALUE);
+          owners.forEach(member::prefetchContext);
+          return owners;
+        });
   }
 
   private void addToOpenCounts(Set<Ancestor> ancestors, Set<Ancestor> excluded, int delta) {
     for (Ancestor ancestor : ancestors) {
-      ContextUnits context = excluded.contains(ancestor) ? null : graph.findContext(ancestor.context());
+      ContextUnits context =
+          excluded.contains(ancestor) ? null : graph.findContext(ancestor.context());
       if (context != null && context.peekHeader().incarnation() == ancestor.incarnation()) {
         context.openCounter(OPEN_COUNT_KEY).add(delta);
       }

@@ -12,13 +12,13 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 
 /**
- * Restores {@code level(owner) < level(member)} for one new edge that violates it. That invariant, on
- * every edge, is the proof that the graph has no cycle.
+ * Restores {@code level(owner) < level(member)} for one new edge that violates it. That invariant,
+ * on every edge, is the proof that the graph has no cycle.
  *
- * <p>An owner that the run created is lowered if there is room, which touches nothing else: a new root
- * above a large tree costs constant time. Otherwise the member and its descendants are raised as far as
- * needed. Levels increase along any path from the member back to the owner, so the raise follows
- * every such path, and arrives at the owner exactly if the edge would close a cycle.
+ * <p>An owner that the run created is lowered if there is room, which touches nothing else: a new
+ * root above a large tree costs constant time. Otherwise the member and its descendants are raised
+ * as far as needed. Levels increase along any path from the member back to the owner, so the raise
+ * follows every such path, and arrives at the owner exactly if the edge would close a cycle.
  */
 final class LevelAdjustment {
   /** The distance that an adjustment leaves, so that contexts can later be inserted in between. */
@@ -30,7 +30,9 @@ final class LevelAdjustment {
   private final Map<ContextUnits, Raise> raises = new LinkedHashMap<>();
 
   /** In ownership order, so that a context is visited once, after all its raised owners. */
-  private final PriorityQueue<ContextUnits> unvisited = new PriorityQueue<>(Comparator.comparingLong(LevelAdjustment::getLevel).thenComparing(ContextUnits::getKey));
+  private final PriorityQueue<ContextUnits> unvisited =
+      new PriorityQueue<>(
+          Comparator.comparingLong(LevelAdjustment::getLevel).thenComparing(ContextUnits::getKey));
 
   private record Raise(long level, ContextUnits owner) {}
 
@@ -76,29 +78,43 @@ final class LevelAdjustment {
     }
     // On a stale view a stored edge may descend in level. Skipping it keeps the walk finite.
     boolean isOrdered = owner.equals(newOwner) || getLevel(owner) < getLevel(member);
-    if (isOrdered && getPlannedLevel(member) <= ownerLevel && raises.put(member, new Raise(ownerLevel + LEVEL_STEP, owner)) == null) {
+    if (isOrdered
+        && getPlannedLevel(member) <= ownerLevel
+        && raises.put(member, new Raise(ownerLevel + LEVEL_STEP, owner)) == null) {
       unvisited.add(member);
     }
   }
 
   private OwnershipException createCycleException(ContextUnits lastOwner) {
     ArrayDeque<String> cycle = new ArrayDeque<>();
-    for (ContextUnits context = lastOwner; !context.equals(newOwner); context = Objects.requireNonNull(raises.get(context)).owner()) {
+    for (ContextUnits context = lastOwner;
+        !context.equals(newOwner);
+        context = Objects.requireNonNull(raises.get(context)).owner()) {
       cycle.addFirst(describeContext(context));
     }
     cycle.addFirst(describeContext(newOwner));
     cycle.addLast(describeContext(newOwner));
-    return new OwnershipException(describeContext(newOwner) + " cannot own " + describeContext(newMember) + ", because that would close the ownership cycle " + String.join(" -> ", cycle) + ". Remove one of these edges first, or store a Ref, which does not own.");
+    return new OwnershipException(
+        describeContext(newOwner)
+            + " cannot own "
+            + describeContext(newMember)
+            + ", because that would close the ownership cycle "
+            + String.join(" -> ", cycle)
+            + ". Remove one of these edges first, or store a Ref, which does not own.");
   }
 
-  private String describeContext(ContextUnits context) { return graph.getCatalog().describeContext(context.getKey()); }
+  private String describeContext(ContextUnits context) {
+    return graph.getCatalog().describeContext(context.getKey());
+  }
 
   private long getPlannedLevel(ContextUnits context) {
     Raise raise = raises.get(context);
     return raise == null ? getLevel(context) : raise.level();
   }
 
-  private static long getLevel(ContextUnits context) { return context.peekHeader().level(); }
+  private static long getLevel(ContextUnits context) {
+    return context.peekHeader().level();
+  }
 
   private static void writeLevel(ContextUnits context, long level) {
     Header.Resident header = context.peekHeader();

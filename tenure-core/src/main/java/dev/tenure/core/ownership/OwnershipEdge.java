@@ -4,8 +4,8 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 
 /**
- * The value of an {@link UnitKeys#OWNERS} unit, which the member stores. Deleting an owner deletes its
- * edges, so a validated edge proves that its owner exists.
+ * The value of an {@link UnitKeys#OWNERS} unit, which the member stores. Deleting an owner deletes
+ * its edges, so a validated edge proves that its owner exists.
  *
  * @param referenceCount how many references to the member the owner's fields hold
  * @param ownerIncarnation the incarnation in the owner's header
@@ -16,5 +16,7 @@ public record OwnershipEdge(int referenceCount, long ownerIncarnation) {
     return new OwnershipEdge(reader.readVarInt(), reader.readLong());
   }
 
-  byte[] encode() { return new ByteWriter(16).writeVarInt(referenceCount).writeLong(ownerIncarnation).toByteArray(); }
+  byte[] encode() {
+    return new ByteWriter(16).writeVarInt(referenceCount).writeLong(ownerIncarnation).toByteArray();
+  }
 }

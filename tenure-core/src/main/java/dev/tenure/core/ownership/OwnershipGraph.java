@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run's view of the ownership graph, and its changes to it.
  *
- * <p>An <i>edge</i> leads from an <i>owner</i> to a <i>member</i> that it holds in a field. The member
- * stores the edge, so walking up reads a few units; walking down scans the owner's fields. Edges and
- * levels are ordinary units, so validation of the footprint serializes racing changes.
+ * <p>An <i>edge</i> leads from an <i>owner</i> to a <i>member</i> that it holds in a field. The
+ * member stores the edge, so walking up reads a few units; walking down scans the owner's fields.
+ * Edges and levels are ordinary units, so validation of the footprint serializes racing changes.
  */
 public final class OwnershipGraph {
   private final Transaction transaction;
@@ -48,7 +48,8 @@ public final class OwnershipGraph {
       }
       changedMembers.add(member);
     }
-    member.writeUnit(edgeKey, new OwnershipEdge(referenceCount + 1, owner.peekHeader().incarnation()).encode());
+    member.writeUnit(
+        edgeKey, new OwnershipEdge(referenceCount + 1, owner.peekHeader().incarnation()).encode());
   }
 
   /** Records one reference fewer from {@code owner} to {@code memberKey}. */
@@ -58,7 +59,9 @@ public final class OwnershipGraph {
     // Only a stale view lacks the edge, and the guard of this read then fails.
     int referenceCount = readReferenceCount(member, edgeKey);
     if (referenceCount > 1) {
-      member.writeUnit(edgeKey, new OwnershipEdge(referenceCount - 1, owner.peekHeader().incarnation()).encode());
+      member.writeUnit(
+          edgeKey,
+          new OwnershipEdge(referenceCount - 1, owner.peekHeader().incarnation()).encode());
     } else if (referenceCount == 1) {
       member.deleteUnit(edgeKey);
       changedMembers.add(member);
@@ -92,7 +95,8 @@ public final class OwnershipGraph {
    *
    * @return the start key of the next page, or null if this page is the last
    */
-  public byte @Nullable [] readMemberPage(ContextUnits owner, byte[] startKey, int unitLimit, Consumer<ContextKey> action) {
+  public byte @Nullable [] readMemberPage(
+      ContextUnits owner, byte[] startKey, int unitLimit, Consumer<ContextKey> action) {
     int remainingUnits = unitLimit;
     for (ContextCatalog.KeyRange range : catalog.getMemberRanges(owner.peekHeader().classId())) {
       byte[] from = UnitKeys.compare(startKey, range.from()) > 0 ? startKey : range.from();
@@ -109,17 +113,24 @@ public final class OwnershipGraph {
   }
 
   /** Returns the contexts that gained or lost an owner in this run, in the order of the changes. */
-  public Collection<ContextUnits> getChangedMembers() { return changedMembers; }
+  public Collection<ContextUnits> getChangedMembers() {
+    return changedMembers;
+  }
 
-  Transaction getTransaction() { return transaction; }
+  Transaction getTransaction() {
+    return transaction;
+  }
 
-  ContextCatalog getCatalog() { return catalog; }
+  ContextCatalog getCatalog() {
+    return catalog;
+  }
 
   /** Returns the units of {@code context}, or null if it does not exist, and guards its header. */
   @Nullable ContextUnits findContext(ContextKey context) {
     ContextUnits units = transaction.openContext(context);
     units.claimHeader();
-    return units.isResident() ? units : null; }
+    return units.isResident() ? units : null;
+  }
 
   private static int readReferenceCount(ContextUnits member, byte[] edgeKey) {
     byte[] edge = member.readUnit(edgeKey);

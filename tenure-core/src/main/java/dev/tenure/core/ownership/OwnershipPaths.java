@@ -23,24 +23,29 @@ import org.jspecify.annotations.Nullable;
 public final class OwnershipPaths {
   private OwnershipPaths() {}
 
-  /** The upper end of a validated path, which its last edge proves to exist as {@code incarnation}. */
+  /**
+   * The upper end of a validated path, which its last edge proves to exist as {@code incarnation}.
+   */
   public record Anchor(ContextKey context, long incarnation) {}
 
   /** The edge {@code edgeKey} of {@code member}; {@code below} continues the path downward. */
-  private record Step(ContextKey owner, byte[] edgeKey, ContextUnits member, @Nullable Step below) {}
+  private record Step(
+      ContextKey owner, byte[] edgeKey, ContextUnits member, @Nullable Step below) {}
 
   /**
    * Claims a path to {@code start} from a proper ancestor for which {@code isOwned} holds.
    *
    * @return null if there is none, in which case the footprint guards that instead
    */
-  public static @Nullable Anchor claimPath(Transaction transaction, ContextUnits start, Predicate<ContextKey> isOwned) {
+  public static @Nullable Anchor claimPath(
+      Transaction transaction, ContextUnits start, Predicate<ContextKey> isOwned) {
     List<Step> steps = new ArrayList<>();
     Set<ContextKey> ancestors = new HashSet<>();
     for (int index = -1; index < steps.size(); index++) {
       Step below = index < 0 ? null : steps.get(index);
       ContextUnits member = below == null ? start : transaction.openContext(below.owner());
-      List<Unit> edges = member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, Transaction.MAX_UNITS);
+      List<Unit> edges =
+          member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, Transaction.MAX_UNITS);
       transaction.countSteps(edges.size());
       for (Unit edge : edges) {
         Step step = new Step(UnitKeys.parseOwnerKey(edge.key()), edge.key(), member, below);
@@ -63,7 +68,8 @@ public final class OwnershipPaths {
     for (Step step = top.below(); step != null; step = step.below()) {
       claimEdge(transaction, step);
     }
-    return new Anchor(top.owner(), OwnershipEdge.decode(claimEdge(transaction, top)).ownerIncarnation());
+    return new Anchor(
+        top.owner(), OwnershipEdge.decode(claimEdge(transaction, top)).ownerIncarnation());
   }
 
   private static byte[] claimEdge(Transaction transaction, Step step) {
@@ -75,12 +81,16 @@ public final class OwnershipPaths {
     return edge;
   }
 
-  private static void guardOwners(Transaction transaction, ContextUnits member, Set<ContextKey> ancestors) {
-    member.forEachUnit(UnitKeys.OWNERS, UnitKeys.ENTRIES, edge -> {
-      if (!ancestors.contains(UnitKeys.parseOwnerKey(edge.key()))) {
-        // The view changed since the search.
-        throw transaction.abortOnMiss();
-      }
-    });
+  private static void guardOwners(
+      Transaction transaction, ContextUnits member, Set<ContextKey> ancestors) {
+    member.forEachUnit(
+        UnitKeys.OWNERS,
+        UnitKeys.ENTRIES,
+        edge -> {
+          if (!ancestors.contains(UnitKeys.parseOwnerKey(edge.key()))) {
+            // The view changed since the search.
+            throw transaction.abortOnMiss();
+          }
+        });
   }
 }

@@ -28,7 +28,7 @@ final class BufferedUnit {
 
   private boolean isCounterDiscarded;
 
-BufferedUnit(byte[] key) {
+  BufferedUnit(byte[] key) {
     this.key = key;
   }
 
@@ -43,9 +43,12 @@ BufferedUnit(byte[] key) {
         : CounterCodec.encode(counter.readExact("a read of the stored unit"));
   }
 
-  void discardWrites() { isWritten = false; isCounterDiscarded = true; }
+  void discardWrites() {
+    isWritten = false;
+    isCounterDiscarded = true;
+  }
 
-Guard createGuard() {
+  Guard createGuard() {
     if (dependency == Dependency.NONE) {
       return counter == null ? Guard.ANY : counter.toGuard();
     } else if (dependency == Dependency.VALUE || counter != null) {

@@ -289,10 +289,7 @@ public final class ContextUnits {
     List<Claim> claims = new ArrayList<>(units.size() + 2);
     if (!context.isSystem()) {
       claims.add(
-          new Claim(
-              UnitKeys.HEADER,
-              Guard.ofValue(storedHeaderBytes),
-              createHeaderEffect()));
+          new Claim(UnitKeys.HEADER, Guard.ofValue(storedHeaderBytes), createHeaderEffect()));
     }
     int headerClaimCount = claims.size();
     for (BufferedUnit unit : units.values()) {

@@ -11,14 +11,23 @@ import org.jspecify.annotations.Nullable;
 public final class CounterProfiles {
   private final Map<Long, CounterProfile> profiles = new ConcurrentHashMap<>();
 
-  /** Returns the profile that {@code unitKey} shares across one class, or null if no run has used it. */
-  public @Nullable CounterProfile findProfile(ContextKey context, byte[] unitKey) { return profiles.get(computeProfileKey(context, unitKey)); }
+  /**
+   * Returns the profile that {@code unitKey} shares across one class, or null if no run has used
+   * it.
+   */
+  public @Nullable CounterProfile findProfile(ContextKey context, byte[] unitKey) {
+    return profiles.get(computeProfileKey(context, unitKey));
+  }
 
   CounterProfile getProfile(ContextKey context, byte[] unitKey) {
     CounterProfile profile = findProfile(context, unitKey);
-    return profile != null ? profile : profiles.computeIfAbsent(computeProfileKey(context, unitKey), _ -> new CounterProfile());
+    return profile != null
+        ? profile
+        : profiles.computeIfAbsent(computeProfileKey(context, unitKey), _ -> new CounterProfile());
   }
 
   /** A collision is harmless, since a profile never affects a result. */
-  private static long computeProfileKey(ContextKey context, byte[] unitKey) { return ((long) context.getClassId() << Integer.SIZE) + Arrays.hashCode(unitKey); }
+  private static long computeProfileKey(ContextKey context, byte[] unitKey) {
+    return ((long) context.getClassId() << Integer.SIZE) + Arrays.hashCode(unitKey);
+  }
 }

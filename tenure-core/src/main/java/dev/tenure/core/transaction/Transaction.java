@@ -1,5 +1,4 @@
 package dev.tenure.core.transaction;
-import java.util.function.Consumer;
 
 import dev.tenure.core.escrow.CounterProfile;
 import dev.tenure.core.hook.AbortReason;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ public final class Transaction {
   private final List<ContextKey> prefetchHints = new ArrayList<>();
 
   private boolean isRolledBack;
-private int unitCount;
+  private int unitCount;
   private long byteCount;
 
   private record Location(int shard, ContextKey context) {}
@@ -174,8 +174,10 @@ private int unitCount;
 
   /** Returns the run's guards and, if {@code hasEffects}, its writes. */
   public Footprint buildFootprint(boolean hasEffects) {
-    if (!hasEffects) { discardWrites(); }
-List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
+    if (!hasEffects) {
+      discardWrites();
+    }
+    List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
     for (ContextUnits units : openedUnits) {
       if (!isReplacedByNewContext(units)) {
         units.collectClaims(contexts);
@@ -234,9 +236,11 @@ List<ContextClaims> contexts = new ArrayList<>(openedUnits.size());
     return units;
   }
 
-  private boolean hasMissed() { return scope.getAbortReason() == AbortReason.CACHE_MISS; }
+  private boolean hasMissed() {
+    return scope.getAbortReason() == AbortReason.CACHE_MISS;
+  }
 
-private void registerUnits(ContextUnits units) {
+  private void registerUnits(ContextUnits units) {
     openedUnits.add(units);
     countUnit(0);
   }

@@ -25,7 +25,15 @@ public final class Members {
   public static void findMembers(byte[] values, Consumer<ContextKey> action) {
     ByteReader reader = new ByteReader(values);
     while (reader.hasRemaining()) {
-      scanValue(reader, action, 0);
+      scanValue(reader, action, false, 0);
+    }
+  }
+
+  /** Reports every reference in {@code values}, owning or not. */
+  public static void findMembersAndRefs(byte[] values, Consumer<ContextKey> action) {
+    ByteReader reader = new ByteReader(values);
+    while (reader.hasRemaining()) {
+      scanValue(reader, action, true, 0);
     }
   }
 
@@ -33,15 +41,16 @@ public final class Members {
   public static void findKeyMembers(byte[] entryKey, Consumer<ContextKey> action) {
     int offset = UnitKeys.ENTRY_PREFIX_LENGTH;
     if (entryKey[offset] != Tag.ORDERED_KEY) {
-      scanValue(new ByteReader(entryKey, offset, entryKey.length - offset), action, 0);
+      scanValue(new ByteReader(entryKey, offset, entryKey.length - offset), action, false, 0);
     }
   }
 
   static void skipValue(ByteReader reader) {
-    scanValue(reader, _ -> {}, 0);
+    scanValue(reader, _ -> {}, false, 0);
   }
 
-  private static void scanValue(ByteReader reader, Consumer<ContextKey> action, int depth) {
+  private static void scanValue(
+      ByteReader reader, Consumer<ContextKey> action, boolean includesRefs, int depth) {
     ValueReader.checkDepth(depth);
     int tag = reader.readByte();
     long childCount = 0;
@@ -50,8 +59,12 @@ public final class Members {
       case Tag.INTEGER -> reader.readVarLong();
       case Tag.TEXT, Tag.BYTES -> reader.skipBytes(reader.readVarInt());
       case Tag.ENUM -> reader.readInt();
-      case Tag.CONTEXT -> action.accept(ContextKey.readFrom(reader));
-      case Tag.REF -> ContextKey.readFrom(reader);
+      case Tag.CONTEXT, Tag.REF -> {
+        ContextKey key = ContextKey.readFrom(reader);
+        if (includesRefs || tag == Tag.CONTEXT) {
+          action.accept(key);
+        }
+      }
       case Tag.CLASS_ID -> childCount = 1;
       case Tag.CLASS_NAME -> {
         reader.skipBytes(reader.readVarInt());
@@ -67,7 +80,7 @@ public final class Members {
       if (tag == Tag.STRUCT || tag == Tag.CLASS_ID) {
         reader.skipBytes(Integer.BYTES);
       }
-      scanValue(reader, action, depth + 1);
+      scanValue(reader, action, includesRefs, depth + 1);
     }
   }
 }
