@@ -91,7 +91,7 @@ final class ApplicationCatalog implements ContextCatalog {
   String describeUnit(ContextKey context, byte[] unitKey) {
     if (Arrays.equals(unitKey, UnitKeys.HEADER)) {
       return "(header)";
-    
+
     } else if (context.isSystem()) {
       return HexFormat.of().formatHex(unitKey);
     } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.DOMINANCE)) {
