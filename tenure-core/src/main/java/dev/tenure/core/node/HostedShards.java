@@ -1,38 +1,39 @@
 package dev.tenure.core.node;
 
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.LocalShards;
-import dev.tenure.core.replication.StateMachine;
-import dev.tenure.core.routing.ShardRouter;
-import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.shard.ShardHost;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.Objects;
 
-/** The contents of this node's shards. Not yet connected to the commit layer. */
+/** Presents the shards of a {@link ShardHost} to placement. */
 final class HostedShards implements LocalShards {
-  @SuppressWarnings("unused")
-  HostedShards(
-      Environment environment,
-      ShardRouter router,
-      EventRunner runner,
-      ClusterMap map,
-      NodeConfig config) {}
+  private final ShardHost host;
 
-  @SuppressWarnings("DoNotCallSuggester")
-  StateMachine createStateMachine(int shard) {
-    throw new UnsupportedOperationException("shard " + shard + " has no commit layer yet");
+  HostedShards(Environment environment, ShardHost host) {
+    this.host = host;
+    Objects.requireNonNull(environment);
   }
 
   @Override
-  public void removeShard(int shard) {}
+  public void removeShard(int shard) {
+    host.removeShard(shard);
+  }
 
   @Override
   public long getSizeBytes(int shard) {
-    return 0;
+    UnitStore store = Objects.requireNonNull(host.getStore(shard));
+    // These grow with traffic and with the application's jar, and no move of contexts shrinks them.
+    return store.getByteCount()
+        - store.getByteCount(SystemContexts.OUTCOMES)
+        - store.getByteCount(SystemContexts.PREPARES)
+        - store.getByteCount(SystemContexts.APPLICATION);
   }
 
   @Override
   public long getEventCount(int shard) {
-    return 0;
+    return host.getMessageCount(shard);
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.shard.ShardHost;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -115,6 +116,11 @@ public final class Node {
   /** Returns the node's Raft replicas, or null until it has joined. */
   public @Nullable ReplicationHost getReplicationHost() {
     return services == null ? null : services.getReplication();
+  }
+
+  /** Returns the contents of the node's shards, or null until it has joined. */
+  public @Nullable ShardHost getShardHost() {
+    return services == null ? null : services.getShards();
   }
 
   public ClusterRouter getRouter() {

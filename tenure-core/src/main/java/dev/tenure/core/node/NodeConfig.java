@@ -1,5 +1,6 @@
 package dev.tenure.core.node;
 
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.ControllerOptions;
 import dev.tenure.core.placement.FoundingPlan;
@@ -17,15 +18,11 @@ public record NodeConfig(
     FoundingPlan foundingPlan,
     String zone,
     String machine,
-    List<String> disabledFeatures,
+    ProtocolOptions protocolOptions,
     ControllerOptions controllerOptions,
     ReplicationOptions replicationOptions) {
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMinutes(1);
   public static final long DEFAULT_SPLIT_THRESHOLD_BYTES = 64L << 20;
-
-  public NodeConfig {
-    disabledFeatures = List.copyOf(disabledFeatures);
-  }
 
   /**
    * Starts the settings of a node that finds its cluster through {@code seeds}. The first seed
@@ -44,7 +41,7 @@ public record NodeConfig(
     private PlacementPolicy placement = PlacementPolicy.OWNERSHIP;
     private String zone = "";
     private String machine = "";
-    private List<String> disabledFeatures = List.of();
+    private ProtocolOptions protocolOptions = ProtocolOptions.DEFAULT;
     private Duration failureTimeout = DEFAULT_FAILURE_TIMEOUT;
     private boolean isBalancerEnabled = true;
     private long splitThresholdBytes = DEFAULT_SPLIT_THRESHOLD_BYTES;
@@ -96,7 +93,14 @@ public record NodeConfig(
      * Sets the protocol features to switch off, by the names that {@code ProtocolOptions} parses.
      */
     public Builder setDisabledFeatures(List<String> disabledFeatures) {
-      this.disabledFeatures = disabledFeatures;
+      return setProtocolOptions(
+          protocolOptions.withDisabledFeatures(
+              ProtocolOptions.parse(disabledFeatures).disabledFeatures()));
+    }
+
+    /** Sets the commit protocol's switches and limits. */
+    public Builder setProtocolOptions(ProtocolOptions protocolOptions) {
+      this.protocolOptions = protocolOptions;
       return this;
     }
 
@@ -139,7 +143,7 @@ public record NodeConfig(
           plan,
           zone,
           machine,
-          disabledFeatures,
+          protocolOptions,
           new ControllerOptions(failureTimeout, isBalancerEnabled, splitThresholdBytes),
           replicationOptions);
     }

@@ -5,17 +5,19 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.MapService;
+import dev.tenure.core.placement.PlacementPolicy;
 import dev.tenure.core.placement.PlacementService;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.shard.ShardHost;
 import java.util.Objects;
 
 /** The parts of a node that depend on its cluster, and so exist only once it has a map. */
 final class NodeServices implements ReplicationHost.Listener {
   private final RoutingService routing;
-  private final HostedShards shards;
+  private final ShardHost shards;
   private final ReplicationHost replication;
   private final PlacementService placement;
 
@@ -29,10 +31,22 @@ final class NodeServices implements ReplicationHost.Listener {
     ClusterMap map = Objects.requireNonNull(maps.getMap());
     Environment environment = confineToCluster(nodeEnvironment, map.clusterId());
     this.routing = routing;
-    this.shards = new HostedShards(environment, routing.getRouter(), runner, map, config);
+    this.shards =
+        new ShardHost(
+            environment,
+            routing.getRouter(),
+            runner,
+            map.getShardCount(),
+            map.policy() == PlacementPolicy.OWNERSHIP,
+            config.protocolOptions());
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
-        new PlacementService(environment, maps, replication, shards, config.controllerOptions());
+        new PlacementService(
+            environment,
+            maps,
+            replication,
+            new HostedShards(environment, shards),
+            config.controllerOptions());
   }
 
   private static Environment confineToCluster(Environment environment, long clusterId) {
@@ -54,7 +68,7 @@ final class NodeServices implements ReplicationHost.Listener {
     return routing.getRouter().getMap();
   }
 
-  HostedShards getShards() {
+  ShardHost getShards() {
     return shards;
   }
 
