@@ -1,0 +1,157 @@
+package dev.tenure.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+final class SharedLogTest {
+  private static final int SEGMENT_BYTES = 1_024;
+
+  private final List<String> appended = new ArrayList<>();
+  private final List<String> acknowledged = new ArrayList<>();
+  private DiskFixture fixture = new DiskFixture(0);
+
+  @Test
+  void recordsOfOneIterationShareOneSync() throws IOException {
+    SharedLog log = openLog();
+    for (int count = 0; count < 100; count++) {
+      appendRecord(log, 10);
+    }
+    fixture.completeOperations();
+
+    assertThat(acknowledged).hasSize(100).isEqualTo(readRecords());
+    assertThat(fixture.environment.counters().getValues()).containsEntry("log.syncs", 1L);
+  }
+
+  @Test
+  void powerLossKeepsAPrefixWithEveryAcknowledgedRecord() throws IOException {
+    for (int seed = 0; seed < 300; seed++) {
+      writeRandomLog(seed);
+      fixture.restartProcess();
+      fixture.device.losePower();
+
+      List<String> recovered = readRecords();
+      assertThat(recovered)
+          .containsAll(acknowledged)
+          .isEqualTo(appended.subList(0, recovered.size()));
+      assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isFalse();
+    }
+  }
+
+  @Test
+  void recordsRecoveredFromThePageCacheAreSyncedBeforeTheNextAcknowledgment() throws IOException {
+    for (int seed = 0; seed < 100; seed++) {
+      writeRandomLog(seed);
+      fixture.restartProcess();
+      assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isTrue();
+      List<String> recovered = readRecords();
+      appendRecord(openLog(), 0);
+      fixture.completeOperations();
+      fixture.device.losePower();
+
+      assertThat(readRecords()).containsAll(recovered);
+    }
+  }
+
+  @Test
+  void corruptionYieldsOnlyWrittenRecordsAndNeverPassesAsComplete() throws IOException {
+    int lossCount = 0;
+    for (int seed = 0; seed < 1_000; seed++) {
+      writeRandomLog(seed);
+      fixture.completeOperations();
+      RandomGenerator random = fixture.simulation.splitRandom();
+      List<String> files = fixture.disk.listFiles();
+      // Bytes copied from the log are more likely than random ones to resemble a frame.
+      byte[] garbage =
+          fixture.disk.readBlocking(
+              files.get(random.nextInt(files.size())), 0, random.nextInt(1, 400));
+      if (random.nextBoolean()) {
+        random.nextBytes(garbage);
+      }
+      fixture.overwriteBytes(
+          files.get(random.nextInt(files.size())),
+          Math.max(0, random.nextInt(-200, SEGMENT_BYTES)),
+          garbage);
+
+      List<String> recovered = readRecords();
+      assertThat(recovered).isEqualTo(appended.stream().filter(recovered::contains).toList());
+      if (!recovered.equals(appended)) {
+        assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isFalse();
+        lossCount++;
+      }
+    }
+    assertThat(lossCount).isGreaterThan(300);
+  }
+
+  @Test
+  void failedSyncAcknowledgesNothingUntilTheFrameIsRewritten() throws IOException {
+    SharedLog log = writeRandomLog(0);
+    fixture.completeOperations();
+    fixture.device.setHealth(SimulatedDisk.Health.FAILING_SYNCS);
+    appendRecord(log, 0);
+    fixture.completeOperations();
+    assertThat(acknowledged).doesNotContain(appended.getLast());
+    assertThat(log.getHealth()).isEqualTo(DiskHealth.FAILED);
+
+    fixture.device.setHealth(SimulatedDisk.Health.WORKING);
+    fixture.completeOperations();
+    assertThat(readRecords()).isEqualTo(appended).isEqualTo(acknowledged);
+    fixture.device.losePower();
+    assertThat(readRecords()).isEqualTo(appended);
+  }
+
+  @Test
+  void refusesAnUnknownFormatVersion() {
+    byte[] frame = new byte[Frame.HEADER_BYTES];
+    ByteBuffer.wrap(frame).putInt(0).putInt(frame.length).put((byte) 9);
+    Checksums.writeChecksum(frame, frame.length);
+    fixture.overwriteBytes("log-0", 0, frame);
+
+    assertThatThrownBy(this::openLog).hasMessageContaining("format version 9");
+  }
+
+  /** Returns while the last write may be in progress. */
+  private SharedLog writeRandomLog(long seed) throws IOException {
+    fixture = new DiskFixture(seed);
+    appended.clear();
+    acknowledged.clear();
+    RandomGenerator random = fixture.simulation.splitRandom();
+    SharedLog log = openLog();
+    while (acknowledged.size() < 30) {
+      appendRecord(log, random.nextInt(300));
+      fixture.simulation.runFor(Duration.ofNanos(random.nextInt(1_000_000)));
+    }
+    return log;
+  }
+
+  private SharedLog openLog() throws IOException {
+    return new SharedLog(
+        fixture.environment, fixture.disk, SEGMENT_BYTES, RecoveredLog.readFrom(fixture.disk));
+  }
+
+  private void appendRecord(SharedLog log, int paddingBytes) {
+    String record = appended.size() + "x".repeat(paddingBytes);
+    appended.add(record);
+    log.appendRecord(writer -> writer.writeString(record));
+    log.runWhenDurable(() -> acknowledged.add(record));
+  }
+
+  private List<String> readRecords() throws IOException {
+    List<String> records = new ArrayList<>();
+    RecoveredLog.readFrom(fixture.disk)
+        .replayFrames((_, reader) -> {
+          while (reader.hasRemaining()) {
+            records.add(reader.readString());
+          }
+        });
+    return records;
+  }
+}

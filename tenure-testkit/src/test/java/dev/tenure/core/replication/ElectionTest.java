@@ -1,0 +1,138 @@
+package dev.tenure.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.replication.RaftMessage.VoteReply;
+import dev.tenure.core.replication.RaftMessage.VoteRequest;
+import dev.tenure.testkit.simulation.PacketFilter;
+import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Durations are in simulated time, so they do not depend on the machine. */
+final class ElectionTest extends ThreeVoterScenario {
+  @Test
+  void firstFounderLeadsInitially() {
+    cluster.createGroup(1, List.of(third, leader, second));
+
+    assertThat(cluster.awaitLeader(GROUP)).isSameAs(leader);
+    assertThat(cluster.awaitLeader(1)).isSameAs(third);
+  }
+
+  @Test
+  void crashedLeaderIsReplacedWithin500Ms() {
+    for (int round = 0; round < 50; round++) {
+      RaftNode crashed = cluster.awaitLeader(GROUP);
+      cluster.commitValue(GROUP);
+      crashed.process.crash();
+      cluster.runForMs(500);
+      assertThat(cluster.findLeader(GROUP)).isPresent();
+      cluster.runForMs(7L * round);
+      crashed.restartProcess();
+      cluster.awaitConvergence(GROUP);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaderCutOffInOneDirectionIsReplacedWithin700Ms(boolean isInbound) {
+    List<Address> leaderSide = List.of(leader.address);
+    List<Address> followers = List.of(second.address, third.address);
+    cluster.network.partitionOneWay(
+        isInbound ? followers : leaderSide, isInbound ? leaderSide : followers);
+    cluster.runForMs(700);
+
+    assertThat(leader.isLeader(GROUP)).isFalse();
+    assertThat(cluster.findLeader(GROUP)).isPresent();
+    assertNoNewLeader();
+  }
+
+  @Test
+  void followerThatCannotHearTheLeaderDeposesNobody() {
+    cluster.network.partitionOneWay(List.of(leader.address), List.of(second.address));
+    assertNoNewLeader();
+    cluster.network.healPartitions();
+    assertNoNewLeader();
+
+    assertThat(cluster.getCount("replication.pre_votes_refused_for_leader")).isPositive();
+  }
+
+  @Test
+  void flappingFollowerDeposesNobody() {
+    for (int round = 0; round < 20; round++) {
+      cluster.isolateNode(second);
+      cluster.runForMs(100L * round);
+      cluster.network.healPartitions();
+      cluster.runForMs(150);
+      second.restartProcess();
+    }
+
+    assertThat(getStatus(leader).term()).isEqualTo(1);
+    assertThat(leader.isLeader(GROUP)).isTrue();
+  }
+
+  @Test
+  void pausedNodesDoNotSuspectEachOther() {
+    voters.forEach(node -> node.process.pause());
+    cluster.runForMs(5_000);
+    second.process.resume();
+    third.process.resume();
+    cluster.runForMs(50);
+    leader.process.resume();
+
+    assertNoNewLeader();
+    assertThat(cluster.getCount("replication.leader_timeouts")).isZero();
+  }
+
+  @Test
+  void candidateRequestsVotesOnlyOnceItsTermIsDurable() {
+    PacketFilter requests = cluster.holdMessages(second, third, VoteRequest.class);
+    second.disk.setHealth(SimulatedDisk.Health.STALLED);
+    leader.host.transferLeadership(GROUP, second.address);
+    cluster.runForMs(100);
+    assertThat(requests.hasPackets()).isFalse();
+
+    second.disk.setHealth(SimulatedDisk.Health.WORKING);
+    cluster.runUntil(requests::hasPackets);
+  }
+
+  @Test
+  void voteIsSentOnlyOnceItIsDurable() {
+    PacketFilter votes = cluster.holdMessages(third, second, VoteReply.class);
+    third.disk.setHealth(SimulatedDisk.Health.STALLED);
+    leader.host.transferLeadership(GROUP, second.address);
+    cluster.runForMs(100);
+    assertThat(votes.hasPackets()).isFalse();
+
+    third.disk.setHealth(SimulatedDisk.Health.WORKING);
+    cluster.runUntil(votes::hasPackets);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartedVoterDoesNotVoteAgainInTheSameTerm(boolean isWiped) {
+    cluster.isolateNode(third);
+    leader.host.transferLeadership(GROUP, second.address);
+    cluster.runUntil(() -> second.isLeader(GROUP));
+    cluster.network.healPartitions();
+    if (isWiped) {
+      restartWithEmptyDisk(leader);
+    } else {
+      leader.restartProcess();
+    }
+    cluster.awaitConvergence(GROUP);
+    long term = getStatus(leader).term();
+    PacketFilter votes = cluster.holdMessages(leader, third, VoteReply.class);
+    VoteRequest request = new VoteRequest(7, false, new LogPosition(term, 1_000));
+
+    cluster.injectMessage(third, leader, new Envelope(GROUP, term, request));
+    cluster.runForMs(100);
+    assertThat(votes.hasPackets()).isFalse();
+
+    cluster.injectMessage(third, leader, new Envelope(GROUP, term + 1, request));
+    cluster.runUntil(votes::hasPackets);
+  }
+}

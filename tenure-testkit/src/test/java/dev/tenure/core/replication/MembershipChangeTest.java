@@ -1,0 +1,79 @@
+package dev.tenure.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.core.replication.RaftMessage.AppendReply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class MembershipChangeTest extends ThreeVoterScenario {
+  @Test
+  void replacesADeadVoter() {
+    third.process.crash();
+    changeVoters(List.of(leader, second, spare));
+    leader.process.crash();
+
+    cluster.commitValue(GROUP);
+  }
+
+  @Test
+  void leaderHandsOverBeforeItLeaves() {
+    changeVoters(List.of(second, third, spare));
+    leader.host.removeGroup(GROUP);
+    cluster.awaitConvergence(GROUP);
+    leader.restartProcess();
+
+    assertThat(leader.host.getGroups()).isEmpty();
+  }
+
+  @Test
+  void unreachableLearnerIsNotPromoted() {
+    leader.host.changeMembers(GROUP, List.of(leader.address, second.address, spare.address));
+    cluster.runForMs(3_000);
+
+    assertThat(cluster.getMembership(GROUP))
+        .isEqualTo(new Membership(RaftCluster.getAddresses(voters), List.of(spare.address)));
+  }
+
+  @Test
+  void stepWaitsForThePreviousStepToCommit() {
+    cluster.holdMessages(second, leader, AppendReply.class);
+    cluster.holdMessages(third, leader, AppendReply.class);
+    long lastIndex = getStatus(leader).lastIndex();
+    leader.host.changeMembers(GROUP, List.of(leader.address));
+    cluster.runForMs(400);
+
+    assertThat(getStatus(leader).lastIndex()).isEqualTo(lastIndex + 1);
+  }
+
+  @Test
+  void soleVoterCommitsReadsAndRecovers() {
+    changeVoters(List.of(second));
+    second.losePower();
+    second.restartProcess();
+    cluster.commitValue(GROUP);
+    second.getStateMachine(GROUP).startRead();
+
+    cluster.runUntil(() -> cluster.getHistory(GROUP).confirmedReadCount == 1);
+  }
+
+  @Test
+  void forcedSurvivorLeadsAndTakesNewMembers() {
+    cluster.runForMs(100);
+    voters.forEach(RaftNode::losePower);
+    third.restartProcess();
+    assertNoNewLeader();
+
+    third.host.forceSoleMembership(GROUP);
+    changeVoters(cluster.nodes.subList(2, 5));
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void rejectsDuplicateVoters() {
+    assertThatThrownBy(
+            () -> leader.host.changeMembers(GROUP, List.of(second.address, second.address)))
+        .hasMessageContaining("distinct members");
+  }
+}
