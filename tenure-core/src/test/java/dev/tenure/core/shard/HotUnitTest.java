@@ -1,0 +1,127 @@
+package dev.tenure.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.shard.ScriptedCluster.Call;
+import dev.tenure.core.shard.ScriptedCluster.Gate;
+import dev.tenure.core.shard.ScriptedCluster.Script;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Escrow, handing down, standing access, and holders that stall. */
+class HotUnitTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(4, ProtocolOptions.DEFAULT);
+  private final ContextKey hot = cluster.createContext(1, 1);
+  private final ContextKey student = cluster.createContext(0, 2);
+
+  @AfterEach
+  void assertNothingLeaked() {
+    cluster.assertNothingLeaked();
+  }
+
+  @Test
+  void racingEscrowFillsExactlyTheLimit() {
+    List<Call> calls = submitFromEveryShard(400, run -> run.addBelowLimit(hot, 0, 30));
+    List<Reply.Status> statuses = calls.stream().map(call -> call.awaitReply().status()).toList();
+    assertThat(statuses).filteredOn(Reply.Status.COMMITTED::equals).hasSize(30);
+    assertThat(statuses).filteredOn(Reply.Status.REJECTED::equals).hasSize(370);
+    assertThat(cluster.readField(hot, 0)).isEqualTo(30);
+  }
+
+  @Test
+  void escrowFarFromItsLimitNeverWaits() {
+    submitFromEveryShard(400, run -> run.addBelowLimit(hot, 0, 1_000)).forEach(Call::awaitResult);
+    assertThat(cluster.getCount("access.waits")).isZero();
+    assertThat(cluster.readField(hot, 0)).isEqualTo(400);
+  }
+
+  @Test
+  void contendedUnitIsNotHeldAcrossARoundTripEvenIfTheResultDependsOnIt() {
+    long startNs = cluster.clock.getNowNs();
+    assertThat(
+            submitFromEveryShard(400, run -> run.incrementField(hot, 0)).stream()
+                .map(Call::awaitResult))
+        .doesNotHaveDuplicates();
+    assertThat((cluster.clock.getNowNs() - startNs) / ScriptedLeader.REPLICATION_NS)
+        .as("replication rounds")
+        .isLessThan(40);
+  }
+
+  @Test
+  void standingAccessKeepsTheHomeShardOffThePathUntilAWriterRecallsIt() {
+    obtainStandingAccess();
+    cluster.sentEnvelopes.clear();
+    assertThat(readHotFromStudent().awaitResult()).isEqualTo("0");
+    assertThat(cluster.sentEnvelopes).isEmpty();
+
+    cluster.submitEvent(2, run -> run.incrementField(hot, 0)).awaitResult();
+    assertThat(readHotFromStudent().awaitResult()).isEqualTo("1");
+  }
+
+  @Test
+  void standingAccessIsRecalledAfterBothShardsChangeLeader() {
+    obtainStandingAccess();
+    cluster.replaceLeader(0, false);
+    cluster.replaceLeader(1, false);
+    assertThat(readHotFromStudent().awaitResult()).isEqualTo("0");
+    cluster.submitEvent(1, run -> run.addBelowLimit(hot, 0, 10)).awaitResult();
+    assertThat(readHotFromStudent().awaitResult()).isEqualTo("1");
+  }
+
+  @Test
+  void stuckRecallBlocksNoReader() {
+    obtainStandingAccess();
+    Gate recall = cluster.holdMessages(2, 0, ShardMessage.Prepare.class);
+    Call writer = cluster.submitEvent(2, run -> run.incrementField(hot, 0));
+    cluster.clock.runFor(10);
+    assertThat(cluster.readField(hot, 0)).isZero();
+    assertThat(writer.replies).isEmpty();
+    recall.deliverMessages();
+    assertThat(writer.awaitResult()).isEqualTo("1");
+  }
+
+  @Test
+  void trap20_writersOvertakeAReaderThatWaitsForAPausedCoordinator() {
+    cluster.getLeaderNode(0).stallReplication();
+    cluster.submitEvent(0, run -> run.addBelowLimit(hot, 0, 100));
+    cluster.clock.runFor(5);
+    Call reader = cluster.submitEvent(1, run -> run.readField(hot, 0));
+    cluster.clock.runFor(1);
+
+    cluster.submitEvent(2, run -> run.addBelowLimit(hot, 0, 100)).awaitResult();
+    assertThat(reader.replies).isEmpty();
+    cluster.replaceLeader(0, false);
+    assertThat(reader.awaitResult()).isEqualTo("1");
+  }
+
+  private void obtainStandingAccess() {
+    for (int index = 0; index < ProtocolOptions.DEFAULT.standingReadThreshold(); index++) {
+      readHotFromStudent().awaitResult();
+    }
+    cluster.clock.runFor(500);
+    assertThat(cluster.getCount("standing.grants")).isEqualTo(1);
+  }
+
+  private Call readHotFromStudent() {
+    return cluster.submitEvent(
+        0,
+        run -> {
+          run.incrementField(student, 0);
+          return run.readField(hot, 0);
+        });
+  }
+
+  private List<Call> submitFromEveryShard(int count, Script script) {
+    List<Call> calls = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      calls.add(cluster.submitEvent(index % 4, script));
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tenure.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.replication.Replica;
+import dev.tenure.core.replication.SnapshotCursor;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.LeadershipListener {
+  private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+  private final List<byte[]> committed = new ArrayList<>();
+  private final ReplicatedStore leader = new ReplicatedStore(this, this);
+  private final ReplicatedStore follower = new ReplicatedStore(this, this);
+  private final Random random = new Random(3);
+  private ShardLog log;
+
+  @Test
+  void snapshotOfABusyLeaderPlusTheLogGivesTheCommittedState() {
+    for (int round = 0; round < 40; round++) {
+      leader.onLeadershipAcquired(this, 1);
+      runSteps();
+      committed.clear();
+      SnapshotCursor cursor = leader.openSnapshot();
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+        restored.restoreChunk(chunk);
+        runSteps();
+      }
+      committed.forEach(restored::applyEntry);
+      loseLeadership();
+
+      assertThat(listUnits(restored)).isEqualTo(listUnits(follower));
+      assertThat(listUnits(leader)).isEqualTo(listUnits(follower));
+    }
+    assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  private void runSteps() {
+    for (int step = 0; step < 200; step++) {
+      int choice = random.nextInt(100);
+      if (choice < 70) {
+        byte[] value = new byte[random.nextInt(16_000)];
+        log.writeUnit(
+            new ContextKey(1000, "c" + random.nextInt(60)),
+            new byte[] {(byte) random.nextInt(2)},
+            random.nextBoolean() ? null : value);
+      } else if (choice < 85) {
+        log.runAfterCommit(() -> {});
+        flushTasks.remove().run();
+      } else if (choice == 99) {
+        loseLeadership();
+        leader.onLeadershipAcquired(this, 1);
+      } else if (!uncommitted.isEmpty()) {
+        committed.add(uncommitted.remove());
+        leader.applyEntry(committed.getLast());
+        follower.applyEntry(committed.getLast());
+      }
+    }
+  }
+
+  private void loseLeadership() {
+    leader.onLeadershipLost();
+    uncommitted.clear();
+  }
+
+  private static Map<String, Integer> listUnits(ReplicatedStore replica) {
+    Map<String, Integer> lengths = new TreeMap<>();
+    for (ContextKey context : replica.getStore().getContexts()) {
+      replica
+          .getStore()
+          .getAllUnits(context)
+          .forEach(unit -> lengths.put(context + "/" + unit.key()[0], unit.value().length));
+    }
+    return lengths;
+  }
+
+  @Override
+  public void appendEntry(byte[] entry) {
+    uncommitted.add(entry);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {}
+
+  @Override
+  public void onLeadershipAcquired(ShardLog acquired, long term) {
+    log = acquired;
+  }
+
+  @Override
+  public void onLeadershipLost() {}
+
+  @Override
+  public long getNowNs() {
+    return 0;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {}
+
+  @Override
+  public Cancellable schedule(long delayNs, Runnable task) {
+    return () -> {};
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+}
