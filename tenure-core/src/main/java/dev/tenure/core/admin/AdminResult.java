@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.value.ExceptionCodec;
 
 /**
  * The answer to an administrative command.
@@ -44,6 +46,17 @@ public record AdminResult(Status status, byte[] body) {
 
   public static AdminResult ofNotLeader() {
     return new AdminResult(Status.NOT_LEADER, "the node does not lead the shard".getBytes(UTF_8));
+  }
+
+  /** Returns the result of a command that ran an idempotent system event. */
+  public static AdminResult ofReply(Reply reply) {
+    return switch (reply.status()) {
+      case COMMITTED -> ofSuccess(reply.body());
+      case REJECTED ->
+          ofFailure(String.valueOf(ExceptionCodec.readSummary(reply.body()).message()));
+      case REFUSED -> new AdminResult(Status.FAILED, reply.body());
+      case NOT_LEADER, EXPIRED, READY -> ofNotLeader();
+    };
   }
 
   static AdminResult ofTimeout(String reason) {

@@ -21,6 +21,12 @@ public final class ClusterCommands {
    */
   public static final String RECOVER_SHARD = "recover-shard";
 
+  /**
+   * Replaces the node's replica of a leaderless shard with an empty one, so that it cannot
+   * contradict the replica on which {@link #RECOVER_SHARD} runs next. The argument is the same.
+   */
+  public static final String RESET_REPLICA = "reset-replica";
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCommands.class);
 
   private final NodeServices services;
@@ -35,9 +41,9 @@ public final class ClusterCommands {
         GET_MAP,
         (_, callback) -> callback.accept(AdminResult.ofSuccess(services.getMap().encode())));
     registry.registerCommand(MapEditRequest.COMMAND, commands::editMap);
-    registry.registerCommand(
-        RECOVER_SHARD,
-        (arguments, callback) -> callback.accept(commands.recoverShard(arguments.readInt())));
+    registry.registerCommand(ContextMoveRequest.COMMAND, commands::moveContext);
+    registry.registerCommand(RECOVER_SHARD, commands::recoverShard);
+    registry.registerCommand(RESET_REPLICA, commands::resetReplica);
   }
 
   private void editMap(ByteReader arguments, Consumer<AdminResult> callback) {
@@ -52,20 +58,44 @@ public final class ClusterCommands {
             callback.accept(isCommitted ? AdminResult.ofSuccess("") : AdminResult.ofNotLeader()));
   }
 
-  private AdminResult recoverShard(int shard) {
-    GroupStatus status = services.getReplication().getStatus(shard);
-    if (status == null) {
-      return AdminResult.ofFailure("this node has no replica of shard " + shard);
-    }
-    if (status.leader() != null) {
-      return AdminResult.ofFailure(
-          "shard " + shard + " needs no recovery: " + status.leader() + " leads it");
-    }
+  private void moveContext(ByteReader arguments, Consumer<AdminResult> callback) {
+    ContextMoveRequest request = ContextMoveRequest.readFrom(arguments);
+    services.getMap().requireShard(request.destinationShard());
+    services
+        .getShards()
+        .submitSystemEvent(
+            request.destinationShard(),
+            request.encodeEvent(),
+            reply -> callback.accept(AdminResult.ofReply(reply)));
+  }
+
+  private void recoverShard(ByteReader arguments, Consumer<AdminResult> callback) {
+    GroupStatus replica = getLeaderlessReplica(arguments.readInt());
     LOG.warn(
         "Recovering shard {} from this node's replica alone, whose log ends at index {}",
-        shard,
-        status.lastIndex());
-    services.getReplication().forceSoleMembership(shard);
-    return AdminResult.ofSuccess("");
+        replica.group(),
+        replica.lastIndex());
+    services.getReplication().forceSoleMembership(replica.group());
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private void resetReplica(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = getLeaderlessReplica(arguments.readInt()).group();
+    LOG.warn("Discarding this node's replica of shard {}, which is recovered from another", shard);
+    services.getReplication().removeGroup(shard);
+    services.getReplication().joinGroup(shard, services.getMap().getAssignment(shard).getHosts());
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private GroupStatus getLeaderlessReplica(int shard) {
+    GroupStatus replica = services.getReplication().getStatus(shard);
+    if (replica == null) {
+      throw new IllegalArgumentException("this node has no replica of shard " + shard);
+    }
+    if (replica.leader() != null) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " needs no recovery: " + replica.leader() + " leads it");
+    }
+    return replica;
   }
 }

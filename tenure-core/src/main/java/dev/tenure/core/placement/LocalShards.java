@@ -12,7 +12,7 @@ public interface LocalShards {
 
   /**
    * Starts to move about {@code byteCount} bytes of contexts to {@code destinationShard}, unless
-   * this node is already moving contexts or does not lead {@code shard}.
+   * this node is already splitting, or does not lead, {@code shard}.
    */
   void splitShard(int shard, int destinationShard, long byteCount);
 }

@@ -92,7 +92,7 @@ public final class PlacementService {
     Controller controller = getController();
     if (message instanceof Poll && getDiskFailure() == null) {
       maps.sendMessage(sender, new Report(maps.getSelf(), map.version(), createReports()));
-    } else if (message instanceof Split split && map.hasShard(split.destinationShard())) {
+    } else if (message instanceof Split split && map.hasShard(split.shard())) {
       shards.splitShard(split.shard(), split.destinationShard(), split.byteCount());
     } else if (message instanceof Report report && controller != null) {
       controller.handleReport(report);

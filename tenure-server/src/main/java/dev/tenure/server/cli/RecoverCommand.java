@@ -50,7 +50,7 @@ final class RecoverCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "nothing was changed; pass --accept-data-loss to recover");
       }
-      operator.recoverShard(shard, survivor.node());
+      operator.recoverShard(plan);
       operator.awaitStatus(
           "the recovery", waitOption.getTimeout(), status -> status.findLeader(shard) != null);
       System.out.println(

@@ -4,6 +4,7 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
@@ -89,16 +90,15 @@ public final class ClusterOperator {
             ClusterMap.METADATA_SHARD, MapEditRequest.COMMAND, edit, COMMAND_TIMEOUT));
   }
 
-  /**
-   * Makes the replica on {@code survivor} the only voter of {@code shard}, which can lose events.
-   */
-  public void recoverShard(int shard, Address survivor) throws IOException {
+  /** Carries out {@code plan}, which can lose acknowledged events. */
+  public void recoverShard(RecoveryPlan plan) throws IOException {
+    Message shard = writer -> writer.writeInt(plan.survivor().shard());
+    for (Address node : plan.resetNodes()) {
+      awaitSuccess(session.sendToNode(node, ClusterCommands.RESET_REPLICA, shard, COMMAND_TIMEOUT));
+    }
     awaitSuccess(
         session.sendToNode(
-            survivor,
-            ClusterCommands.RECOVER_SHARD,
-            writer -> writer.writeInt(shard),
-            COMMAND_TIMEOUT));
+            plan.survivor().node(), ClusterCommands.RECOVER_SHARD, shard, COMMAND_TIMEOUT));
   }
 
   private Map<Address, NodeStatus> queryMembers(List<Member> members) {

@@ -10,9 +10,11 @@ import java.util.List;
  * How to recover a shard that has permanently lost its majority.
  *
  * @param survivor the reachable replica with the most recent log, which becomes the only voter
+ * @param resetNodes the other reachable replicas, which are emptied and copy the survivor
  * @param lostNodes the hosts of the shard that do not answer
  */
-public record RecoveryPlan(ReplicaReport survivor, List<Address> lostNodes) {
+public record RecoveryPlan(
+    ReplicaReport survivor, List<Address> resetNodes, List<Address> lostNodes) {
   /**
    * Returns the plan, or throws {@link IllegalArgumentException} if there is nothing to recover.
    */
@@ -24,17 +26,30 @@ public record RecoveryPlan(ReplicaReport survivor, List<Address> lostNodes) {
       throw new IllegalArgumentException(
           "shard " + name + " needs no recovery: " + leader.node() + " leads it");
     }
-    List<Address> lostNodes = status.map().getAssignment(shard).getHosts();
+    List<Address> hosts = status.map().getAssignment(shard).getHosts();
     List<ReplicaReport> replicas = status.getReplicas(shard);
     if (replicas.isEmpty()) {
       throw new IllegalArgumentException(
           "no replica of shard %s answers; restore a backup, or start an empty node at one of %s to recover the shard without its data"
-              .formatted(name, lostNodes));
+              .formatted(name, hosts));
     }
-    replicas.forEach(replica -> lostNodes.remove(replica.node()));
+    long voterCount =
+        replicas.stream()
+            .filter(replica -> replica.role() != ReplicaReport.Role.CATCHING_UP)
+            .count();
+    if (2 * voterCount > hosts.size()) {
+      throw new IllegalArgumentException(
+          "shard %s has not lost its majority: %d of its %d replicas answer and vote"
+              .formatted(name, voterCount, hosts.size()));
+    }
     Comparator<ReplicaReport> recency =
         Comparator.comparingLong(ReplicaReport::commitIndex)
             .thenComparingLong(ReplicaReport::lastIndex);
-    return new RecoveryPlan(Collections.max(replicas, recency), lostNodes);
+    ReplicaReport survivor = Collections.max(replicas, recency);
+    List<Address> reachableNodes = replicas.stream().map(ReplicaReport::node).toList();
+    return new RecoveryPlan(
+        survivor,
+        reachableNodes.stream().filter(node -> !node.equals(survivor.node())).toList(),
+        hosts.stream().filter(node -> !reachableNodes.contains(node)).toList());
   }
 }
