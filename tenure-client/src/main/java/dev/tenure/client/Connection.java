@@ -2,7 +2,11 @@ package dev.tenure.client;
 
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.transport.Credentials;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -10,6 +14,11 @@ import java.util.function.Consumer;
  * Carries a {@link TenureClient}'s encoded requests to a cluster, over sockets or in a simulation.
  */
 public interface Connection {
+  /** Connects over TCP to the cluster that {@code seed} belongs to. */
+  static Connection open(Address seed, Credentials credentials) throws IOException {
+    return SocketConnection.open(List.of(seed), credentials, seed.toString());
+  }
+
   /** Submits an event, and calls {@code callback} exactly once. */
   void submit(Submission submission, Consumer<Completion> callback);
 

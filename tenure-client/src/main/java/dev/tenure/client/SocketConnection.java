@@ -49,9 +49,13 @@ final class SocketConnection implements Connection {
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
+    return open(descriptor.getAddresses(), credentials, descriptorFile.toString());
+  }
+
+  static SocketConnection open(List<Address> seeds, Credentials credentials, String origin)
+      throws IOException {
     SocketConnection connection = new SocketConnection();
-    connection.loop.execute(
-        () -> connection.connectToSeeds(descriptor.getAddresses(), credentials));
+    connection.loop.execute(() -> connection.connectToSeeds(seeds, credentials));
     try {
       connection.protocol.join();
       return connection;
@@ -59,7 +63,7 @@ final class SocketConnection implements Connection {
       connection.loop.close();
       throw new IOException(
           "cannot connect to the cluster of "
-              + descriptorFile
+              + origin
               + ": "
               + connection.protocol.exceptionNow().getMessage(),
           e);

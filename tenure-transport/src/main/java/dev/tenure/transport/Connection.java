@@ -12,6 +12,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLException;
@@ -100,6 +102,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // A timeout says nothing about credentials: the other end may only be paused.
+    if (event instanceof SslHandshakeCompletionEvent completion
+        && completion.cause() instanceof SSLException failure
+        && !(failure instanceof SslHandshakeTimeoutException)) {
+      exceptionCaught(context, failure);
+    }
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure instanceof DecoderException || failure instanceof SSLException) {
       closeWithError("TLS failed: " + failure.getMessage());
@@ -143,7 +155,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
   }
 
   private void handleHandshakeFrame(ByteReader payload) {
-    boolean mayBeNode = !network.getCredentials().usesTls() || hasRemoteCertificate();
+    SslHandler tls = socket.pipeline().get(SslHandler.class);
+    if (tls == null && network.getCredentials().usesTls()) {
+      throw new HandshakeException(
+          "this cluster requires TLS; put its "
+              + Credentials.CA_CERTIFICATE_FILE
+              + " in the credentials directory");
+    }
+    boolean mayBeNode = tls == null || hasRemoteCertificate(tls);
     byte[] answer = handshake.handleFrame(payload, mayBeNode);
     if (answer != null) {
       writeControlFrame(HANDSHAKE_FRAME, answer);
@@ -167,9 +186,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     closeWithError("the other end reported: " + new String(reason, StandardCharsets.UTF_8));
   }
 
-  private boolean hasRemoteCertificate() {
+  private static boolean hasRemoteCertificate(SslHandler tls) {
     try {
-      SslHandler tls = socket.pipeline().get(SslHandler.class);
       return tls.engine().getSession().getPeerCertificates().length > 0;
     } catch (SSLPeerUnverifiedException _) {
       return false;

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -98,7 +99,8 @@ final class Connector {
       SslContext acceptorTls = network.getCredentials().getAcceptorTls();
       SslContext initiatorTls = network.getCredentials().getInitiatorTls();
       if (destination == null && acceptorTls != null) {
-        socket.pipeline().addLast(acceptorTls.newHandler(socket.alloc()));
+        // Plaintext gets as far as the Connection only so that it can be told why it is rejected.
+        socket.pipeline().addLast(new OptionalSslHandler(acceptorTls));
       } else if (destination != null && initiatorTls != null) {
         Address address = destination.getAddress();
         socket

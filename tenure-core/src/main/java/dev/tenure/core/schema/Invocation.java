@@ -52,15 +52,17 @@ public record Invocation(Kind kind, ContextKey target, int methodId, byte[] argu
       throw new IllegalArgumentException(
           "expected a constructor such as Course::new, got " + constructor);
     }
+    return ofCreation(constructor, arguments, constructor.encodeArguments(arguments, resolver));
+  }
+
+  /** Returns a creation whose {@code arguments} the caller has already encoded. */
+  public static Invocation ofCreation(
+      MethodModel constructor, @Nullable Object[] arguments, byte[] encodedArguments) {
     String probableId =
         (String) Arrays.stream(arguments).filter(String.class::isInstance).findFirst().orElse("");
     ContextKey target =
         StoredNames.getContextKey(Ref.of(constructor.getDeclaringClass(), probableId));
-    return new Invocation(
-        Kind.CREATION,
-        target,
-        constructor.getId(),
-        constructor.encodeArguments(arguments, resolver));
+    return new Invocation(Kind.CREATION, target, constructor.getId(), encodedArguments);
   }
 
   public static Invocation ofSystemEvent(ContextKey target, int eventNumber, byte[] arguments) {

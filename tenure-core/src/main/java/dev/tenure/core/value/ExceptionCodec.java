@@ -33,7 +33,7 @@ public final class ExceptionCodec {
    * @param classNames the exception's class and its superclasses, most specific first; never empty
    */
   public record Summary(List<String> classNames, @Nullable String message) {
-    private static Summary readFrom(ByteReader reader) {
+    static Summary readFrom(ByteReader reader) {
       List<String> classNames = reader.readList(ByteReader::readString);
       byte[] message = reader.readNullableBytes();
       if (classNames.isEmpty()) {
@@ -124,7 +124,7 @@ public final class ExceptionCodec {
     }
   }
 
-  private StructMembers getMembers(Class<?> exceptionClass) {
+  StructMembers getMembers(Class<?> exceptionClass) {
     return membersByClass.computeIfAbsent(
         exceptionClass,
         _ -> {

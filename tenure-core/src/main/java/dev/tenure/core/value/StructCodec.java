@@ -55,7 +55,7 @@ final class StructCodec extends ValueCodec {
     return constructor;
   }
 
-  private StructMembers getMembers() {
+  StructMembers getMembers() {
     StructMembers resolved = members;
     if (resolved == null) {
       SequencedMap<Field, ValueCodec> fieldCodecs = new LinkedHashMap<>();

@@ -1,6 +1,7 @@
 package dev.tenure.core.value;
 
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StructMembers {
   /** {@code index} is the member's position in the arrays of values. */
-  private record Member(int id, int index, Field field, ValueCodec codec) {}
+  record Member(int id, int index, Field field, ValueCodec codec) {}
 
   /** In ascending order of id. */
   private final Member[] members;
@@ -32,6 +33,11 @@ final class StructMembers {
       }
     });
     members = membersById.values().toArray(Member[]::new);
+  }
+
+  /** Returns the members in ascending order of id. */
+  List<Member> listMembers() {
+    return List.of(members);
   }
 
   void writeMembers(Object object, ValueWriter writer) {

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Starts and stops a cluster on this machine.",
-    subcommands = {ClusterStopCommand.class, ClusterGrowCommand.class})
+    subcommands = {ClusterStartCommand.class, ClusterStopCommand.class, ClusterGrowCommand.class})
 final class ClusterCommand {}

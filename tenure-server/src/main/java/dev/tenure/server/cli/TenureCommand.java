@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     name = "tenure",
     description = "Runs and administers Tenure clusters.",
     subcommands = {
+      NodeCommand.class,
       ClusterCommand.class,
       CredentialsCommand.class,
       StatusCommand.class,

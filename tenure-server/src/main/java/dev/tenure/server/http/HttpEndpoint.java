@@ -44,7 +44,10 @@ public final class HttpEndpoint implements AutoCloseable {
     properties.putIfAbsent("jdk.httpserver.maxConnections", "" + MAX_CONNECTIONS);
   }
 
-  /** Answers one request, or throws {@link HttpException}. */
+  /**
+   * Answers one request, or throws {@link HttpException}. An {@link IllegalArgumentException} gives
+   * status 400.
+   */
   @FunctionalInterface
   public interface Handler {
     RouteResponse handleRequest(RouteRequest request) throws IOException;
@@ -139,6 +142,8 @@ public final class HttpEndpoint implements AutoCloseable {
       }
     } catch (HttpException e) {
       return e.toResponse();
+    } catch (IllegalArgumentException e) {
+      return RouteResponse.ofError(HttpStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.error("The request for {} failed", exchange.getRequestURI().getRawPath(), e);
       return RouteResponse.ofError(HttpStatus.INTERNAL_SERVER_ERROR, "see the node's log");

@@ -81,7 +81,7 @@ public final class RouteRequest implements AutoCloseable {
     }
     if (!bodyBytePermits.tryAcquire(byteCount)) {
       throw new HttpException(
-          HttpStatus.SERVICE_UNAVAILABLE,
+          HttpStatus.TOO_MANY_REQUESTS,
           "overloaded: this node has too many large requests pending");
     }
     reservedBytes += byteCount;

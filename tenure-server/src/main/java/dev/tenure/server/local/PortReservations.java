@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * each port with a symbolic link to its directory, which is created atomically and expires when the
  * directory is deleted. The range is below the ephemeral ports, which outgoing connections take.
  */
-final class PortReservations {
+public final class PortReservations {
   static final String HOST = "127.0.0.1";
 
   private static final int MIN_PORT = 10_000;
@@ -27,7 +27,8 @@ final class PortReservations {
 
   private PortReservations() {}
 
-  static Address reserveAddress(Path clusterDirectory) throws IOException {
+  /** Returns a free address that stays reserved while {@code clusterDirectory} exists. */
+  public static Address reserveAddress(Path clusterDirectory) throws IOException {
     int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
     // The first pass over the range deletes expired links, and the second can use their ports.
     for (int attempt = 0; attempt < 2 * PORT_COUNT; attempt++) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.UUID;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -40,7 +41,7 @@ import org.bouncycastle.util.IPAddress;
 
 /** A cluster's private certificate authority, which issues certificates to nodes only. */
 final class CertificateAuthority {
-  private static final X500Name AUTHORITY_NAME = new X500Name("CN=Tenure cluster CA");
+
   private static final X500Name NODE_NAME = new X500Name("CN=Tenure node");
   private static final Duration VALIDITY = Duration.ofDays(3650);
   private static final Duration CLOCK_SKEW_TOLERANCE = Duration.ofDays(1);
@@ -67,8 +68,9 @@ final class CertificateAuthority {
 
   static Identity createAuthority() throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeys();
+    X500Name name = new X500Name("CN=Tenure CA " + UUID.randomUUID());
     X509v3CertificateBuilder certificate =
-        startCertificate(AUTHORITY_NAME, AUTHORITY_NAME, keys.getPublic())
+        startCertificate(name, name, keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new Identity(signCertificate(certificate, keys.getPrivate()), keys.getPrivate());

@@ -1,0 +1,98 @@
+package dev.tenure.server;
+
+import dev.tenure.client.Connection;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.execution.ApplicationRunner;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.node.Node;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.http.EventRoutes;
+import dev.tenure.server.http.HttpEndpoint;
+import dev.tenure.server.storage.FileDisk;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.Role;
+import dev.tenure.transport.TcpNetwork;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Node} with real sockets, files and threads. It runs until its process ends: a node must
+ * survive a crash at any moment, so it has no other way to stop.
+ */
+public final class NodeServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+  private static final long HANDOVER_TIMEOUT_SECONDS = 3;
+
+  private final NodeSettings settings;
+  private final Credentials credentials;
+  private final ApplicationCode application;
+  private final EventLoop loop;
+  private final TcpNetwork network;
+  private final Node node;
+
+  /**
+   * Loads the credentials and the application, and locks the data directory.
+   *
+   * @param failureHandler receives the broken invariant after which the node does nothing more
+   */
+  public NodeServer(NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
+    this.settings = settings;
+    credentials = Credentials.load(settings.credentialsDirectory(), Role.NODE);
+    application = ApplicationLoader.loadJar(settings.applicationJar());
+    loop = new EventLoop("tenure-loop", settings.batchingDelay().toNanos(), failureHandler);
+    Counters counters = new Counters();
+    FileDisk disk = new FileDisk(settings.dataDirectory(), settings.address(), loop, counters);
+    network = TcpNetwork.createForNode(loop, settings.address(), credentials, counters);
+    Environment environment =
+        new Environment(
+            loop,
+            network,
+            new WorkerPool(loop, Runtime.getRuntime().availableProcessors()),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            counters);
+    node =
+        loop.callAndWait(() ->
+            new Node(environment, disk, settings.config(), new ApplicationRunner(application)));
+  }
+
+  /** Binds the node's ports and recovers its data. The node becomes ready later. */
+  public void start() throws IOException {
+    network.listen(settings.listenAddress());
+    Address httpAddress = settings.httpAddress();
+    if (httpAddress != null) {
+      startHttpEndpoint(httpAddress);
+    }
+    LOGGER.info("Node {} is starting from {}", settings.address(), settings.dataDirectory());
+    loop.execute(() -> {
+      node.start();
+      node.runWhenReady(() -> LOGGER.info("Node {} is ready", settings.address()));
+    });
+  }
+
+  /** Hands this node's leadership to other replicas, and waits briefly for that to finish. */
+  public void handOverLeadership() {
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    loop.execute(() -> node.handOverLeadership(() -> completion.complete(true)));
+    completion.completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    LOGGER.info("Node {} is stopping", settings.address());
+  }
+
+  private void startHttpEndpoint(Address httpAddress) throws IOException {
+    HttpEndpoint endpoint = new HttpEndpoint(httpAddress, credentials);
+    Credentials clientCredentials = Credentials.load(settings.credentialsDirectory(), Role.CLIENT);
+    EventRoutes.addRoutes(
+        endpoint,
+        application::getSchema,
+        () -> Connection.open(settings.address(), clientCredentials));
+    endpoint.start();
+  }
+}

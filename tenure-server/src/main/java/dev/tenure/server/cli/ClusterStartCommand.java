@@ -1,0 +1,126 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.placement.FoundingPlan;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.local.LaunchSettings;
+import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.storage.FileLocks;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** {@code tenure cluster start}. Options that a later call omits keep their earlier values. */
+@Command(
+    name = "start",
+    description =
+        "Starts a cluster, or those of its nodes that are down, and waits until it serves.",
+    sortOptions = false)
+final class ClusterStartCommand implements Callable<Integer> {
+  @Option(
+      names = "--nodes",
+      required = true,
+      paramLabel = "COUNT",
+      description = "The number of nodes. A higher number than before adds nodes.")
+  int nodeCount;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The cluster's directory.")
+  Path directory;
+
+  @Mixin NodeOptions options = new NodeOptions();
+
+  @Option(names = "--tls", description = "Use TLS, although the nodes listen on loopback.")
+  boolean usesTls;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "An option for each node's JVM, as in --jvm-option=-Xmx2g. Repeatable.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    // Invalid input is reported once, and before any file or process exists.
+    LaunchSettings initialSettings = createInitialSettings();
+    ApplicationLoader.loadJar(options.applicationJar);
+    Files.createDirectories(directory);
+    try (Closeable _ =
+        FileLocks.openLocked(directory.resolve("launch.lock"), "the cluster in " + directory)) {
+      LaunchSettings settings = LocalCluster.readSettings(directory).orElse(initialSettings);
+      startCluster(LocalCluster.open(directory, applyGivenOptions(settings)));
+    }
+    return ExitCode.OK;
+  }
+
+  private void startCluster(LocalCluster cluster) throws IOException {
+    int existingCount = cluster.getNodes().size();
+    if (nodeCount < existingCount) {
+      throw new IllegalArgumentException(
+          "--nodes is %d, but the cluster in %s has %d"
+              .formatted(nodeCount, directory, existingCount));
+    }
+    long startNs = System.nanoTime();
+    cluster.defineNodes(nodeCount - existingCount);
+    int startedCount = cluster.startStoppedNodes().size();
+    System.out.printf(
+        "Started %d of %d nodes in %.1f s. The descriptor is %s%n",
+        startedCount, nodeCount, (System.nanoTime() - startNs) / 1e9, cluster.getDescriptorFile());
+  }
+
+  /** Returns the settings that are fixed when the cluster is created. */
+  private LaunchSettings createInitialSettings() {
+    List<Address> placeholderSeeds = List.of(NodeCommand.DEFAULT_ADDRESS);
+    NodeConfig config = options.createConfigBuilder(placeholderSeeds, nodeCount).build();
+    FoundingPlan plan = config.foundingPlan();
+    Map<String, String> foundingOptions =
+        Map.of(
+            "--placement", plan.policy().name().toLowerCase(Locale.ROOT),
+            "--shards", String.valueOf(plan.shardCount()),
+            "--replicas", String.valueOf(plan.replicationFactor()));
+    return new LaunchSettings(nodeCount, foundingOptions, jvmOptions, usesTls, true);
+  }
+
+  private LaunchSettings applyGivenOptions(LaunchSettings saved) {
+    if (usesTls && !saved.usesTls()) {
+      throw new IllegalArgumentException(
+          "the cluster in " + directory + " was created without --tls");
+    }
+    Map<String, String> nodeOptions = new HashMap<>(saved.nodeOptions());
+    for (OptionSpec option : options.getGivenOptions()) {
+      String name = option.longestName();
+      String value = String.join(",", option.originalStringValues());
+      String previous = nodeOptions.put(name, value);
+      if (NodeOptions.FOUNDING_OPTIONS.contains(name)
+          && previous != null
+          && !previous.equalsIgnoreCase(value)) {
+        throw new IllegalArgumentException(
+            "%s is %s, but the cluster in %s was created with %s"
+                .formatted(name, value, directory, previous));
+      }
+    }
+    nodeOptions.put("--app", options.applicationJar.toAbsolutePath().toString());
+    return new LaunchSettings(
+        saved.initialNodeCount(),
+        nodeOptions,
+        jvmOptions.isEmpty() ? saved.jvmOptions() : jvmOptions,
+        saved.usesTls(),
+        true);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tenure.server.http;
+
+import dev.tenure.core.schema.ClassModel;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns the names in a path and the JSON in a body into an {@link Invocation}. */
+final class JsonInvocations {
+  private record EncodedCall(MethodModel method, byte[] arguments) {}
+
+  private final Schema schema;
+
+  JsonInvocations(Schema schema) {
+    this.schema = schema;
+  }
+
+  Invocation createCall(String className, String id, String methodName, JsonArguments arguments) {
+    ClassModel model = findClass(className);
+    List<MethodModel> overloads =
+        model.getMethods().stream().filter(method -> hasName(method, methodName)).toList();
+    if (overloads.isEmpty()) {
+      List<String> signatures =
+          model.getMethods().stream().map(JsonInvocations::formatSignature).toList();
+      throw new HttpException(
+          HttpStatus.NOT_FOUND,
+          model + " has no public method '" + methodName + "'; it has " + signatures);
+    }
+    EncodedCall call = selectOverload(overloads, arguments);
+    ContextKey target = new ContextKey(model.getRootId(), id);
+    return new Invocation(Invocation.Kind.CALL, target, call.method().getId(), call.arguments());
+  }
+
+  /** {@code constructorName} is a class name, optionally followed by a list of parameter types. */
+  Invocation createCreation(String constructorName, JsonArguments arguments) {
+    String className = constructorName.replaceFirst("\\(.*", "");
+    String name = "new" + constructorName.substring(className.length());
+    ClassModel model = findClass(className);
+    List<MethodModel> overloads =
+        model.getConstructors().stream().filter(constructor -> hasName(constructor, name)).toList();
+    if (overloads.isEmpty()) {
+      throw new HttpException(
+          HttpStatus.NOT_FOUND, "there is no public constructor " + constructorName);
+    }
+    EncodedCall call = selectOverload(overloads, arguments);
+    return Invocation.ofCreation(
+        call.method(), arguments.listArguments(call.method()).toArray(), call.arguments());
+  }
+
+  /** Returns the public constructors and methods of each context class, as Java declarations. */
+  Map<String, List<String>> describeClasses() {
+    Map<String, List<String>> declarations = new LinkedHashMap<>();
+    for (ClassModel model : schema.getClasses()) {
+      declarations.put(
+          model.getType().getName(),
+          Stream.concat(model.getConstructors().stream(), model.getMethods().stream())
+              .map(JsonInvocations::formatDeclaration)
+              .toList());
+    }
+    return declarations;
+  }
+
+  private ClassModel findClass(String name) {
+    List<ClassModel> matches =
+        schema.getClasses().stream()
+            .filter(model ->
+                model.getType().getName().equals(name)
+                    || model.getType().getSimpleName().equals(name))
+            .toList();
+    if (matches.size() != 1) {
+      throw new HttpException(
+          HttpStatus.NOT_FOUND,
+          "'%s' names %d context classes; expected one of %s"
+              .formatted(name, matches.size(), describeClasses().keySet()));
+    }
+    return matches.getFirst();
+  }
+
+  private EncodedCall selectOverload(List<MethodModel> overloads, JsonArguments arguments) {
+    List<EncodedCall> calls = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (MethodModel method : overloads) {
+      try {
+        calls.add(new EncodedCall(method, arguments.encodeArguments(method, schema.getCodecs())));
+      } catch (IllegalArgumentException e) {
+        problems.add(formatSignature(method) + ": " + e.getMessage());
+      }
+    }
+    if (calls.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", problems));
+    }
+    if (calls.size() > 1) {
+      throw new IllegalArgumentException(
+          "the arguments fit several overloads; append one of these to the path: "
+              + calls.stream().map(call -> formatParameterClasses(call.method())).toList());
+    }
+    return calls.getFirst();
+  }
+
+  private static boolean hasName(MethodModel method, String name) {
+    return name.equals(name.endsWith(")") ? formatSignature(method) : method.getName());
+  }
+
+  private static String formatSignature(MethodModel method) {
+    return method.getName() + formatParameterClasses(method);
+  }
+
+  private static String formatParameterClasses(MethodModel method) {
+    return Arrays.stream(method.getExecutable().getParameterTypes())
+        .map(Class::getSimpleName)
+        .collect(Collectors.joining(",", "(", ")"));
+  }
+
+  private static String formatDeclaration(MethodModel method) {
+    List<String> names = JsonArguments.listParameterNames(method);
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> method.getParameterTypes().get(index) + " " + names.get(index))
+        .collect(
+            Collectors.joining(", ", method.getResultType() + " " + method.getName() + "(", ")"));
+  }
+}

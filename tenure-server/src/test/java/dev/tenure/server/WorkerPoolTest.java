@@ -1,0 +1,42 @@
+package dev.tenure.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.transport.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class WorkerPoolTest {
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  @AutoClose private final EventLoop loop = new EventLoop("test-loop", failure::complete);
+  @AutoClose private final WorkerPool pool = new WorkerPool(loop, 2);
+
+  @Test
+  void runsTaskBehindMoreStuckTasksThanItsParallelism() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CompletableFuture<Boolean> hasExpectedThreads = new CompletableFuture<>();
+    loop.execute(() -> {
+      for (int index = 0; index < 6; index++) {
+        pool.submit(release::join, _ -> {});
+      }
+      pool.submit(
+          loop::isCurrentThread,
+          ranOnLoop -> hasExpectedThreads.complete(!ranOnLoop && loop.isCurrentThread()));
+    });
+    assertThat(hasExpectedThreads.get(30, TimeUnit.SECONDS)).isTrue();
+    release.complete(true);
+  }
+
+  @Test
+  void stopsLoopWhenTaskThrows() throws Exception {
+    loop.execute(() ->
+        pool.submit(
+            () -> {
+              throw new ArithmeticException("overflow");
+            },
+            _ -> {}));
+    assertThat(failure.get(30, TimeUnit.SECONDS)).hasCauseInstanceOf(ArithmeticException.class);
+  }
+}

@@ -1,0 +1,405 @@
+package dev.tenure.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Connection;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.ContextResolver;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.server.security.CredentialsGenerator;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.Role;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs HTTP requests against a connection that invokes the methods of {@link Echo} directly. */
+class EventRoutesTest {
+  private static final RequestId REQUEST_ID = new RequestId(1, new UUID(2, 3), 4, 5);
+  private static final Schema SCHEMA =
+      Schema.of(
+          List.of(
+              Echo.class,
+              Shape.class,
+              Circle.class,
+              Color.class,
+              Sample.class,
+              Times.class,
+              LimitException.class));
+
+  interface Shape {}
+
+  record Circle(int radius) implements Shape {}
+
+  enum Color implements Shape {
+    RED,
+    GREEN
+  }
+
+  record Sample(
+      long count,
+      byte level,
+      boolean isOpen,
+      BigDecimal price,
+      Optional<String> note,
+      byte[] data,
+      double[] weights) {}
+
+  record Times(Instant instant, Duration duration, OffsetDateTime offset, ZonedDateTime zoned) {}
+
+  static final class LimitException extends RuntimeException {
+    final int limit;
+
+    LimitException(int limit) {
+      super("over the limit");
+      this.limit = limit;
+    }
+  }
+
+  @Context
+  public static class Echo implements Shape {
+    @Id final String id;
+
+    public Echo(String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+
+    public int subtract(int minuend, int subtrahend) {
+      return minuend - subtrahend;
+    }
+
+    public Sample echoSample(Sample value) {
+      return value;
+    }
+
+    public Times echoTimes(Times value) {
+      return value;
+    }
+
+    public LocalDate echoDate(LocalDate value) {
+      return value;
+    }
+
+    public List<Shape> echoShapes(List<Shape> value) {
+      return value;
+    }
+
+    public Map<Integer, SortedSet<Color>> echoMap(Map<Integer, SortedSet<Color>> value) {
+      return value;
+    }
+
+    public Map<Circle, Ref<Echo>> echoPairs(Map<Circle, Ref<Echo>> value) {
+      return value;
+    }
+
+    public Echo echoContext(Echo value) {
+      return value;
+    }
+
+    public Ref<Shape> echoRef(Ref<Shape> value) {
+      return value;
+    }
+
+    public Object echoObject(Object value) {
+      return value;
+    }
+
+    public String getKind(int value) {
+      return "int";
+    }
+
+    public String getKind(long value) {
+      return "long";
+    }
+
+    public void exceedLimit() {
+      throw new LimitException(30);
+    }
+
+    void resetState() {}
+  }
+
+  private final class DirectConnection implements Connection, ContextResolver {
+    @Override
+    public void submit(Submission submission, Consumer<Completion> callback) {
+      submissions.add(submission);
+      lastCompletion = runInvocation(Invocation.decode(submission.payload()));
+      callback.accept(
+          forcedStatus == null
+              ? lastCompletion
+              : new Completion(forcedStatus, REQUEST_ID, 0, "cause".getBytes(UTF_8)));
+    }
+
+    private Completion runInvocation(Invocation invocation) {
+      MethodModel method = SCHEMA.findMethod(invocation.methodId());
+      Object[] arguments = method.decodeArguments(invocation.arguments(), this);
+      try {
+        Object result = method.invoke(new Echo(invocation.target().getId()), arguments);
+        Object value = method.isConstructor() ? Ref.of(Echo.class, ((Echo) result).id) : result;
+        return new Completion(
+            Completion.Status.COMMITTED, REQUEST_ID, 1, method.encodeResult(value, this));
+      } catch (Throwable thrown) {
+        return new Completion(
+            Completion.Status.REJECTED, REQUEST_ID, 1, SCHEMA.encodeException(thrown, this));
+      }
+    }
+
+    @Override
+    public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+      callback.accept(
+          id.equals(REQUEST_ID) ? lastCompletion : Completion.createRefusal(id, "absent"));
+    }
+
+    @Override
+    public Object resolveContext(ContextKey key, Class<?> declaredType) {
+      return new Echo(key.getId());
+    }
+
+    @Override
+    public ContextKey getContextKey(Object context) {
+      return StoredNames.getContextKey(Ref.of(Echo.class, ((Echo) context).id));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final List<Submission> submissions = new CopyOnWriteArrayList<>();
+  @AutoClose private final HttpClient client = HttpClient.newHttpClient();
+  @AutoClose private HttpEndpoint endpoint;
+  @TempDir Path credentials;
+  private volatile Completion lastCompletion;
+  private volatile Completion.Status forcedStatus;
+  private volatile boolean isClusterReachable = true;
+
+  @BeforeEach
+  void startEndpoint() throws IOException {
+    CredentialsGenerator.createCredentials(credentials, List.of());
+    endpoint =
+        new HttpEndpoint(new Address("127.0.0.1", 0), Credentials.load(credentials, Role.NODE));
+    EventRoutes.addRoutes(endpoint, () -> SCHEMA, this::openConnection);
+    endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
+    endpoint.start();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          echoSample  | {"count":9007199254740993,"level":-3,"isOpen":true,"price":1.10,"note":"é","data":"AQI=","weights":[0.5]}
+          echoSample  | {"count":0,"level":0,"isOpen":false,"price":null,"note":null,"data":null,"weights":[]}
+          echoTimes   | {"instant":"2027-01-08T09:00:00Z","duration":"PT1H","offset":"2027-01-08T09:00:00+02:00","zoned":"2027-01-08T09:00:00+01:00[Europe/Paris]"}
+          echoDate    | "2027-01-08"
+          echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"RED"},{"@type":"Echo","@value":"e2"},null]
+          echoMap     | {"7":["RED","GREEN"]}
+          echoPairs   | [[{"radius":1},"e2"]]
+          echoContext | "e2"
+          echoRef     | {"@type":"Echo","@value":"e2"}
+          echoObject  | {"key":[1,2.5,"text",true,null]}
+          """)
+  void convertsValueInBothDirections(String method, String json) throws Exception {
+    assertResponse(
+        postJson("Echo/e1/" + method, "[" + json + "]"),
+        200,
+        "{\"outcome\":\"committed\",\"result\":" + json + ",");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Echo                 | {"id": "e3"}                    | "e3"
+          Echo/e1/subtract     | {"subtrahend": 2, "minuend": 9} | 7
+          Echo/a%2Fb+%C3%A9/getId | ''                           | "a/b+é"
+          Echo/e1/getKind      | [5000000000]                    | "long"
+          Echo/e1/getKind(int) | [5]                             | "int"
+          """)
+  void selectsTargetAndMethodByPath(String path, String body, String result) throws Exception {
+    assertResponse(postJson(path, body), 200, "\"result\":" + result + ",");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Echo/e1/subtract   | [1]                                    | 400 | [minuend, subtrahend]
+          Echo/e1/subtract   | [1, 2.5]                               | 400 | subtrahend: expected int, got 2.5
+          Echo/e1/subtract   | [1, 5000000000]                        | 400 | subtrahend: expected int
+          Echo/e1/subtract   | [1, null]                              | 400 | expected int, got null
+          Echo/e1/subtract   | [1, 2                                  | 400 | not valid JSON
+          Echo/e1/subtract   | [1, 2] [3]                             | 400 | not valid JSON
+          Echo/e1/getKind    | [5]                                    | 400 | several overloads
+          Echo/e1/echoDate   | [20270108]                             | 400 | expected LocalDate
+          Echo/e1/echoMap    | [{"1": ["BLUE"]}]                      | 400 | value.1[0]: expected one of [RED, GREEN]
+          Echo/e1/echoShapes | [[{"@type": "Circle"}]]                | 400 | is missing
+          Echo/e1/echoShapes | [[{"@type": "Circle", "radios": 1}]]   | 400 | only the members [radius]
+          Echo/e1/echoObject | [{"@type": "java.lang.StringBuilder"}] | 400 | expected @type to name one of
+          Echo/e1/resetState | []                                     | 404 | has no public method
+          Echo/e1/notify     | []                                     | 404 | has no public method
+          java.lang.Thread   | []                                     | 404 | names 0 context classes
+          Echo/e1            | []                                     | 404 | unknown path
+          """)
+  void explainsInvalidRequestAndSendsNoEvent(String path, String body, int status, String error)
+      throws Exception {
+    assertResponse(postJson(path, body), status, error);
+    assertThat(submissions).isEmpty();
+  }
+
+  @Test
+  void refusesInputBeyondLimits() throws Exception {
+    assertResponse(
+        postJson("Echo", "[\"" + "x".repeat(RouteRequest.MAX_BODY_BYTES) + "\"]"),
+        413,
+        "exceeds the limit");
+    assertResponse(
+        postJson("Echo/e1/echoObject", "[".repeat(200) + "]".repeat(200)), 400, "nested deeper");
+    assertResponse(postJson("Echo/e1/echoObject", "[".repeat(100_000)), 400, "nesting depth");
+  }
+
+  @Test
+  void reportsExceptionWithItsFields() throws Exception {
+    assertResponse(
+        postJson("Echo/e1/exceedLimit", ""),
+        409,
+        "LimitException\",\"message\":\"over the limit\",\"fields\":{\"limit\":30}");
+  }
+
+  @Test
+  void reportsRefusal() throws Exception {
+    forcedStatus = Completion.Status.REFUSED;
+    assertResponse(
+        postJson("Echo/e1/getId", ""), 503, "\"outcome\":\"refused\",\"reason\":\"cause\"");
+  }
+
+  @Test
+  void resolvesUnknownOutcomeByRequestId() throws Exception {
+    forcedStatus = Completion.Status.UNKNOWN;
+    HttpResponse<String> response = postJson("Echo/e1/subtract", "[9, 2]");
+    assertResponse(response, 504, "\"outcome\":\"unknown\"");
+    String requestId = JsonMapper.shared().readTree(response.body()).get("request_id").asString();
+    assertResponse(
+        sendRequest(startClientRequest("/v1/outcomes/" + requestId)), 200, "\"result\":7");
+    assertResponse(
+        sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID)), 200, "decoding_error");
+    assertResponse(sendRequest(startClientRequest("/v1/outcomes/xyz")), 400, "is not a request id");
+  }
+
+  @Test
+  void passesIdempotencyKeyAndRoutesByFirstContextArgument() throws Exception {
+    sendRequest(
+        startClientRequest("/v1/contexts/Echo/e1/echoContext")
+            .header("Idempotency-Key", "order-17")
+            .POST(BodyPublishers.ofString("[\"e2\"]")));
+    assertThat(submissions.getFirst().idempotencyKey()).isEqualTo("order-17");
+    assertThat(submissions.getFirst().routingContext().getId()).isEqualTo("e2");
+  }
+
+  @Test
+  void connectsAgainAfterFailedAttempt() throws Exception {
+    isClusterReachable = false;
+    assertResponse(postJson("Echo/e1/getId", ""), 502, "no node answered");
+    isClusterReachable = true;
+    assertResponse(postJson("Echo/e1/getId", ""), 200, "committed");
+  }
+
+  @Test
+  void requiresTokenOfRoute() throws Exception {
+    String adminLogin =
+        "Basic "
+            + Base64.getEncoder()
+                .encodeToString(("admin:" + readToken(Role.ADMIN)).getBytes(UTF_8));
+    assertResponse(sendRequest(startRequest("/v1/contexts")), 401, "client.token");
+    assertResponse(
+        sendRequest(startClientRequest("/v1/contexts")),
+        200,
+        "int subtract(int minuend, int subtrahend)");
+    assertResponse(sendRequest(startClientRequest("/admin")), 403, "admin token");
+    assertResponse(
+        sendRequest(startRequest("/admin").header("Authorization", adminLogin)), 200, "");
+    for (String header : List.of("Bearer incorrect", "Bearer", "Basic !", adminLogin)) {
+      HttpRequest.Builder request =
+          startRequest("/v1/contexts/Echo/e1/getId").POST(BodyPublishers.noBody());
+      assertResponse(sendRequest(request.header("Authorization", header)), 401, "Bearer TOKEN");
+    }
+    assertThat(submissions).isEmpty();
+  }
+
+  private Connection openConnection() throws IOException {
+    if (!isClusterReachable) {
+      throw new IOException("no node answered");
+    }
+    return new DirectConnection();
+  }
+
+  private String readToken(Role role) throws IOException {
+    return Files.readString(credentials.resolve(role.getTokenFileName())).strip();
+  }
+
+  private HttpRequest.Builder startRequest(String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + endpoint.getPort() + path))
+        .timeout(Duration.ofSeconds(60));
+  }
+
+  private HttpRequest.Builder startClientRequest(String path) throws IOException {
+    return startRequest(path).header("Authorization", "Bearer " + readToken(Role.CLIENT));
+  }
+
+  private HttpResponse<String> postJson(String path, String body) throws Exception {
+    return sendRequest(
+        startClientRequest("/v1/contexts/" + path).POST(BodyPublishers.ofString(body)));
+  }
+
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+    return client.send(request.build(), BodyHandlers.ofString());
+  }
+
+  private static void assertResponse(HttpResponse<String> response, int status, String bodyPart) {
+    assertThat(response.body()).contains(bodyPart);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+  }
+}

@@ -1,0 +1,234 @@
+package dev.tenure.transport;
+
+import static dev.tenure.transport.TestEndpoint.takeNext;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes invalid bytes to a node. After each test, another connection must be unaffected. */
+class InvalidInputTest {
+  @TempDir Path tokens;
+  @AutoClose TestEndpoint node;
+  @AutoClose TestEndpoint validClient;
+  private Address validClientAddress;
+
+  private final class RawConnection implements AutoCloseable {
+    final Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), node.getAddress().port());
+    final DataInputStream input = new DataInputStream(socket.getInputStream());
+    final Handshake handshake;
+
+    RawConnection(Role role) throws IOException {
+      socket.setSoTimeout(30_000);
+      socket.setTcpNoDelay(true);
+      handshake = new Handshake(Credentials.load(tokens, role), node.getAddress());
+    }
+
+    byte[] createHelloFrame() {
+      return createFrame(Connection.HANDSHAKE_FRAME, handshake.createHello(node.getAddress()));
+    }
+
+    RawConnection completeHandshake() throws IOException {
+      writeBytes(createHelloFrame());
+      ByteReader challenge = new ByteReader(readFrame(Connection.HANDSHAKE_FRAME));
+      writeBytes(createFrame(Connection.HANDSHAKE_FRAME, handshake.handleFrame(challenge, true)));
+      return this;
+    }
+
+    void writeBytes(byte[] bytes) throws IOException {
+      socket.getOutputStream().write(bytes);
+    }
+
+    byte[] readFrame(int expectedType) throws IOException {
+      int length = input.readInt();
+      assertThat(input.readUnsignedByte()).isEqualTo(expectedType);
+      return input.readNBytes(length);
+    }
+
+    String readFinalError() throws IOException {
+      String error = new String(readFrame(Connection.ERROR_FRAME), UTF_8);
+      assertThat(input.read()).isEqualTo(-1);
+      return error;
+    }
+
+    /** Ends the stream, and waits until the node has closed the connection. */
+    void finishStream() throws IOException {
+      socket.shutdownOutput();
+      input.readAllBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+
+  @BeforeEach
+  void startNode() throws Exception {
+    node = TestEndpoint.startNode(TestEndpoint.createTokens(tokens));
+    validClient = TestEndpoint.startClient(tokens, Role.CLIENT);
+    validClient.sendText(node.getAddress(), Channel.CLIENT, "before");
+    validClientAddress = takeNext(node.deliveries).sender();
+  }
+
+  @AfterEach
+  void checkThatOnlyValidClientIsServed() throws InterruptedException {
+    validClient.sendText(node.getAddress(), Channel.CLIENT, "after");
+    assertThat(takeNext(node.deliveries))
+        .isEqualTo(new TestEndpoint.Delivery(validClientAddress, Channel.CLIENT, "after"));
+  }
+
+  @Test
+  void rejectsAnotherProtocol() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.CLIENT)) {
+      connection.writeBytes("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(connection.readFinalError()).contains("exceeds the limit of 1024");
+    }
+  }
+
+  @Test
+  void rejectsAnotherWireVersion() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.CLIENT)) {
+      byte[] hello = new ByteWriter().writeInt(Handshake.MAGIC).writeVarInt(99).toByteArray();
+      connection.writeBytes(createFrame(Connection.HANDSHAKE_FRAME, hello));
+      assertThat(connection.readFinalError()).contains("expected wire version", "got 99");
+    }
+  }
+
+  @Test
+  void rejectsMessageBeforeAuthentication() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.NODE)) {
+      connection.writeBytes(connection.createHelloFrame());
+      connection.readFrame(Connection.HANDSHAKE_FRAME);
+      connection.writeBytes(createMessageFrame(Channel.CLUSTER));
+      assertThat(connection.readFinalError()).contains("expected a handshake frame");
+    }
+  }
+
+  @Test
+  void rejectsNodesOwnSignatureAsResponse() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.ADMIN)) {
+      connection.writeBytes(connection.createHelloFrame());
+      byte[] challenge = connection.readFrame(Connection.HANDSHAKE_FRAME);
+      byte[] signature = Arrays.copyOfRange(challenge, challenge.length - 32, challenge.length);
+      connection.writeBytes(
+          new ByteWriter()
+              .writeRaw(createFrame(Connection.HANDSHAKE_FRAME, signature))
+              .writeRaw(createMessageFrame(Channel.ADMIN))
+              .toByteArray());
+      assertThat(connection.readFinalError()).contains("invalid credentials");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CLIENT,ADMIN",
+    "CLIENT,COMMIT",
+    "CLIENT,CLUSTER",
+    "CLIENT,REPLICATION",
+    "ADMIN,COMMIT",
+    "ADMIN,CLUSTER",
+    "ADMIN,REPLICATION"
+  })
+  void rejectsChannelOfAnotherRole(Role role, Channel channel) throws IOException {
+    try (RawConnection connection = new RawConnection(role).completeHandshake()) {
+      connection.writeBytes(createMessageFrame(channel));
+      assertThat(connection.readFinalError())
+          .isEqualTo("the %s role may not send on the %s channel", role, channel);
+    }
+  }
+
+  @Test
+  void ignoresNodeAddressThatClientClaims() throws Exception {
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      connection.writeBytes(createMessageFrame(Channel.ROUTING));
+      assertThat(takeNext(node.deliveries).sender()).matches(TcpNetwork::isClientAddress);
+    }
+  }
+
+  @Test
+  void rejectsOversizedFrameByItsHeader() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      connection.writeBytes(
+          new ByteWriter()
+              .writeInt(Network.MAX_MESSAGE_BYTES + 1)
+              .writeEnum(Channel.CLIENT)
+              .toByteArray());
+      assertThat(connection.readFinalError())
+          .isEqualTo("frame of 33554433 bytes exceeds the limit of 33554432");
+    }
+  }
+
+  @Test
+  void rejectsMessageThatHandlerCannotDecode() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      connection.writeBytes(createFrame(Channel.CLIENT.ordinal(), new byte[] {100, 1}));
+      assertThat(connection.readFinalError()).contains("expected 100 more bytes");
+    }
+  }
+
+  @Test
+  void reportsTruncatedFrame() throws IOException {
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      connection.writeBytes(Arrays.copyOf(createMessageFrame(Channel.CLIENT), 8));
+      connection.finishStream();
+      assertThat(node.getCount("connection_errors")).isOne();
+    }
+  }
+
+  @Test
+  void survivesRandomlyCorruptedStreams() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    int trialCount = 1_000;
+    for (int trial = 0; trial < trialCount; trial++) {
+      try (RawConnection connection = new RawConnection(Role.CLIENT)) {
+        ByteWriter stream = new ByteWriter();
+        if (random.nextBoolean()) {
+          connection.completeHandshake();
+        } else {
+          stream.writeRaw(connection.createHelloFrame());
+        }
+        byte[] message = createMessageFrame(Channel.CLIENT);
+        byte[] bytes = stream.writeRaw(message).writeRaw(message).toByteArray();
+        for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+          bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+        }
+        connection.writeBytes(
+            random.nextBoolean() ? bytes : Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+        connection.finishStream();
+      }
+    }
+    assertThat(node.getCount("connection_errors")).isBetween(trialCount / 2L, (long) trialCount);
+    node.deliveries.clear();
+  }
+
+  private static byte[] createMessageFrame(Channel channel) {
+    return createFrame(channel.ordinal(), new ByteWriter().writeString("message").toByteArray());
+  }
+
+  private static byte[] createFrame(int type, byte[] payload) {
+    return new ByteWriter()
+        .writeInt(payload.length)
+        .writeByte(type)
+        .writeRaw(payload)
+        .toByteArray();
+  }
+}
