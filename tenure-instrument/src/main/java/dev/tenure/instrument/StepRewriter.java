@@ -27,6 +27,10 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  * duration, and skip its exception handlers once the run is aborted. See {@link RunScope}.
  */
 final class StepRewriter {
+  /** The library methods that produce a stream's elements without calling application code. */
+  private static final Set<String> STREAM_GENERATOR_NAMES =
+      Set.of("range", "rangeClosed", "ints", "longs", "doubles");
+
   private final ClassHierarchy hierarchy;
   private final MethodNode method;
   private final InsnList instructions;
@@ -47,12 +51,27 @@ final class StepRewriter {
     Set<LabelNode> loopHeaders = findLoopHeaders();
     for (AbstractInsnNode instruction : instructions.toArray()) {
       instructions.insertBefore(instruction, createCostCheck(instruction).build());
+      if (instruction instanceof MethodInsnNode call && isStreamGenerator(call)) {
+        instructions.insert(
+            call,
+            new CodeBuilder()
+                .loadReference(scopeVariable)
+                .call(Hooks.class, "countStreamElements")
+                .unbox(Type.getReturnType(call.desc))
+                .build());
+      }
     }
     loopHeaders.forEach(header -> instructions.insert(header, countStep().build()));
     guardHandlers();
     instructions.insert(countStep().build());
     instructions.insert(
         new CodeBuilder().call(RunScope.class, "getCurrent").storeReference(scopeVariable).build());
+  }
+
+  private static boolean isStreamGenerator(MethodInsnNode call) {
+    return call.owner.startsWith("java/")
+        && STREAM_GENERATOR_NAMES.contains(call.name)
+        && call.desc.endsWith("Stream;");
   }
 
   private Set<LabelNode> findLoopHeaders() {

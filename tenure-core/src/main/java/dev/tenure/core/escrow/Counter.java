@@ -113,7 +113,8 @@ public final class Counter {
 
   /** Returns the tag of {@link #peekValue}, or null if that value does not move with the shift. */
   public @Nullable Tag getTag() {
-    return isAssigned || isExact() ? null : tag;
+    // An exact counter keeps its tag, so that the profile still learns that it is added to.
+    return isAssigned ? null : tag;
   }
 
   /** Stores {@code newValue}, whose tag is {@code newTag}, as the code at {@code site} does. */

@@ -102,11 +102,11 @@ public final class TagArithmetic {
 
   /** Returns the tag of the mathematical sum of two values, or null if the sum is a constant. */
   private static @Nullable Tag combineTags(@Nullable Tag left, @Nullable Tag right, String site) {
-    if (left == null || left.getCounter().isExact()) {
-      return right;
+    if (left == null || right == null) {
+      return left == null ? right : left;
     }
-    if (right == null || right.getCounter().isExact()) {
-      return left;
+    if (left.getCounter().isExact() || right.getCounter().isExact()) {
+      return right.getCounter().isExact() ? left : right;
     }
     if (left.movesWith(right.negate())) {
       return null;

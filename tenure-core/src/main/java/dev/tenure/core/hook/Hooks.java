@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The static methods that rewritten application code calls. Nothing else should call them. */
@@ -60,6 +63,15 @@ public final class Hooks {
     } else if (operand != null) {
       countElements(getUntrackedSize(operand), scope);
     }
+  }
+
+  /** Makes a stream of numbers, which may be endless, count a step for each element. */
+  public static Object countStreamElements(Object stream, RunScope scope) {
+    return switch (stream) {
+      case IntStream ints -> ints.peek(_ -> scope.countSteps(1));
+      case LongStream longs -> longs.peek(_ -> scope.countSteps(1));
+      default -> ((DoubleStream) stream).peek(_ -> scope.countSteps(1));
+    };
   }
 
   /** Returns the tag of {@link #peekSize} for the same argument. */

@@ -26,6 +26,12 @@ public final class RunScope implements AutoCloseable {
   private static final ThreadLocal<RunScope> CURRENT =
       ThreadLocal.withInitial(() -> new RunScope(NO_EVENT, Long.MAX_VALUE, false, null));
 
+  static {
+    // An abort may first happen with the stack almost exhausted, and a class whose initializer
+    // overflows the stack stays unusable for the life of the JVM.
+    var _ = AbortReason.values();
+  }
+
   private final RunHandler handler;
   private final long stepBudget;
   private final boolean isOnEventLoop;
