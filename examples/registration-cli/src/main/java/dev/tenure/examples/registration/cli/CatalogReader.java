@@ -68,6 +68,10 @@ final class CatalogReader {
 
   private void readDepartment(CsvRow row) {
     String id = readListableId(row, "department_id", catalog.departments());
+    if (id.equalsIgnoreCase("total") && row.getText("name").isEmpty()) {
+      throw new InputException(
+          "this looks like a row of totals; delete it, or give the department a name");
+    }
     catalog
         .departments()
         .put(id, new DepartmentRow(id, row.getText("name"), row.getCount("quota")));

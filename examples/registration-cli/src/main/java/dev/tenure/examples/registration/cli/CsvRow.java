@@ -1,6 +1,7 @@
 package dev.tenure.examples.registration.cli;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -62,24 +63,15 @@ final class CsvRow {
 
   long getInteger(String column) {
     String text = getRequiredText(column);
-    Matcher matcher = FORMATTED_INTEGER.matcher(text);
-    if (!matcher.matches()) {
-      throw new InputException(column + " must be a whole number, got '" + text + "'");
-    }
-    String digits = matcher.group("digits");
-    String grouping = matcher.group("grouping");
-    if (grouping != null) {
-      // A locale that separates fields with commas has no decimal comma.
-      if (grouping.charAt(0) != separator && AMBIGUOUS_INTEGER.matcher(text).matches()) {
-        throw new InputException(
-            column + " '" + text + "' is ambiguous; write it without '" + grouping + "'");
-      }
-      digits = digits.replace(grouping, "");
-    }
     try {
-      return Long.parseLong(digits);
-    } catch (NumberFormatException e) {
-      throw new InputException(column + " '" + text + "' is too large", e);
+      BigDecimal number = new BigDecimal(removeSeparators(column, text));
+      if (number.scale() < 0) {
+        throw new InputException(
+            column + " '" + text + "' may have been rounded; write it with all its digits");
+      }
+      return number.longValueExact();
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw new InputException(column + " must be a whole number, got '" + text + "'", e);
     }
   }
 
@@ -99,5 +91,21 @@ final class CsvRow {
       }
     }
     throw new InputException(column + " must be a time of day as HH:MM, got '" + text + "'");
+  }
+
+  private String removeSeparators(String column, String text) {
+    Matcher matcher = FORMATTED_INTEGER.matcher(text);
+    if (!matcher.matches()) {
+      return text;
+    }
+    String grouping = Objects.requireNonNullElse(matcher.group("grouping"), "");
+    // A locale that separates fields with commas has no decimal comma.
+    if (!grouping.isEmpty()
+        && grouping.charAt(0) != separator
+        && AMBIGUOUS_INTEGER.matcher(text).matches()) {
+      throw new InputException(
+          column + " '" + text + "' is ambiguous; write it without '" + grouping + "'");
+    }
+    return matcher.group("digits").replace(grouping, "");
   }
 }

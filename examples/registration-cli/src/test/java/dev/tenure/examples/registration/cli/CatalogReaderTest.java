@@ -1,0 +1,117 @@
+package dev.tenure.examples.registration.cli;
+
+import static dev.tenure.examples.registration.cli.SampleCatalog.SECTIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.examples.registration.Listing;
+import dev.tenure.examples.registration.Meeting;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CatalogReaderTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeCatalog() throws IOException {
+    SampleCatalog.writeFiles(directory);
+  }
+
+  @Test
+  void readsACleanCatalog() {
+    Catalog catalog = CatalogReader.readCatalog(directory);
+    assertThat(catalog.departments().get("physics").name()).isEqualTo("Physics, applied");
+    assertThat(catalog.sections().get("algebra-2"))
+        .isEqualTo(
+            new Catalog.SectionRow(
+                new Listing("algebra-2", "algebra", "math", 4, new Meeting("TR", 780, 840)), 1200));
+    assertThat(catalog.students().get("s1").departmentIds()).containsExactly("math", "physics");
+    assertThat(catalog.enrollments()).containsExactly(new Catalog.EnrollmentRow("s1", "algebra-1"));
+  }
+
+  static List<String> listSpreadsheetVariants() {
+    return List.of(
+        "\uFEFF" + SECTIONS.replace("\n", "\r\n"),
+        "sep=;\n" + SECTIONS.replace(',', ';').replace("1200", "1200,00"),
+        SECTIONS.replace(',', '\t'),
+        SECTIONS.replaceAll("([^,\n]+)", "\"$1\"").replace(',', ';'),
+        SECTIONS.replaceAll("(?m)^([^,]*),(.*)$", "$2,note,$1"),
+        SECTIONS.replace("section_id,course_id", "Section ID, COURSE_ID "),
+        "Fall sections,,\n\n" + SECTIONS.replace("\n", "\n,,,,,\n\n"),
+        SECTIONS
+            .replace("09:00", "9:00")
+            .replace("13:00", "1:00:00 PM")
+            .replace("14:00", "14:00:00"),
+        SECTIONS.replace("1200", "\"1,200\"").replace(",5,", ",5.0,"),
+        SECTIONS.replace("1200", "1.200E+03"),
+        SECTIONS.replace("MW", "mw").replace(",,,\n", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSpreadsheetVariants")
+  void readsASpreadsheetVariantLikeTheCleanFile(String variant) throws IOException {
+    Catalog expected = CatalogReader.readCatalog(directory);
+    Files.writeString(directory.resolve("sections.csv"), variant);
+    assertThat(CatalogReader.readCatalog(directory)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          departments.csv | math,Again,5                | 4: department_id 'math' is a duplicate
+          departments.csv | Total,,11                   | 4: this looks like a row of totals
+          departments.csv | art,Art, fine,5             | 4: the row has 4 fields and the header has 3
+          departments.csv | art,Art,1.000               | 4: quota '1.000' is ambiguous
+          departments.csv | art,Art,1.2E+05             | 4: quota '1.2E+05' may have been rounded
+          departments.csv | art,Art,-1                  | 4: quota must be from 0
+          courses.csv     | sets,Math,Sets,4,5          | 6: department_id 'Math' is not defined
+          courses.csv     | sets,math,Sets,3.5,5        | 6: credits must be a whole number
+          sections.csv    | x,logic,5,Tu,09:00,10:00    | 7: days must be one letter of MTWRFSU
+          sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
+          sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
+          sections.csv    | x,logic,5,M,09:00,25:00     | 7: end_time must be a time of day
+          students.csv    | s 5,10,math                 | 6: student_id 's 5' contains white space
+          students.csv    | s5,10,                      | 6: department_ids is empty
+          students.csv    | s5,10,math math             | 6: department_ids has 'math' more than once
+          enrollments.csv | s1,logic-1                  | 3: enrollment of student 's1' in section 'logic-1' violates TIME_CONFLICT
+          enrollments.csv | s2,algebra-1                | 3: enrollment of student 's2' in section 'algebra-1' violates SECTION_FULL
+          """)
+  void reportsABadRowWithItsFileLineAndCause(String fileName, String row, String expectedError)
+      throws IOException {
+    Files.writeString(directory.resolve(fileName), row + "\n", StandardOpenOption.APPEND);
+    assertError(fileName + ":" + expectedError);
+  }
+
+  @Test
+  void reportsAMissingColumnAMissingFileAndAnotherEncoding() throws IOException {
+    SampleCatalog.replaceText(directory.resolve("students.csv"), "max_credits", "credits");
+    assertError("students.csv:1: the header lacks max_credits");
+    Files.delete(directory.resolve("courses.csv"));
+    assertError("courses.csv: no such file");
+    Files.writeString(
+        directory.resolve("departments.csv"),
+        "fr,Français,5\n",
+        StandardCharsets.ISO_8859_1,
+        StandardOpenOption.APPEND);
+    assertError("is not valid UTF-8");
+  }
+
+  private void assertError(String expectedText) {
+    assertThatThrownBy(() -> CatalogReader.readCatalog(directory))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining(expectedText);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tenure.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.tenure.client.Outcome;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class OpenLoopDriverTest {
+  private static final PrintWriter NO_OUTPUT = new PrintWriter(Writer.nullWriter());
+
+  private record UniformWorkload(int requestCount, long startUs, long intervalUs)
+      implements Workload {
+    @Override
+    public int getRequestCount() {
+      return requestCount;
+    }
+
+    @Override
+    public long getScheduledUs(int index) {
+      return startUs + index * intervalUs;
+    }
+
+    @Override
+    public String getOperationName(int index) {
+      return "write";
+    }
+  }
+
+  @Test
+  void sendsEveryRequestWithoutWaitingForAnswersAndNeverEarly() throws InterruptedException {
+    Workload workload = new UniformWorkload(1000, -20_000, 100);
+    CompletableFuture<Void> allSent = new CompletableFuture<>();
+    AtomicInteger sentCount = new AtomicInteger();
+    RequestSender sender =
+        index -> {
+          if (sentCount.incrementAndGet() == workload.getRequestCount()) {
+            allSent.complete(null);
+          }
+          return allSent.thenApply(_ -> new Outcome.Committed<>(index, 1));
+        };
+
+    Recording recording = OpenLoopDriver.run(workload, List.of(sender, sender, sender), NO_OUTPUT);
+
+    assertThat(sentCount).hasValue(1000);
+    for (int index = 0; index < 1000; index++) {
+      assertThat(recording.getResult(index)).isEqualTo(index);
+      assertThat(recording.getSentUs(index))
+          .isBetween(workload.getScheduledUs(index), recording.getCompletedUs(index));
+    }
+  }
+
+  @Test
+  void failureOfASenderEndsTheRun() {
+    RequestSender sender =
+        _ -> {
+          throw new ArithmeticException("planted");
+        };
+    assertThatThrownBy(
+            () -> OpenLoopDriver.run(new UniformWorkload(5, 0, 1), List.of(sender), NO_OUTPUT))
+        .hasRootCauseMessage("planted");
+  }
+
+  @Test
+  void emptyWorkloadHasAnEmptySummary() throws InterruptedException {
+    Recording recording =
+        OpenLoopDriver.run(
+            new UniformWorkload(0, 0, 1), List.of(_ -> new CompletableFuture<>()), NO_OUTPUT);
+    assertThat(Summary.of(recording).requestCount()).isZero();
+  }
+
+  @Test
+  void summaryMeasuresFromTheScheduleAndOmitsTheWarmUp() {
+    Workload workload = new UniformWorkload(1100, -1_000_000, 10_000);
+    Recording recording = new Recording(workload);
+    for (int index = 0; index < 1100; index++) {
+      boolean isSentLate = index < 100 || (index >= 500 && index < 505);
+      long sentUs = workload.getScheduledUs(index) + (isSentLate ? 79_000 : 0);
+      recording.recordSend(index, sentUs);
+      recording.recordCompletion(
+          index,
+          sentUs + 1_000,
+          index % 100 == 0
+              ? new Outcome.Refused<>("overloaded: shard " + index)
+              : new Outcome.Committed<>(index, 3));
+    }
+
+    Summary summary = Summary.of(recording);
+
+    assertThat(summary.outcomes()).contains(entry("committed", 990L), entry("refused", 10L));
+    assertThat(summary.reasons()).containsOnly(entry("overloaded", 10L));
+    assertThat(summary.latency().p99Ms()).isEqualTo(1);
+    assertThat(summary.worstSecondP99Ms()).isCloseTo(80, withinPercentage(0.2));
+    assertThat(summary.operations().get("write").meanShardCount()).isEqualTo(3);
+    assertThat(summary.toJson()).contains("\"worst_second_p99_ms\"");
+  }
+}
