@@ -20,7 +20,7 @@ import java.util.Set;
  */
 final class ClassLevels {
   /** Leaves room for recursive structures between two ranks. */
-  private static final long RANK_GAP = 1L << 32;
+  private static final long RANK_GAP = 1L << 46;
 
   private final Map<ClassModel, Set<ClassModel>> reachableClasses = new LinkedHashMap<>();
 

@@ -79,10 +79,6 @@ final class ContextInstance implements ContextState, CollectionHost {
     return isDeleted;
   }
 
-  boolean hasLoadedFields() {
-    return fields != null;
-  }
-
   /** Returns, once the code has ended, whether it deleted the context or its constructor threw. */
   boolean isDiscarded() {
     return isDeleted || isUnderConstruction;

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class EventRun implements RunHandler {
   private static final int MAX_REASON_LENGTH = 2_000;
 
+  /**
+   * Fixed, since a follow-up that exhausts its budget becomes a dead letter and gets no larger one.
+   */
+  private static final long FOLLOW_UP_STEP_BUDGET = 100_000_000;
+
   private final ApplicationCatalog catalog;
   private final EventInput input;
   private final RunScope scope;
@@ -48,7 +53,9 @@ final class EventRun implements RunHandler {
       boolean isStrict) {
     this.catalog = catalog;
     this.input = input;
-    this.scope = RunScope.open(this, input.stepBudget(), input.isOnEventLoop());
+    long stepBudget =
+        isFollowUp() && !input.isOnEventLoop() ? FOLLOW_UP_STEP_BUDGET : input.stepBudget();
+    this.scope = RunScope.open(this, stepBudget, input.isOnEventLoop());
     this.transaction = new Transaction(view, scope, counterProfiles);
     this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
     this.outbox = new Outbox(transaction, input);
@@ -169,7 +176,7 @@ final class EventRun implements RunHandler {
     if (abortReason == AbortReason.NEEDS_WORKER) {
       return RunResult.Incomplete.NEEDS_WORKER;
     } else if (abortReason == AbortReason.CACHE_MISS) {
-      Prefetcher.prefetchUnusedContexts(table, invocation);
+      new Prefetcher(transaction).prefetchContexts(table.getInstances(), invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }
     table.getInstances().forEach(ContextInstance::claimExistence);

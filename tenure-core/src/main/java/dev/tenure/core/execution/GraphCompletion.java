@@ -36,7 +36,7 @@ final class GraphCompletion {
     deleted.forEach(this::requireNoOwner);
     SystemEvents.sendDominatorTasks(
         new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
-    transaction.forEachBatchingMisses(deleted, GraphCompletion::deleteUnits);
+    transaction.forEachBatchingMisses(deleted, this::deleteUnits);
     if (transaction.getView().isPlacedByOwnership()) {
       placeNewContexts();
     }
@@ -57,9 +57,13 @@ final class GraphCompletion {
     }
   }
 
-  private static void deleteUnits(ContextUnits context) {
+  private void deleteUnits(ContextUnits context) {
     context.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, unit -> context.deleteUnit(unit.key()));
     context.writeHeader(null);
+    int hashShard = context.getKey().getHashShard(transaction.getView().getShardCount());
+    if (hashShard != context.getShard()) {
+      transaction.openAtOtherShard(context, hashShard).writeHeader(null);
+    }
   }
 
   /** Places each new context that has one owner on that owner's shard, owners first. */

@@ -4,70 +4,96 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.Members;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Widens the fetch that follows a cache miss. Each miss repeats the run, so an event that missed
  * once per context would take quadratic time. Runs that do not miss pay nothing for this.
+ *
+ * <p>It asks for every context that the run has a reference to. In a bulk event it also predicts
+ * that a collection that the run has read in one context will be read in all others of that class,
+ * and that their members will be used.
  */
 final class Prefetcher {
-  /** A run that refers to more unused contexts than this is taken to be iterating over them. */
-  private static final int BULK_CONTEXT_COUNT = 8;
+  /** A run that refers to more contexts than this is taken to be iterating over them. */
+  private static final int BULK_CONTEXT_COUNT = 24;
 
-  private static final int MAX_LOOKAHEAD_CONTEXTS = 2_048;
-  private static final int LOOKAHEAD_UNITS = 32;
+  /** The most predicted contexts per context that the run refers to. */
+  private static final int MAX_FAN_OUT = 8;
 
-  private Prefetcher() {}
+  private static final int LOOKAHEAD_UNITS = 64;
 
-  /**
-   * Asks for every context that the run has a reference to but has not used. In a bulk event, also
-   * asks for the first collection entries and the members of those contexts.
-   */
-  static void prefetchUnusedContexts(ContextTable table, @Nullable Invocation invocation) {
-    StateView view = table.getTransaction().getView();
-    Set<ContextKey> unused = new LinkedHashSet<>(table.getTransaction().getPrefetchHints());
+  private final Transaction transaction;
+  private final StateView view;
+  private final Set<ContextKey> requested = new HashSet<>();
+  private final List<ContextKey> contexts = new ArrayList<>();
+
+  Prefetcher(Transaction transaction) {
+    this.transaction = transaction;
+    this.view = transaction.getView();
+  }
+
+  void prefetchContexts(List<ContextInstance> instances, @Nullable Invocation invocation) {
     if (invocation != null && invocation.kind() != Invocation.Kind.SYSTEM_EVENT) {
-      addNamedContexts(invocation, unused);
+      requestNamedContexts(invocation);
     }
-    for (ContextInstance instance : table.getInstances()) {
-      if (instance.hasLoadedFields()) {
-        unused.remove(instance.getKey());
-      } else {
-        unused.add(instance.getKey());
+    transaction.getPrefetchHints().forEach(this::requestContext);
+    instances.forEach(instance -> requestContext(instance.getKey()));
+    if (contexts.size() > BULK_CONTEXT_COUNT) {
+      Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections();
+      int maxContextCount = contexts.size() * MAX_FAN_OUT;
+      for (int index = 0; index < contexts.size() && contexts.size() < maxContextCount; index++) {
+        ContextKey context = contexts.get(index);
+        requestContents(context, prefixesByClass.getOrDefault(context.getClassId(), Set.of()));
       }
-    }
-    unused.removeIf(ContextKey::isSystem);
-    unused.forEach(view::prefetchContext);
-    if (unused.size() > BULK_CONTEXT_COUNT) {
-      unused.stream()
-          .limit(MAX_LOOKAHEAD_CONTEXTS)
-          .forEach(context -> prefetchContents(view, context));
     }
   }
 
-  private static void addNamedContexts(Invocation invocation, Set<ContextKey> contexts) {
+  private void requestNamedContexts(Invocation invocation) {
     if (invocation.kind() == Invocation.Kind.CALL) {
-      contexts.add(invocation.target());
+      requestContext(invocation.target());
     }
     try {
-      Members.findMembersAndRefs(invocation.arguments(), contexts::add);
+      Members.findMembersAndRefs(invocation.arguments(), this::requestContext);
     } catch (MalformedDataException _) {
       // A later run rejects the arguments.
     }
   }
 
-  private static void prefetchContents(StateView view, ContextKey context) {
+  private void requestContext(ContextKey context) {
+    if (!context.isSystem() && requested.add(context)) {
+      contexts.add(context);
+      view.prefetchContext(context);
+    }
+  }
+
+  private void requestContents(ContextKey context, Set<byte[]> collectionPrefixes) {
+    requestMembers(context, UnitKeys.FIELDS);
+    collectionPrefixes.forEach(prefix -> requestMembers(context, prefix));
+  }
+
+  private void requestMembers(ContextKey context, byte[] prefix) {
     try {
-      int shard = view.locateContext(context);
-      view.scanUnits(shard, context, UnitKeys.FIELDS, UnitKeys.OWNERS, false, LOOKAHEAD_UNITS)
-          .forEach(unit -> Members.findMembers(unit, view::prefetchContext));
-      view.scanUnits(shard, context, UnitKeys.ENTRIES, UnitKeys.END, false, LOOKAHEAD_UNITS)
-          .forEach(unit -> Members.findMembers(unit, view::prefetchContext));
+      for (Unit unit :
+          view.scanUnits(
+              view.locateContext(context),
+              context,
+              prefix,
+              UnitKeys.getPrefixEnd(prefix),
+              false,
+              LOOKAHEAD_UNITS)) {
+        Members.findMembers(unit, this::requestContext);
+      }
     } catch (CacheMissException _) {
       // The view has noted what to fetch.
     }

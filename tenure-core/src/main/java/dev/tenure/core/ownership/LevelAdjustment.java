@@ -5,8 +5,10 @@ import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -21,8 +23,14 @@ import java.util.PriorityQueue;
  * follows every such path, and arrives at the owner exactly if the edge would close a cycle.
  */
 final class LevelAdjustment {
-  /** The distance that an adjustment leaves, so that contexts can later be inserted in between. */
-  private static final long LEVEL_STEP = 1 << 8;
+  /** The room that a raise leaves after the owner's level, for later insertions. */
+  private static final long OWNER_DISTANCE = 1 << 24;
+
+  /**
+   * An inserted context stays this close to its members, so that insertions at the head of a chain
+   * use little room.
+   */
+  private static final long MEMBER_DISTANCE = 1 << 6;
 
   private final OwnershipGraph graph;
   private final ContextUnits newOwner;
@@ -34,7 +42,8 @@ final class LevelAdjustment {
       new PriorityQueue<>(
           Comparator.comparingLong(LevelAdjustment::getLevel).thenComparing(ContextUnits::getKey));
 
-  private record Raise(long level, ContextUnits owner) {}
+  /** The owner whose new level a context has to exceed. */
+  private record Raise(long ownerLevel, ContextUnits owner) {}
 
   LevelAdjustment(OwnershipGraph graph, ContextUnits newOwner, ContextUnits newMember) {
     this.graph = graph;
@@ -48,16 +57,33 @@ final class LevelAdjustment {
       return;
     }
     planRaise(newOwner, getLevel(newOwner), newMember);
+    Map<ContextUnits, Long> newLevels = new LinkedHashMap<>();
     while (!unvisited.isEmpty()) {
-      ContextUnits owner = unvisited.remove();
-      for (ContextKey memberKey : graph.readMembers(owner)) {
-        ContextUnits member = graph.findContext(memberKey);
-        if (member != null) {
-          planRaise(owner, getPlannedLevel(owner), member);
-        }
+      ContextUnits context = unvisited.remove();
+      newLevels.put(context, chooseLevel(context));
+    }
+    newLevels.forEach(LevelAdjustment::writeLevel);
+  }
+
+  /**
+   * Returns the new level of {@code context}, and plans raises of its members if it does not fit
+   * before them.
+   */
+  private long chooseLevel(ContextUnits context) {
+    List<ContextUnits> members = new ArrayList<>();
+    long ceiling = Long.MAX_VALUE;
+    for (ContextKey memberKey : graph.readMembers(context)) {
+      ContextUnits member = graph.findContext(memberKey);
+      if (member != null) {
+        members.add(member);
+        ceiling = Math.min(ceiling, getLevel(member));
       }
     }
-    raises.forEach((context, raise) -> writeLevel(context, raise.level()));
+    long floor = Objects.requireNonNull(raises.get(context)).ownerLevel();
+    boolean isInserted = ceiling > floor + 1 && ceiling <= floor + OWNER_DISTANCE;
+    long level = isInserted ? findLevelBetween(floor, ceiling) : floor + OWNER_DISTANCE;
+    members.forEach(member -> planRaise(context, level, member));
+    return level;
   }
 
   private boolean tryLowerOwner() {
@@ -65,11 +91,15 @@ final class LevelAdjustment {
     for (ContextKey ownerKey : graph.readOwners(newOwner, Integer.MAX_VALUE)) {
       floor = Math.max(floor, getLevel(graph.getTransaction().openContext(ownerKey)));
     }
-    long distance = Math.min(LEVEL_STEP, (getLevel(newMember) - floor) / 2);
-    if (distance > 0) {
-      writeLevel(newOwner, getLevel(newMember) - distance);
+    boolean hasRoom = getLevel(newMember) > floor + 1;
+    if (hasRoom) {
+      writeLevel(newOwner, findLevelBetween(floor, getLevel(newMember)));
     }
-    return distance > 0;
+    return hasRoom;
+  }
+
+  private static long findLevelBetween(long floor, long ceiling) {
+    return ceiling - Math.min(MEMBER_DISTANCE, (ceiling - floor) / 2);
   }
 
   private void planRaise(ContextUnits owner, long ownerLevel, ContextUnits member) {
@@ -78,10 +108,14 @@ final class LevelAdjustment {
     }
     // On a stale view a stored edge may descend in level. Skipping it keeps the walk finite.
     boolean isOrdered = owner.equals(newOwner) || getLevel(owner) < getLevel(member);
-    if (isOrdered
-        && getPlannedLevel(member) <= ownerLevel
-        && raises.put(member, new Raise(ownerLevel + LEVEL_STEP, owner)) == null) {
-      unvisited.add(member);
+    if (isOrdered && getLevel(member) <= ownerLevel) {
+      Raise previous = raises.get(member);
+      if (previous == null) {
+        unvisited.add(member);
+      }
+      if (previous == null || previous.ownerLevel() < ownerLevel) {
+        raises.put(member, new Raise(ownerLevel, owner));
+      }
     }
   }
 
@@ -105,11 +139,6 @@ final class LevelAdjustment {
 
   private String describeContext(ContextUnits context) {
     return graph.getCatalog().describeContext(context.getKey());
-  }
-
-  private long getPlannedLevel(ContextUnits context) {
-    Raise raise = raises.get(context);
-    return raise == null ? getLevel(context) : raise.level();
   }
 
   private static long getLevel(ContextUnits context) {

@@ -66,7 +66,7 @@ public final class UnitStore {
     return holderCounts.containsKey(context);
   }
 
-  byte @Nullable [] putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
+  public byte @Nullable [] putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
     UnitMap units = contexts.get(context);
     if (units == null) {
       units = new UnitMap();

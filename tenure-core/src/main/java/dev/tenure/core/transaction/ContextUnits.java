@@ -31,16 +31,18 @@ import org.jspecify.annotations.Nullable;
  * may abort the run at a cache miss or a limit.
  */
 public final class ContextUnits {
-  private static final Comparator<byte[]> KEY_ORDER = UnitKeys::compare;
-  private static final Comparator<Claim> CLAIM_ORDER = Comparator.comparing(Claim::key, KEY_ORDER);
+
+  private static final Comparator<Claim> CLAIM_ORDER =
+      Comparator.comparing(Claim::key, UnitKeys.ORDER);
   private static final int SCAN_PAGE_UNITS = 4096;
 
   private final Transaction transaction;
   private final StateView view;
   private final boolean isNew;
-  private final TreeMap<byte[], BufferedUnit> units = new TreeMap<>(KEY_ORDER);
+  private final TreeMap<byte[], BufferedUnit> units = new TreeMap<>(UnitKeys.ORDER);
   private @Nullable List<Claim> rangeClaims;
   private @Nullable ContextKey key;
+  private byte @Nullable [] missedKey;
   private int shard;
   private byte @Nullable [] storedHeaderBytes;
   private @Nullable Header storedHeader;
@@ -244,6 +246,7 @@ public final class ContextUnits {
     try {
       return isNew ? List.of() : view.scanUnits(shard, getKey(), from, to, isDescending, limit);
     } catch (CacheMissException e) {
+      missedKey = from;
       throw transaction.abortOnMiss();
     }
   }
@@ -256,6 +259,16 @@ public final class ContextUnits {
   void bindKey(ContextKey newKey, int hashShard) {
     key = newKey;
     shard = hashShard;
+  }
+
+  /** Passes to {@code action} the start of each scan, and the key of the last miss. */
+  void forEachFetchedKey(Consumer<byte[]> action) {
+    if (rangeClaims != null) {
+      rangeClaims.forEach(claim -> action.accept(claim.key()));
+    }
+    if (missedKey != null) {
+      action.accept(missedKey);
+    }
   }
 
   boolean hasStoredHeader() {
@@ -360,6 +373,7 @@ public final class ContextUnits {
     try {
       return view.readUnit(shard, getKey(), unitKey);
     } catch (CacheMissException e) {
+      missedKey = unitKey;
       throw transaction.abortOnMiss();
     }
   }

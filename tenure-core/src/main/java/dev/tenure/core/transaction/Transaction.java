@@ -12,9 +12,12 @@ import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +140,25 @@ public final class Transaction {
 
   public List<ContextKey> getPrefetchHints() {
     return prefetchHints;
+  }
+
+  /**
+   * Returns, by root class id, the entry prefixes of the collections that the run scanned or
+   * missed.
+   */
+  public Map<Integer, Set<byte[]>> findReadCollections() {
+    Map<Integer, Set<byte[]>> prefixesByClass = new HashMap<>();
+    for (ContextUnits units : openedUnits) {
+      units.forEachFetchedKey(key -> {
+        if (key.length >= UnitKeys.ENTRY_PREFIX_LENGTH
+            && UnitKeys.hasPrefix(key, UnitKeys.ENTRIES)) {
+          prefixesByClass
+              .computeIfAbsent(units.getKey().getClassId(), _ -> new TreeSet<>(UnitKeys.ORDER))
+              .add(Arrays.copyOf(key, UnitKeys.ENTRY_PREFIX_LENGTH));
+        }
+      });
+    }
+    return prefixesByClass;
   }
 
   public void countSteps(int stepCount) {
