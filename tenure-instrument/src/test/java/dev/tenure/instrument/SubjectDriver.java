@@ -12,6 +12,7 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.ExceptionCodec;
 import dev.tenure.core.value.StoredNames;
 import java.lang.reflect.InvocationTargetException;
@@ -51,7 +52,7 @@ final class SubjectDriver {
     runner = new ApplicationRunner(code);
     subject = Ref.of(model.getType(), "subject");
     Invocation creation =
-        Invocation.ofCreation(model.getConstructors().getFirst(), new Object[] {"subject"}, null);
+        Invocation.ofCreation(model.getConstructors().getFirst(), new Object[] {"subject"}, (ContextResolver) null);
     RunResult.Planned created = (RunResult.Planned) runInvocation(creation, false);
     assertThat(created.isRejected())
         .withFailMessage(() -> ExceptionCodec.readSummary(created.result()).toString())
