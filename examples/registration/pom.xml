@@ -19,6 +19,11 @@
       <groupId>dev.tenure</groupId>
       <artifactId>tenure-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -12,9 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One process's side of a {@link SimulatedNetwork}, with a send buffer for each destination. */
 final class Endpoint implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
   private static final long MAX_SOON_DELAY_NS = 3_000_000;
   private static final long MAX_BACKGROUND_DELAY_NS = 100_000_000;
 
@@ -69,6 +72,7 @@ final class Endpoint implements Network {
    */
   void receivePacket(Packet packet) {
     process.execute(() -> {
+      LOG.trace("{}: {}", network.getSimulation(), packet);
       Handler handler = handlers.get(packet.channel());
       if (handler != null) {
         handler.handleMessage(packet.sender(), packet.openPayload());

@@ -1,9 +1,10 @@
 package dev.tenure.testkit.simulation;
 
-import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -96,6 +97,10 @@ public final class SimulatedNetwork {
           ((long) packet.destination().hashCode() << 32) ^ Arrays.hashCode(packet.payload()));
       endpoint.receivePacket(packet);
     }
+  }
+
+  Simulation getSimulation() {
+    return simulation;
   }
 
   void removeFilter(PacketFilter filter) {

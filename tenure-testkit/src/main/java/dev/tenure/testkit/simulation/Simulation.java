@@ -2,6 +2,7 @@ package dev.tenure.testkit.simulation;
 
 import dev.tenure.core.environment.Scheduler;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -96,6 +97,12 @@ public final class Simulation {
     } finally {
       isRunning = false;
     }
+  }
+
+  /** Returns the current time, with which log messages start. */
+  @Override
+  public String toString() {
+    return String.format(Locale.ROOT, "%.3f ms", nowNs / 1e6);
   }
 
   /** Returns a hash of the time and content of every message delivered so far. */

@@ -1,0 +1,51 @@
+package dev.tenure.testkit;
+
+/**
+ * What a {@link FaultInjector} can do to a cluster. Each fault ends after a random time unless it
+ * says otherwise.
+ */
+public enum Fault {
+  PAUSE,
+  CRASH,
+  POWER_LOSS,
+  /** Every node loses power, and they return at different times. */
+  CLUSTER_POWER_LOSS,
+  /** A node, or a random set of nodes and clients, is cut off from the others. */
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Messages are lost, duplicated and delayed. */
+  UNRELIABLE_NETWORK,
+  /** The first copies of the clients' requests are held until the faults are healed. */
+  DELAYED_REQUESTS,
+  /** A wall clock is wrong by up to an hour, in either direction. */
+  CLOCK_JUMP,
+  DISK_STALL,
+  /** A disk is full until its node is restarted. */
+  DISK_FULL,
+  /** Syncs fail until the machine is power cycled. */
+  SYNC_FAILURE,
+  EMPTY_DISK,
+  /** A node returns with an earlier copy of its disk. */
+  OLD_DISK,
+  CORRUPT_DISK,
+  /** A node never returns. At most one is lost, and only from a cluster of four or more. */
+  NODE_LOSS,
+  /** A new node joins, and stays. */
+  NODE_JOIN,
+  /** An operator moves a replica or a leader, or drains a node, permanently. */
+  REBALANCE,
+  /** A context or a subtree moves to another shard, and stays there. */
+  CONTEXT_MOVE;
+
+  /**
+   * Returns whether the node returns without proof that its disk is current. It may then need an
+   * answer from every other replica, so together with {@link #NODE_LOSS} a shard can stay
+   * unavailable until an operator recovers it.
+   */
+  public boolean needsAllReplicas() {
+    return switch (this) {
+      case POWER_LOSS, CLUSTER_POWER_LOSS, SYNC_FAILURE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tenure.testkit;
+
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.replication.GroupStatus;
+import dev.tenure.core.shard.ShardHost;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds work that a {@link SimulatedCluster} without faults or traffic still has to finish. */
+final class Quiescence {
+  private Quiescence() {}
+
+  /** Describes one piece of pending work, or returns null if there is none. */
+  static @Nullable String findPendingWork(SimulatedCluster cluster) {
+    for (int shard = ClusterMap.METADATA_SHARD; shard < cluster.getShardCount(); shard++) {
+      String work = findReplicationWork(cluster, shard);
+      if (work == null && shard != ClusterMap.METADATA_SHARD) {
+        work = findEventWork(cluster, shard);
+      }
+      if (work != null) {
+        return "shard " + shard + " has " + work;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the running voters of {@code shard}, which has a leader. */
+  static List<SimulatedNode> getRunningVoters(SimulatedCluster cluster, int shard) {
+    List<Address> voters = getLeaderStatus(cluster, shard).voters();
+    return cluster.getNodes().stream()
+        .filter(node -> node.isRunning() && voters.contains(node.getAddress()))
+        .toList();
+  }
+
+  private static @Nullable String findReplicationWork(SimulatedCluster cluster, int shard) {
+    if (cluster.findLeader(shard).isEmpty()) {
+      return "no leader: "
+          + cluster.getNodes().stream()
+              .map(node -> "\n  " + node + " " + node.getReplicaStatus(shard))
+              .collect(Collectors.joining());
+    }
+    GroupStatus leader = getLeaderStatus(cluster, shard);
+    for (SimulatedNode voter : getRunningVoters(cluster, shard)) {
+      GroupStatus status = voter.getReplicaStatus(shard);
+      if (status == null
+          || status.isRecovering()
+          || status.term() != leader.term()
+          || status.commitIndex() != leader.lastIndex()) {
+        return "a replica on "
+            + voter
+            + " that is not current: "
+            + status
+            + "; the leader has "
+            + leader;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String findEventWork(SimulatedCluster cluster, int shard) {
+    ShardHost host = cluster.findLeader(shard).orElseThrow().getShardHost();
+    UnitStore store = Objects.requireNonNull(host.getStore(shard));
+    byte[] firstFutureKey =
+        new ByteWriter().writeLong(cluster.getTime().toEpochMilli() + 1).toByteArray();
+    if (!store.getAllUnits(SystemContexts.PREPARES).isEmpty()) {
+      return "an undecided prepare";
+    } else if (!store.getAllUnits(SystemContexts.DECISIONS).isEmpty()) {
+      return "a decision that a participant has not applied";
+    } else if (!store
+        .scanUnits(SystemContexts.OUTBOX, UnitKeys.MIN, firstFutureKey, false, 1)
+        .isEmpty()) {
+      return "a follow-up event that is due";
+    }
+    return Objects.requireNonNull(host.getLeader(shard)).isIdle()
+        ? null
+        : "a request, attempt or grant";
+  }
+
+  private static GroupStatus getLeaderStatus(SimulatedCluster cluster, int shard) {
+    return Objects.requireNonNull(cluster.findLeader(shard).orElseThrow().getReplicaStatus(shard));
+  }
+}

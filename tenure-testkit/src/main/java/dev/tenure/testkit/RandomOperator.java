@@ -1,0 +1,87 @@
+package dev.tenure.testkit;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.unit.ContextKey;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Requests random administrative changes. The cluster may decline any of them. */
+final class RandomOperator {
+  private static final Logger LOG = LoggerFactory.getLogger(RandomOperator.class);
+  private static final int MAX_MOVED_CONTEXTS = 4;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+
+  RandomOperator(SimulatedCluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  SimulatedNode pickNode() {
+    return cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+  }
+
+  void editMap() {
+    int shard = random.nextInt(ClusterMap.METADATA_SHARD, cluster.getShardCount());
+    Address node = pickNode().getAddress();
+    MapEditRequest edit =
+        switch (random.nextInt(6)) {
+          case 0 -> new MapEditRequest.SetDraining(List.of(node), true);
+          case 1 -> new MapEditRequest.MoveLeader(shard, node);
+          default ->
+              new MapEditRequest.MoveReplica(
+                  shard, cluster.findLeader(shard).orElseGet(this::pickNode).getAddress(), node);
+        };
+    cluster
+        .getClients()
+        .getFirst()
+        .sendAdminCommand(
+            ClusterMap.METADATA_SHARD,
+            MapEditRequest.COMMAND,
+            edit,
+            result -> LOG.info("{}: {} {}", edit, result.status(), result.getText()));
+  }
+
+  void moveContext() {
+    int shard = random.nextInt(cluster.getShardCount());
+    cluster
+        .findLeader(shard)
+        .ifPresent(leader -> {
+          List<ContextKey> contexts =
+              Objects.requireNonNull(leader.getShardHost().getStore(shard)).getContexts().stream()
+                  .filter(context -> !context.isSystem())
+                  .sorted()
+                  .toList();
+          if (!contexts.isEmpty()) {
+            ContextKey context = contexts.get(random.nextInt(contexts.size()));
+            int destination = random.nextInt(cluster.getShardCount());
+            byte[] move =
+                SystemEvents.encodeMove(
+                    List.of(context), destination, random.nextInt(MAX_MOVED_CONTEXTS));
+            leader.execute(() ->
+                leader
+                    .getShardHost()
+                    .submitSystemEvent(
+                        shard,
+                        move,
+                        reply -> {
+                          LOG.info(
+                              "Move of {} to shard {}: {}", context, destination, reply.status());
+                          leader
+                              .getCounters()
+                              .increment(
+                                  "operator.moves_"
+                                      + reply.status().name().toLowerCase(Locale.ROOT));
+                        }));
+          }
+        });
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tenure.testkit;
+
+import dev.tenure.client.Connection;
+import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.client.ClientProtocol;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.testkit.history.OutcomeChecker;
+import dev.tenure.testkit.simulation.SimulatedProcess;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A client process of a {@link SimulatedCluster}, which runs the real {@link ClientProtocol}. */
+public final class SimulatedClient implements Connection {
+  private final SimulatedCluster cluster;
+  private final Address address;
+  private final SimulatedProcess process;
+  private final ClusterRouter router;
+  private final AdminClient admin;
+  private final ClientProtocol protocol;
+
+  SimulatedClient(
+      SimulatedCluster cluster, Address address, List<Address> seeds, Counters counters) {
+    this.cluster = cluster;
+    this.address = address;
+    process = new SimulatedProcess(cluster.getSimulation());
+    Network endpoint = cluster.getNetwork().attachProcess(process, address).network();
+    RandomGenerator random = cluster.getSimulation().splitRandom();
+    router = ClusterRouter.connectToSeeds(process, endpoint, random, seeds);
+    admin = new AdminClient(process, endpoint, random);
+    cluster.runUntil(router::isReady, "the client has the cluster map");
+    protocol =
+        new ClientProtocol(
+            process, endpoint, random, counters, router, router.getMap().getShardCount());
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  @Override
+  public void submit(Submission submission, Consumer<Completion> callback) {
+    process.execute(() -> protocol.submit(submission, callback));
+  }
+
+  @Override
+  public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+    process.execute(() -> protocol.lookUpOutcome(id, callback));
+  }
+
+  /** Runs the simulation until {@code future} is complete. */
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return cluster.await(future);
+  }
+
+  /** Sends the admin command called {@code name} to the leader of {@code shard}. */
+  public void sendAdminCommand(
+      int shard, String name, Message arguments, Consumer<AdminResult> callback) {
+    process.execute(() ->
+        admin.sendToLeader(router, shard, name, arguments, OutcomeChecker.DEADLINE, callback));
+  }
+
+  @Override
+  public void close() {
+    process.execute(protocol::close);
+  }
+}

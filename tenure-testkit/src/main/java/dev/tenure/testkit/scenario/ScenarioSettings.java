@@ -1,0 +1,80 @@
+package dev.tenure.testkit.scenario;
+
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.testkit.Fault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * The configuration of one seed. Each seed enables only some faults and shrinks only some limits,
+ * because a state that needs the same fault several times is rarely reached when all are mixed.
+ *
+ * @param maxSessionCount the most requests in flight at once
+ * @param exclusiveShare the share of requests that ask for exclusive admission
+ */
+record ScenarioSettings(
+    int nodeCount,
+    int shardCount,
+    int replicationFactor,
+    PlacementPolicy placement,
+    ProtocolOptions protocol,
+    Duration failureTimeout,
+    int maxSessionCount,
+    double exclusiveShare,
+    List<Fault> faults,
+    Duration maxFaultDuration) {
+  /** The most with which the search of {@code SerialModelChecker} stays fast. */
+  private static final int MAX_SESSION_COUNT = 10;
+
+  static ScenarioSettings drawSettings(RandomGenerator random) {
+    int nodeCount = random.nextInt(3, 7);
+    return new ScenarioSettings(
+        nodeCount,
+        random.nextInt(2, 7),
+        nodeCount >= 5 && random.nextInt(5) == 0 ? 5 : 3,
+        random.nextBoolean() ? PlacementPolicy.OWNERSHIP : PlacementPolicy.SCATTER,
+        drawProtocolOptions(random),
+        random.nextBoolean() ? Duration.ofSeconds(2) : NodeConfig.DEFAULT_FAILURE_TIMEOUT,
+        random.nextInt(2, MAX_SESSION_COUNT + 1),
+        random.nextBoolean() ? 0 : random.nextDouble(0.5),
+        drawFaults(random),
+        Duration.ofSeconds(random.nextInt(4) == 0 ? 30 : 3));
+  }
+
+  void configureNode(NodeConfig.Builder config) {
+    config
+        .setShardCount(shardCount)
+        .setReplicationFactor(replicationFactor)
+        .setPlacement(placement)
+        .setProtocolOptions(protocol)
+        .setFailureTimeout(failureTimeout);
+  }
+
+  private static ProtocolOptions drawProtocolOptions(RandomGenerator random) {
+    Set<ProtocolOptions.Feature> disabledFeatures = EnumSet.allOf(ProtocolOptions.Feature.class);
+    disabledFeatures.removeIf(_ -> random.nextInt(16) != 0);
+    return new ProtocolOptions(
+        disabledFeatures,
+        ProtocolOptions.DEFAULT.outcomeEpochNs(),
+        /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
+        ProtocolOptions.DEFAULT.maxEventsInFlight(),
+        /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20);
+  }
+
+  private static List<Fault> drawFaults(RandomGenerator random) {
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+    Collections.shuffle(faults, random);
+    faults.subList(random.nextInt(2, 8), faults.size()).clear();
+    if (faults.stream().anyMatch(Fault::needsAllReplicas)) {
+      faults.remove(Fault.NODE_LOSS);
+    }
+    return faults;
+  }
+}
