@@ -1,10 +1,9 @@
 package dev.tenure.testkit.simulation;
 
-import dev.tenure.core.environment.Counters;
-import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
-import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Environment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
