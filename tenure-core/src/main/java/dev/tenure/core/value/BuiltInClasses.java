@@ -60,12 +60,13 @@ public final class BuiltInClasses {
    * Refuses a collection or map of the application's own class, whose behavior would not be stored.
    */
   public static void checkContainerClass(Object container) {
-    if (!(container instanceof UnorderedMap
-        || container instanceof UnorderedSet
+    Class<?> type = container.getClass();
+    if (!(type == UnorderedMap.class
+        || type == UnorderedSet.class
         || container instanceof FieldView
-        || ClassCatalog.isJdkClass(container.getClass()))) {
+        || ClassCatalog.isJdkClass(type))) {
       throw new InvalidValueException(
-          container.getClass().getName() + " is not a value; copy it to a java.util collection");
+          type.getName() + " is not a value; copy it to a java.util collection");
     }
   }
 

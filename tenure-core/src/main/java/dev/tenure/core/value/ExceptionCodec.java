@@ -51,6 +51,7 @@ public final class ExceptionCodec {
 
   private final ValueCodecs codecs;
   private final Map<Class<?>, StructMembers> membersByClass = new ConcurrentHashMap<>();
+  private final Map<Class<?>, List<String>> namesByClass = new ConcurrentHashMap<>();
   private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
 
   public ExceptionCodec(ValueCodecs codecs) {
@@ -63,16 +64,8 @@ public final class ExceptionCodec {
 
   /** Encodes {@code exception}, without its fields if they hold something that is not a value. */
   public byte[] encode(Throwable exception, ContextResolver resolver) {
-    List<String> classNames = new ArrayList<>();
-    for (Class<?> type = exception.getClass(); type != Object.class; type = type.getSuperclass()) {
-      boolean isShared = SHARED_PACKAGES.contains(type.getPackageName());
-      if (isShared || codecs.getCatalog().allowsClass(type)) {
-        classNames.add(type.getName());
-      }
-      if (isShared && !Modifier.isAbstract(type.getModifiers())) {
-        break;
-      }
-    }
+    List<String> classNames =
+        namesByClass.computeIfAbsent(exception.getClass(), this::listClassNames);
     String message = exception.getMessage();
     ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.RESULT);
     writer.output.writeList(classNames, (name, output) -> output.writeString(name));
@@ -87,6 +80,33 @@ public final class ExceptionCodec {
       writer.output.truncate(summarySize);
     }
     return writer.toByteArray();
+  }
+
+  private List<String> listClassNames(Class<?> exceptionClass) {
+    List<String> classNames = new ArrayList<>();
+    for (Class<?> type = exceptionClass; type != Object.class; type = type.getSuperclass()) {
+      boolean isShared = SHARED_PACKAGES.contains(type.getPackageName()) && !computesMessage(type);
+      if (isShared || codecs.getCatalog().allowsClass(type)) {
+        classNames.add(type.getName());
+      }
+      if (isShared && !Modifier.isAbstract(type.getModifiers())) {
+        break;
+      }
+    }
+    return classNames;
+  }
+
+  /**
+   * Returns whether {@code type} derives its message from fields, which the JDK's classes do not
+   * expose.
+   */
+  private static boolean computesMessage(Class<?> type) {
+    try {
+      return type.getMethod("getMessage").getDeclaringClass() != Throwable.class
+          && type != NullPointerException.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(type + " is not an exception class", e);
+    }
   }
 
   public Throwable decode(byte[] bytes, ContextResolver resolver) {
