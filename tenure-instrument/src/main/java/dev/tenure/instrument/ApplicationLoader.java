@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.objectweb.asm.Type;
 
 /**
@@ -27,11 +28,7 @@ public final class ApplicationLoader {
    * @throws UncheckedIOException if the file cannot be read
    */
   public static ApplicationCode loadJar(Path jarFile) {
-    try {
-      return loadJar(Files.readAllBytes(jarFile));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
-    }
+    return loadJar(readJar(jarFile));
   }
 
   /** Loads the application from the contents of a jar file. */
@@ -39,11 +36,34 @@ public final class ApplicationLoader {
     return loadClassFiles(JarReader.readClassFiles(jarBytes));
   }
 
+  /**
+   * Returns the class files in {@code jarFile} that {@link #loadClassFiles} uses, by binary class
+   * name.
+   */
+  public static Map<String, byte[]> selectClassFiles(Path jarFile) {
+    Map<String, byte[]> classFiles = JarReader.readClassFiles(readJar(jarFile));
+    Set<String> selectedNames = createSelector(classFiles).selectClasses().keySet();
+    classFiles.keySet().removeIf(name -> !selectedNames.contains(name.replace('.', '/')));
+    return classFiles;
+  }
+
+  private static byte[] readJar(Path jarFile) {
+    try {
+      return Files.readAllBytes(jarFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
+    }
+  }
+
   /** Loads the application from class files, keyed by binary class name. */
   public static ApplicationCode loadClassFiles(Map<String, byte[]> classFiles) {
+    return loadSelection(createSelector(classFiles));
+  }
+
+  private static ClassSelector createSelector(Map<String, byte[]> classFiles) {
     ClassSelector selector = new ClassSelector(name -> classFiles.get(name.replace('/', '.')));
     classFiles.keySet().forEach(name -> selector.addCandidate(name.replace('.', '/')));
-    return loadSelection(selector);
+    return selector;
   }
 
   /** Loads the given classes, or the context classes nested in them, from the class path. */

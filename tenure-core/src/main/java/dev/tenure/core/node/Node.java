@@ -15,9 +15,11 @@ import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.shard.ShardHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class Node {
   private final RoutingService routing;
   private final AdminRegistry adminRegistry;
   private final MapService maps;
+  private final List<Supplier<@Nullable String>> readinessChecks = new ArrayList<>();
   private @Nullable NodeServices services;
   private boolean hasCaughtUp;
 
@@ -74,6 +77,11 @@ public final class Node {
    */
   public boolean isReady() {
     return findProblem() == null;
+  }
+
+  /** Makes readiness depend on {@code check} too, which returns a problem or null. */
+  public void addReadinessCheck(Supplier<@Nullable String> check) {
+    readinessChecks.add(check);
   }
 
   /** Runs {@code callback} once, when the node is ready. */
@@ -159,6 +167,17 @@ public final class Node {
   }
 
   private @Nullable String findProblem() {
+    String problem = findReplicationProblem();
+    return problem != null
+        ? problem
+        : readinessChecks.stream()
+            .map(Supplier::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private @Nullable String findReplicationProblem() {
     ClusterMap map = getMap();
     if (map == null || services == null) {
       return maps.getJoinProblem();

@@ -9,7 +9,6 @@ import dev.tenure.core.value.ValueCodecs;
 import dev.tenure.core.value.ValueType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -98,11 +97,6 @@ public final class FieldModel {
   /** Returns the layout of a field of kind {@link FieldKind#COLLECTION}. */
   public CollectionModel getCollection() {
     return Objects.requireNonNull(collection, qualifiedName);
-  }
-
-  /** Returns the records, plain classes and enums that the field can contain. */
-  public List<Class<?>> listValueClasses() {
-    return survey.listValueClasses();
   }
 
   /** Returns the name qualified by the declaring class, such as {@code Course.sections}. */

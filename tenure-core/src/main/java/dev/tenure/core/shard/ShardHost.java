@@ -21,6 +21,7 @@ import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +85,11 @@ public final class ShardHost {
   /** Returns the store of this node's replica of {@code shard}, or null if it has none. */
   public @Nullable UnitStore getStore(int shard) {
     return stores.get(shard);
+  }
+
+  /** Returns the stores of this node's replicas, by shard. */
+  public Map<Integer, UnitStore> getStores() {
+    return Collections.unmodifiableMap(stores);
   }
 
   /** Returns the leader of {@code shard} if it is on this node, else null. */

@@ -7,6 +7,7 @@ import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,15 @@ public final class KeyCodec {
   /** Returns false if {@code key} has a type that this collection cannot contain. */
   public boolean acceptsKey(@Nullable Object key) {
     return key == null || codec.isInstance(key);
+  }
+
+  public boolean isSorted() {
+    return isSorted;
+  }
+
+  /** Returns the records and enums that a key can contain. */
+  public List<Class<?>> listValueClasses() {
+    return form == Form.ORDERED_WITH_CLASS ? List.of() : TypeSurvey.of(codec).listValueClasses();
   }
 
   public byte[] encode(@Nullable Object key, ContextResolver resolver) {

@@ -89,6 +89,7 @@ final class PolymorphicCodec extends ValueCodec {
       if (!declaredClass.isAssignableFrom(subtype)) {
         continue;
       }
+      survey.addSubtyping(declaredClass, subtype);
       if (StoredNames.isContextClass(subtype)) {
         survey.addMemberClass(subtype);
       } else if (subtype == declaredClass && !Modifier.isAbstract(subtype.getModifiers())) {

@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the values of a declared type can contain, found by traversing the graph of its codecs. */
 public final class TypeSurvey {
+  /**
+   * An instance of the application's class {@code subtype} can be stored at {@code declaredType}.
+   */
+  public record Subtyping(Class<?> declaredType, Class<?> subtype) {}
+
   /** Maps each codec reached to whether it was reached other than through a subtype. */
   private final Map<ValueCodec, Boolean> visited = new LinkedHashMap<>();
 
   private final Set<Class<?>> memberClasses = new LinkedHashSet<>();
+  private final Set<Subtyping> subtypings = new LinkedHashSet<>();
   private boolean isMutable;
   private boolean isDeclared = true;
   private @Nullable ValueType customEqualityType;
@@ -57,6 +63,10 @@ public final class TypeSurvey {
     return customEqualityType;
   }
 
+  public Set<Subtyping> getSubtypings() {
+    return Collections.unmodifiableSet(subtypings);
+  }
+
   void addCodec(ValueCodec codec) {
     Boolean wasDeclared = visited.get(codec);
     if (wasDeclared == null || (isDeclared && !wasDeclared)) {
@@ -82,6 +92,10 @@ public final class TypeSurvey {
 
   void addMemberClass(Class<?> contextClass) {
     memberClasses.add(contextClass);
+  }
+
+  void addSubtyping(Class<?> declaredType, Class<?> subtype) {
+    subtypings.add(new Subtyping(declaredType, subtype));
   }
 
   void markMutable() {

@@ -30,6 +30,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.EnumSet;
@@ -260,8 +261,8 @@ class ValueCodecTest {
         .hasMessageContaining("cyclic");
     assertThatThrownBy(() -> encode(Object.class, lambda))
         .hasMessageContaining("a lambda cannot be stored");
-    assertThatThrownBy(() -> encode(Object.class, new StringBuilder()))
-        .hasMessageContaining("StringBuilder is not a value type");
+    assertThatThrownBy(() -> encode(Object.class, new BitSet()))
+        .hasMessageContaining("BitSet is not a value type");
     assertThatThrownBy(() -> encode(byte[].class, new byte[ValueCodec.MAX_BYTES]))
         .hasMessageContaining("exceeds the limit");
   }

@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       CredentialsCommand.class,
+      DeployCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       MoveCommand.class,

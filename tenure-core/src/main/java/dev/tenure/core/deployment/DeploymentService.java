@@ -1,0 +1,163 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.node.Node;
+import dev.tenure.core.shard.ShardHost;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in deployment. It serves the {@link Deployer}'s commands, installs the application
+ * on the shards of a new cluster, and loads the deployed version before any event needs it, so that
+ * a follower that becomes leader serves at once. Event loop only.
+ */
+public final class DeploymentService {
+  /** Runs a deployment event. The arguments are the shard, as four bytes, and the payload. */
+  static final String EVENT_COMMAND = "deployment-event";
+
+  /**
+   * Answers once the node has loaded the version that its replicas store. It takes no arguments.
+   */
+  public static final String LOAD_COMMAND = "load-application";
+
+  private static final Logger LOG = LoggerFactory.getLogger(DeploymentService.class);
+  private static final long STARTUP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Environment environment;
+  private final Node node;
+  private final VersionedRunner runner;
+  private final BitSet installingShards = new BitSet();
+  private boolean isLoading;
+
+  /** Why the node is not ready. Once null, it stays null. */
+  private @Nullable String startupProblem =
+      "the application is not installed on this node's shards yet";
+
+  private DeploymentService(Environment environment, Node node, VersionedRunner runner) {
+    this.environment = environment;
+    this.node = node;
+    this.runner = runner;
+  }
+
+  /** Starts the service for {@code node}, which runs its events with {@code runner}. */
+  public static void start(Environment environment, Node node, VersionedRunner runner) {
+    DeploymentService service = new DeploymentService(environment, node, runner);
+    node.addReadinessCheck(() -> service.startupProblem);
+    node.getAdminRegistry().registerCommand(EVENT_COMMAND, service::submitEvent);
+    node.getAdminRegistry()
+        .registerCommand(LOAD_COMMAND, (_, callback) -> service.loadStoredVersion(callback));
+    service.checkShards();
+  }
+
+  private void submitEvent(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = arguments.readInt();
+    ShardHost host = node.getShardHost();
+    if (host == null || host.getStore(shard) == null) {
+      callback.accept(AdminResult.ofNotLeader());
+      return;
+    }
+    host.submitSystemEvent(
+        shard,
+        arguments.readBytes(),
+        reply ->
+            callback.accept(
+                switch (reply.status()) {
+                  case COMMITTED -> AdminResult.ofSuccess(reply.body());
+                  case REJECTED, REFUSED ->
+                      new AdminResult(AdminResult.Status.FAILED, reply.body());
+                  // The events are idempotent, so the sender repeats one whose outcome is unknown.
+                  case NOT_LEADER, EXPIRED, READY -> AdminResult.ofNotLeader();
+                }));
+  }
+
+  private void checkShards() {
+    boolean isInstalled = true;
+    for (Map.Entry<Integer, UnitStore> replica : listStores().entrySet()) {
+      if (replica.getValue().getValue(SystemContexts.APPLICATION, ApplicationKeys.VERSION)
+          == null) {
+        isInstalled = false;
+        installApplication(replica.getKey());
+      }
+    }
+    if (!isLoading && node.getShardHost() != null && (isInstalled || startupProblem == null)) {
+      isLoading = true;
+      loadStoredVersion(result -> {
+        isLoading = false;
+        startupProblem = result.isSuccess() || startupProblem == null ? null : result.getText();
+      });
+    }
+    environment
+        .scheduler()
+        .schedule(
+            startupProblem == null ? IDLE_INTERVAL_NS : STARTUP_INTERVAL_NS, this::checkShards);
+  }
+
+  private void installApplication(int shard) {
+    ShardHost host = Objects.requireNonNull(node.getShardHost());
+    if (host.getLeader(shard) != null && !installingShards.get(shard)) {
+      installingShards.set(shard);
+      host.submitSystemEvent(
+          shard, DeploymentEvents.encodeInstall(), _ -> installingShards.clear(shard));
+    }
+  }
+
+  /** Loads the highest version that a replica on this node stores, unless it is loaded. */
+  private void loadStoredVersion(Consumer<AdminResult> callback) {
+    UnitStore newest =
+        listStores().values().stream()
+            .filter(store -> readVersion(store) != null)
+            .max(
+                Comparator.comparingInt(
+                    store -> Objects.requireNonNull(readVersion(store)).number()))
+            .orElse(null);
+    ApplicationVersion version = newest == null ? null : readVersion(newest);
+    byte[] bundle =
+        newest == null || version == null
+            ? null
+            : newest.getValue(
+                SystemContexts.APPLICATION, ApplicationKeys.createBundleKey(version.digest()));
+    // A replica that is receiving a snapshot can have the version before the bundle.
+    if (version == null || bundle == null || runner.isLatestVersion(version.encode())) {
+      callback.accept(AdminResult.ofSuccess(""));
+    } else {
+      environment.workers().submit(() -> activateVersion(version, bundle), callback);
+    }
+  }
+
+  private AdminResult activateVersion(ApplicationVersion version, byte[] bundle) {
+    try {
+      runner.activateVersion(version.encode(), bundle);
+      LOG.info(
+          "Running application {}{}",
+          version,
+          runner.isInitialCode(version)
+              ? ""
+              : " from the cluster, which differs from this node's --app jar; 'tenure deploy' changes the cluster's application");
+      return AdminResult.ofSuccess("");
+    } catch (IllegalArgumentException e) {
+      return AdminResult.ofFailure(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static @Nullable ApplicationVersion readVersion(UnitStore store) {
+    byte[] version = store.getValue(SystemContexts.APPLICATION, ApplicationKeys.VERSION);
+    return version == null ? null : ApplicationVersion.decode(version);
+  }
+
+  private Map<Integer, UnitStore> listStores() {
+    ShardHost host = node.getShardHost();
+    return host == null ? Map.of() : host.getStores();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tenure.server;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.deployment.ApplicationVersion;
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Deployer;
+import dev.tenure.core.deployment.DeploymentService;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.instrument.ApplicationLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Deploys an application to a cluster of real processes. */
+public final class Deployments {
+  /** Longer than an event's deadline, so that a refusal arrives with its reason. */
+  private static final Duration EVENT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
+
+  private Deployments() {}
+
+  /**
+   * Returns the application in {@code jarFile}, or throws {@link IllegalArgumentException} if it
+   * breaks a class rule.
+   */
+  public static CodeBundle readBundle(Path jarFile) {
+    Map<String, byte[]> classFiles = ApplicationLoader.selectClassFiles(jarFile);
+    ApplicationLoader.loadClassFiles(classFiles);
+    return CodeBundle.of(classFiles);
+  }
+
+  /** Runs {@link Deployer#deployBundle} to its end. */
+  public static ApplicationVersion deployBundle(
+      AdminSession session, CodeBundle bundle, List<String> droppedNames) throws IOException {
+    ClusterMap map = session.awaitMap();
+    Deployer deployer =
+        new Deployer(
+            (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
+            map.getShardCount());
+    try {
+      ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
+      // This updates the HTTP endpoints at once. A node that does not answer loads the version by
+      // itself.
+      map.members().stream()
+          .map(member ->
+              session.sendToNode(
+                  member.address(), DeploymentService.LOAD_COMMAND, _ -> {}, LOAD_TIMEOUT))
+          .toList()
+          .forEach(CompletableFuture::join);
+      return version;
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
+  }
+
+  private static CompletableFuture<AdminResult> sendToLeader(
+      AdminSession session, int shard, String command, Message arguments) {
+    try {
+      return session.sendToLeader(shard, command, arguments, EVENT_TIMEOUT);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.Deployments;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tenure deploy}. */
+@Command(
+    name = "deploy",
+    description = "Moves a running cluster to a new version of its application.",
+    sortOptions = false)
+final class DeployCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster;
+
+  @Option(
+      names = "--app",
+      required = true,
+      paramLabel = "JAR",
+      description = "The new version's jar.")
+  Path applicationJar;
+
+  @Option(
+      names = "--drop",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Confirms that a removed class, field or enum constant, such as Course.title, was not renamed, and gives up its state.")
+  List<String> droppedNames = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    CodeBundle bundle = Deployments.readBundle(applicationJar);
+    try (AdminSession session = cluster.openAdminSession()) {
+      deployBundle(session, bundle, droppedNames);
+    }
+    return ExitCode.OK;
+  }
+
+  static void deployBundle(AdminSession session, CodeBundle bundle, List<String> droppedNames)
+      throws IOException {
+    System.out.printf(
+        "The cluster runs application %s.%n",
+        Deployments.deployBundle(session, bundle, droppedNames));
+  }
+}
