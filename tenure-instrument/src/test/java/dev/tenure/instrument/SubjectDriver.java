@@ -52,7 +52,8 @@ final class SubjectDriver {
     runner = new ApplicationRunner(code);
     subject = Ref.of(model.getType(), "subject");
     Invocation creation =
-        Invocation.ofCreation(model.getConstructors().getFirst(), new Object[] {"subject"}, (ContextResolver) null);
+        Invocation.ofCreation(
+            model.getConstructors().getFirst(), new Object[] {"subject"}, (ContextResolver) null);
     RunResult.Planned created = (RunResult.Planned) runInvocation(creation, false);
     assertThat(created.isRejected())
         .withFailMessage(() -> ExceptionCodec.readSummary(created.result()).toString())

@@ -1,11 +1,12 @@
 package dev.tenure.server;
 
 import dev.tenure.client.Connection;
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.DeploymentService;
+import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.execution.ApplicationRunner;
-import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.node.Node;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.http.EventRoutes;
@@ -34,7 +35,7 @@ public final class NodeServer {
 
   private final NodeSettings settings;
   private final Credentials credentials;
-  private final ApplicationCode application;
+  private final VersionedRunner runner;
   private final EventLoop loop;
   private final TcpNetwork network;
   private final Node node;
@@ -47,7 +48,10 @@ public final class NodeServer {
   public NodeServer(NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
     this.settings = settings;
     credentials = Credentials.load(settings.credentialsDirectory(), Role.NODE);
-    application = ApplicationLoader.loadJar(settings.applicationJar());
+    runner =
+        new VersionedRunner(
+            CodeBundle.of(ApplicationLoader.selectClassFiles(settings.applicationJar())),
+            ApplicationLoader::loadClassFiles);
     loop = new EventLoop("tenure-loop", settings.batchingDelay().toNanos(), failureHandler);
     Counters counters = new Counters();
     FileDisk disk = new FileDisk(settings.dataDirectory(), settings.address(), loop, counters);
@@ -59,9 +63,8 @@ public final class NodeServer {
             new WorkerPool(loop, Runtime.getRuntime().availableProcessors()),
             new SplittableRandom(new SecureRandom().nextLong()),
             counters);
-    node =
-        loop.callAndWait(() ->
-            new Node(environment, disk, settings.config(), new ApplicationRunner(application)));
+    node = loop.callAndWait(() -> new Node(environment, disk, settings.config(), runner));
+    loop.execute(() -> DeploymentService.start(environment, node, runner));
   }
 
   /** Binds the node's ports and recovers its data. The node becomes ready later. */
@@ -91,7 +94,7 @@ public final class NodeServer {
     Credentials clientCredentials = Credentials.load(settings.credentialsDirectory(), Role.CLIENT);
     EventRoutes.addRoutes(
         endpoint,
-        application::getSchema,
+        () -> runner.getApplication().code().getSchema(),
         () -> Connection.open(settings.address(), clientCredentials));
     endpoint.start();
   }

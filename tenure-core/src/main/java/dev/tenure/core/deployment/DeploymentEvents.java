@@ -13,14 +13,13 @@ import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
-import java.nio.charset.StandardCharsets;
+import dev.tenure.core.value.ExceptionCodec;
 import java.util.List;
 import java.util.function.Function;
 
 /**
  * The system events that change the {@link SystemContexts#APPLICATION} context. Each is idempotent.
- * A committed one returns the current {@link ApplicationVersion}, and a rejected one its reason in
- * UTF-8.
+ * A committed one returns the current {@link ApplicationVersion}.
  *
  * <ul>
  *   <li><em>Install</em> gives a shard of a new cluster its first version. The primary shard takes
@@ -117,6 +116,6 @@ final class DeploymentEvents {
 
   private static RunResult createRejection(Footprint footprint, RuntimeException reason) {
     return new RunResult.Planned(
-        footprint, true, String.valueOf(reason.getMessage()).getBytes(StandardCharsets.UTF_8));
+        footprint, true, ExceptionCodec.encodeMessage(reason.getMessage()));
   }
 }

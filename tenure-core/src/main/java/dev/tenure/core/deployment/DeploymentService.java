@@ -69,17 +69,7 @@ public final class DeploymentService {
       return;
     }
     host.submitSystemEvent(
-        shard,
-        arguments.readBytes(),
-        reply ->
-            callback.accept(
-                switch (reply.status()) {
-                  case COMMITTED -> AdminResult.ofSuccess(reply.body());
-                  case REJECTED, REFUSED ->
-                      new AdminResult(AdminResult.Status.FAILED, reply.body());
-                  // The events are idempotent, so the sender repeats one whose outcome is unknown.
-                  case NOT_LEADER, EXPIRED, READY -> AdminResult.ofNotLeader();
-                }));
+        shard, arguments.readBytes(), reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 
   private void checkShards() {

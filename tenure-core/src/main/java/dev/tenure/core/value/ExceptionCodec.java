@@ -2,6 +2,7 @@ package dev.tenure.core.value;
 
 import dev.tenure.Ref;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -43,6 +44,15 @@ public final class ExceptionCodec {
           classNames, message == null ? null : Text.decode(message, 0, message.length));
     }
 
+    private ByteWriter writeTo(ByteWriter writer) {
+      writer.writeList(classNames, (name, output) -> output.writeString(name));
+      writer.writeNullableBytes(
+          message == null
+              ? null
+              : Text.encode(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
+      return writer;
+    }
+
     @Override
     public String toString() {
       return message == null ? classNames.getFirst() : classNames.getFirst() + ": " + message;
@@ -58,6 +68,15 @@ public final class ExceptionCodec {
     this.codecs = codecs;
   }
 
+  /**
+   * Encodes an {@link IllegalArgumentException} with {@code message}, which needs no application.
+   */
+  public static byte[] encodeMessage(@Nullable String message) {
+    return new Summary(List.of(IllegalArgumentException.class.getName()), message)
+        .writeTo(new ByteWriter())
+        .toByteArray();
+  }
+
   public static Summary readSummary(byte[] bytes) {
     return Summary.readFrom(new ByteReader(bytes));
   }
@@ -66,13 +85,9 @@ public final class ExceptionCodec {
   public byte[] encode(Throwable exception, ContextResolver resolver) {
     List<String> classNames =
         namesByClass.computeIfAbsent(exception.getClass(), this::listClassNames);
-    String message = exception.getMessage();
+
     ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.RESULT);
-    writer.output.writeList(classNames, (name, output) -> output.writeString(name));
-    writer.output.writeNullableBytes(
-        message == null
-            ? null
-            : Text.encode(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
+    new Summary(classNames, exception.getMessage()).writeTo(writer.output);
     int summarySize = writer.output.getSize();
     try {
       getMembers(exception.getClass()).writeMembers(exception, writer);

@@ -1,9 +1,11 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.FoundingPlan;
-import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.Deployments;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.storage.FileLocks;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -59,12 +62,19 @@ final class ClusterStartCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // Invalid input is reported once, and before any file or process exists.
     LaunchSettings initialSettings = createInitialSettings();
-    ApplicationLoader.loadJar(options.applicationJar);
+    CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Files.createDirectories(directory);
     try (Closeable _ =
         FileLocks.openLocked(directory.resolve("launch.lock"), "the cluster in " + directory)) {
-      LaunchSettings settings = LocalCluster.readSettings(directory).orElse(initialSettings);
-      startCluster(LocalCluster.open(directory, applyGivenOptions(settings)));
+      Optional<LaunchSettings> saved = LocalCluster.readSettings(directory);
+      LocalCluster cluster =
+          LocalCluster.open(directory, applyGivenOptions(saved.orElse(initialSettings)));
+      Path digestFile = directory.resolve("application.sha256");
+      if (saved.isEmpty()) {
+        Files.writeString(digestFile, bundle.getDigest());
+      }
+      startCluster(cluster);
+      deployIfChanged(cluster, bundle, digestFile);
     }
     return ExitCode.OK;
   }
@@ -82,6 +92,21 @@ final class ClusterStartCommand implements Callable<Integer> {
     System.out.printf(
         "Started %d of %d nodes in %.1f s. The descriptor is %s%n",
         startedCount, nodeCount, (System.nanoTime() - startNs) / 1e9, cluster.getDescriptorFile());
+  }
+
+  /**
+   * Deploys a jar that differs from the previous call's. Repeating a call thus undoes no {@code
+   * tenure deploy}.
+   */
+  private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, Path digestFile)
+      throws IOException {
+    if (Files.exists(digestFile) && Files.readString(digestFile).equals(bundle.getDigest())) {
+      return;
+    }
+    try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      DeployCommand.deployBundle(session, bundle, List.of());
+    }
+    Files.writeString(digestFile, bundle.getDigest());
   }
 
   /** Returns the settings that are fixed when the cluster is created. */
