@@ -1,0 +1,142 @@
+package dev.tenure.testkit.execution;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.OwnershipException;
+import dev.tenure.Ref;
+import dev.tenure.Tenure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A recursive context class that holds members in every kind of field. */
+@Context
+public class Node {
+  /** A context class that can have no members. */
+  @Context
+  public static class Leaf {
+    @Id private final String id;
+    private final Set<String> tags = new HashSet<>();
+
+    public Leaf(String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+
+    public int countTags() {
+      return new ArrayList<>(tags).size();
+    }
+  }
+
+  @Id private final String id;
+  private final String label;
+  private final Map<String, Node> children = new HashMap<>();
+  private final Set<Leaf> leaves = new HashSet<>();
+  private final ArrayList<Node> mutableList = new ArrayList<>();
+  private @Nullable Node next;
+  private int count;
+
+  public Node(String id, String label) {
+    this.id = id;
+    this.label = label;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public void addChild(Node child) {
+    children.put(child.id, child);
+  }
+
+  public void removeChild(Node child) {
+    children.remove(child.id);
+  }
+
+  public void setNext(@Nullable Node node) {
+    next = node;
+  }
+
+  public void toggleListMember(Node member) {
+    if (!mutableList.remove(member)) {
+      mutableList.add(member);
+      member.count++;
+    }
+  }
+
+  public void toggleLeaf(Leaf leaf) {
+    if (!leaves.remove(leaf)) {
+      leaves.add(leaf);
+    }
+  }
+
+  public void clearMembers() {
+    children.clear();
+    leaves.clear();
+    mutableList.clear();
+    next = null;
+  }
+
+  public boolean tryAddChild(Node child) {
+    count++;
+    try {
+      addChild(child);
+      return true;
+    } catch (OwnershipException _) {
+      return false;
+    }
+  }
+
+  /** Creates children, each with a leaf of the same id. */
+  public void createChildren(String idPrefix, int childCount) {
+    for (int index = 0; index < childCount; index++) {
+      Node child = new Node(idPrefix + index, "");
+      child.toggleLeaf(new Leaf(child.id));
+      addChild(child);
+    }
+  }
+
+  public void adoptChildren(List<Ref<Node>> refs) {
+    for (Ref<Node> ref : refs) {
+      addChild(Tenure.findContext(ref).orElseThrow());
+    }
+  }
+
+  public void insertNext(String newId) {
+    Node inserted = new Node(newId, "");
+    inserted.next = next;
+    next = inserted;
+  }
+
+  public int visitChildren() {
+    int visitedCount = 0;
+    for (Node child : children.values()) {
+      child.count++;
+      for (Leaf leaf : child.leaves) {
+        visitedCount += 1 + leaf.countTags();
+      }
+    }
+    return visitedCount;
+  }
+
+  public String incrementCounts(List<Node> nodes) {
+    nodes.forEach(Node::incrementCount);
+    return label;
+  }
+
+  public void incrementCount() {
+    count++;
+  }
+
+  public void deleteNode(Node node) {
+    Tenure.deleteContext(node);
+    removeChild(node);
+  }
+}
