@@ -26,6 +26,7 @@ final class FollowerLink {
   private final Leader leader;
   private final EntryCache entries;
   private final Address address;
+  private boolean isVoter;
   private long sentIndex;
   private long sentRound;
 
@@ -58,6 +59,10 @@ final class FollowerLink {
     return address;
   }
 
+  void markAsVoter() {
+    isVoter = true;
+  }
+
   long getMatchIndex() {
     return matchIndex;
   }
@@ -88,7 +93,7 @@ final class FollowerLink {
         && diskHealth == DiskHealth.HEALTHY
         && transfer == null
         && matchIndex >= Math.max(windowStartIndex, 1)
-        && sentIndex == entries.getLastIndex();
+        && sentIndex >= getLastSendableIndex();
   }
 
   /** Sends the entries that the window allows, and the confirmation round if it is new. */
@@ -127,12 +132,20 @@ final class FollowerLink {
   }
 
   boolean canSendEntries() {
-    return sentIndex < entries.getLastIndex()
+    return sentIndex < getLastSendableIndex()
         && sentIndex >= entries.getBaseIndex()
         && transfer == null
         && silentTicks < Ticks.QUORUM_TIMEOUT
         && diskHealth != DiskHealth.FAILED
         && entries.getBytesBetween(windowStartIndex, sentIndex) < WINDOW_BYTES;
+  }
+
+  /**
+   * A learner gets only committed entries. It cannot campaign, so an entry that only it kept
+   * through a power loss would be a {@link Recovery} floor that no candidate reaches.
+   */
+  private long getLastSendableIndex() {
+    return isVoter ? entries.getLastIndex() : group.log.getCommitIndex();
   }
 
   private void handleAppendReply(AppendReply reply) {
@@ -176,7 +189,7 @@ final class FollowerLink {
   private List<Entry> collectEntries() {
     List<Entry> batch = new ArrayList<>(2);
     long index = sentIndex;
-    while (index < entries.getLastIndex()
+    while (index < getLastSendableIndex()
         && entries.getBytesBetween(sentIndex, index) < MAX_APPEND_BYTES) {
       batch.add(entries.getEntry(++index));
     }

@@ -127,6 +127,7 @@ final class Leader implements Replica {
     links.stream()
         .filter(link -> membership.voters().contains(link.getAddress()))
         .forEach(voterLinks::add);
+    voterLinks.forEach(FollowerLink::markAsVoter);
     log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(term, membership));
     scheduleFlush();
   }
@@ -183,6 +184,9 @@ final class Leader implements Replica {
         isEstablished = true;
         group.applier.getStateMachine().onLeadershipAcquired(this, term);
       }
+    }
+    if (links.size() > voterLinks.size()) {
+      scheduleFlush(); // Learners wait for the commit index.
     }
     completeConfirmations();
     evictReplicatedEntries();

@@ -3,6 +3,7 @@ package dev.tenure.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.environment.Counters;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -106,6 +107,26 @@ final class SharedLogTest {
     assertThat(readRecords()).isEqualTo(appended).isEqualTo(acknowledged);
     fixture.device.losePower();
     assertThat(readRecords()).isEqualTo(appended);
+  }
+
+  @Test
+  void segmentIsRecycledOnlyOnceItsReleaseIsDurable() throws IOException {
+    SharedLog log = writeRandomLog(0);
+    Counters.Counter recycledCount =
+        fixture.environment.counters().getCounter("log.segments_recycled");
+    fixture.completeOperations();
+    fixture.device.setHealth(SimulatedDisk.Health.STALLED);
+    appendRecord(log, 0);
+    fixture.completeOperations();
+    log.releaseFramesBefore(log.getOpenSequence());
+    appendRecord(log, 0);
+
+    fixture.device.setHealth(SimulatedDisk.Health.WORKING);
+    fixture.simulation.runUntil(
+        () -> acknowledged.size() == appended.size() - 1, Duration.ofSeconds(1));
+    assertThat(recycledCount.getValue()).isZero();
+    fixture.completeOperations();
+    assertThat(recycledCount.getValue()).isPositive();
   }
 
   @Test

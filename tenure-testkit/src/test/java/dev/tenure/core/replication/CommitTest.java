@@ -89,14 +89,34 @@ final class CommitTest extends ThreeVoterScenario {
   }
 
   @Test
+  void followerCommitsOnlyEntriesKnownToMatchTheLeader() {
+    cluster.runForMs(200);
+    cluster.isolateNode(second);
+    LogPosition last = new LogPosition(1, getStatus(second).lastIndex());
+    cluster.injectMessage(
+        leader,
+        second,
+        new Envelope(
+            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0)));
+    cluster.injectMessage(
+        third, second, new Envelope(GROUP, 2, new Append(last, List.of(), last.index() + 1, 0, 0)));
+    cluster.runForMs(50);
+
+    assertThat(getStatus(second).commitIndex()).isEqualTo(last.index());
+  }
+
+  @Test
   void deposedLeaderConfirmsNoRead() {
     leader.getStateMachine(GROUP).startRead();
     cluster.runUntil(() -> cluster.getHistory(GROUP).confirmedReadCount == 1);
+    PacketFilter oldReplies = cluster.holdMessages(second, leader, AppendReply.class);
+    cluster.runUntil(oldReplies::hasPackets);
     leader.process.pause();
     cluster.isolateNode(leader);
     cluster.commitValue(GROUP);
     leader.process.resume();
     leader.getStateMachine(GROUP).startRead();
+    oldReplies.releasePackets();
     cluster.runUntil(() -> !leader.isLeader(GROUP));
 
     assertThat(cluster.getHistory(GROUP).confirmedReadCount).isEqualTo(1);

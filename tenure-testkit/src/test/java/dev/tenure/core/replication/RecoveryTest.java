@@ -2,14 +2,22 @@ package dev.tenure.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.log.RecoveredLog;
+import dev.tenure.core.log.SharedLog;
 import dev.tenure.core.replication.RaftMessage.Append;
+import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
+import dev.tenure.testkit.simulation.SimulatedProcess;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that may have lost what it acknowledged. */
 final class RecoveryTest extends ThreeVoterScenario {
@@ -60,6 +68,28 @@ final class RecoveryTest extends ThreeVoterScenario {
     cluster.network.healPartitions();
     for (RaftNode node : voters.reversed()) {
       assertNoNewLeader();
+      node.restartProcess();
+    }
+
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void groupRecoversFromPowerLossWhileOnlyALearnerCanSync() {
+    spare.host.joinGroup(GROUP, List.of());
+    cluster.holdMessages(spare, leader, AppendReply.class);
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)));
+    cluster.runUntil(() -> getStatus(spare).lastIndex() > 0);
+    voters.forEach(node -> node.disk.setHealth(SimulatedDisk.Health.STALLED));
+    cluster.injectMessage(
+        spare,
+        leader,
+        new Envelope(GROUP, 1, new AppendReply(getStatus(spare).lastIndex(), 0, false)));
+    cluster.proposeValue(leader, GROUP, 0);
+    cluster.runForMs(200);
+    for (RaftNode node : voters) {
+      node.losePower();
+      node.disk.setHealth(SimulatedDisk.Health.WORKING);
       node.restartProcess();
     }
 
@@ -146,6 +176,74 @@ final class RecoveryTest extends ThreeVoterScenario {
     cluster.runForMs(3_000);
 
     assertThat(getStatus(second).isRecovering()).isTrue();
+  }
+
+  @Test
+  void repliesToAnEarlierRecoveryAreIgnored() {
+    PacketFilter oldReplies =
+        cluster.network.copyPackets(
+            packet -> Envelope.readFrom(packet.openPayload()).body() instanceof RecoveryReply);
+    restartWithEmptyDisk(second);
+    cluster.awaitConvergence(GROUP);
+    oldReplies.stopCapture();
+    third.process.pause();
+    restartWithEmptyDisk(second);
+    oldReplies.releasePackets();
+    cluster.runForMs(3_000);
+
+    assertThat(getStatus(second).isRecovering()).isTrue();
+  }
+
+  @Test
+  void wipedVoterWaitsForALearnerThatAnotherLogMayHavePromoted() {
+    spare.process.pause();
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)));
+    cluster.runForMs(200);
+    restartWithEmptyDisk(second);
+    cluster.runForMs(3_000);
+    assertThat(getStatus(second).isRecovering()).isTrue();
+
+    spare.process.resume();
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void majorityVerifiesAJoinerOnlyIfTheVoterCountIsOdd(int voterCount) {
+    changeVoters(cluster.nodes.subList(0, voterCount));
+    RaftNode joiner = cluster.nodes.getLast();
+    third.process.pause();
+    joiner.host.joinGroup(GROUP, List.of());
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes));
+    cluster.runForMs(3_000);
+
+    assertThat(getStatus(joiner).isRecovering()).isEqualTo(voterCount == 4);
+  }
+
+  @Test
+  void replayDoesNotJoinEntriesAcrossALostTruncation() throws IOException {
+    spare.process.crash();
+    SimulatedProcess process = new SimulatedProcess(cluster.simulation);
+    Disk disk = spare.disk.attachProcess(process);
+    SharedLog log =
+        new SharedLog(
+            cluster.network.attachProcess(process, spare.address),
+            disk,
+            1_024,
+            RecoveredLog.readFrom(disk));
+    log.appendRecord(
+        new LogRecord.State(
+            GROUP, 2, null, true, new Checkpoint(LogPosition.START, Membership.UNKNOWN, null, 1)));
+    log.appendRecord(
+        new LogRecord.Append(GROUP, LogPosition.START, 0, new Entry(1, false, new byte[8])));
+    // The record that replaced index 1 by an entry of term 2 is missing here.
+    log.appendRecord(
+        new LogRecord.Append(GROUP, new LogPosition(2, 1), 0, new Entry(2, false, new byte[8])));
+    cluster.runForMs(500);
+    process.crash();
+    spare.restartProcess();
+
+    assertThat(getStatus(spare).lastIndex()).isEqualTo(1);
   }
 
   private void restartSecondWithDamage(Damage damage, SimulatedDisk.Image oldCopy) {

@@ -2,8 +2,11 @@ package dev.tenure.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.log.SnapshotFile;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.testkit.simulation.PacketFilter;
+import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,21 @@ final class SnapshotTest extends ThreeVoterScenario {
     cluster.runForMs(200);
 
     assertThat(getStatus(second).lastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void snapshotIsDeletedOnlyOnceNoDurableRecordNamesIt() throws IOException {
+    submitLoad(200);
+    cluster.runForMs(1_000);
+    Disk disk = third.disk.attachProcess(third.process);
+    third.disk.setHealth(SimulatedDisk.Health.FAILING_SYNCS);
+    third.host.removeGroup(GROUP);
+    cluster.runForMs(500);
+    assertThat(disk.listFiles()).anyMatch(SnapshotFile::isSnapshotName);
+
+    third.disk.setHealth(SimulatedDisk.Health.WORKING);
+    cluster.runForMs(2_000);
+    assertThat(disk.listFiles()).noneMatch(SnapshotFile::isSnapshotName);
   }
 
   private void submitLoad(int entryCount) {
