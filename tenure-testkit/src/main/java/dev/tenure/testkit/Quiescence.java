@@ -11,6 +11,7 @@ import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds work that a {@link SimulatedCluster} without faults or traffic still has to finish. */
@@ -29,6 +30,13 @@ final class Quiescence {
       }
     }
     return null;
+  }
+
+  /** Returns the total length of the logs of all shards, each of which has a leader. */
+  static long countLogEntries(SimulatedCluster cluster) {
+    return IntStream.range(0, cluster.getShardCount())
+        .mapToLong(shard -> getLeaderStatus(cluster, shard).lastIndex())
+        .sum();
   }
 
   /** Returns the running voters of {@code shard}, which has a leader. */

@@ -46,6 +46,7 @@ public final class SimulatedCluster {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration TIMER_GRACE = Duration.ofSeconds(2);
+  private static final Duration LAZY_WRITE_GRACE = Duration.ofMillis(200);
   private static final int MAX_SEED_NODE_COUNT = 3;
   private static final int PORT = 7000;
 
@@ -280,6 +281,13 @@ public final class SimulatedCluster {
    */
   public void checkInvariants() {
     runUntilSettled();
+    // A leader's store is ahead of its log by the writes that nobody waits for.
+    long entryCount;
+    do {
+      entryCount = Quiescence.countLogEntries(this);
+      runFor(LAZY_WRITE_GRACE);
+      runUntilSettled();
+    } while (Quiescence.countLogEntries(this) != entryCount);
     List<ShardImage> shards = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       Map<Address, ShardImage> replicas = new TreeMap<>();

@@ -29,6 +29,9 @@ final class CachedContext {
   /** The size that the cache has accounted for. Event loop only. */
   long accountedBytes;
 
+  /** How many {@link UnitCache.Pins} exempt it from eviction. Event loop only. */
+  int pinCount;
+
   private final UnitMap units = new UnitMap();
   private final KeyRanges knownKeys = new KeyRanges();
 

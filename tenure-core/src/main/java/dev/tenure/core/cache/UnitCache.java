@@ -27,11 +27,43 @@ public final class UnitCache {
   private final long capacityBytes;
   private long byteCount;
 
+  /**
+   * Exempts what was fetched or corrected for one event from eviction until the event ends. A full
+   * cache could otherwise evict each fetch to make room for the next, and no run would complete.
+   */
+  public final class Pins {
+    private final List<CachedContext> pinned = new ArrayList<>();
+
+    private Pins() {}
+
+    public void pinContext(int shard, ContextKey context) {
+      CachedContext cached = findContext(shard, context);
+      if (cached != null) {
+        cached.pinCount++;
+        pinned.add(cached);
+        evictionOrder.remove(cached);
+      }
+    }
+
+    public void releaseAll() {
+      while (!pinned.isEmpty()) {
+        CachedContext cached = pinned.removeLast();
+        if (--cached.pinCount == 0 && cached.equals(findContext(cached.shard, cached.context))) {
+          evictionOrder.add(cached);
+        }
+      }
+    }
+  }
+
   public UnitCache(int shardCount, long capacityBytes) {
     this.capacityBytes = capacityBytes;
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(new ConcurrentHashMap<>());
     }
+  }
+
+  public Pins createPins() {
+    return new Pins();
   }
 
   /** Returns the cached value of a unit, or null if it is absent or unknown. */
@@ -111,7 +143,7 @@ public final class UnitCache {
    * it.
    */
   public void evictExcess() {
-    while (byteCount > capacityBytes) {
+    while (byteCount > capacityBytes && !evictionOrder.isEmpty()) {
       CachedContext oldest = evictionOrder.getFirst();
       if (oldest.isReferenced) {
         oldest.isReferenced = false;

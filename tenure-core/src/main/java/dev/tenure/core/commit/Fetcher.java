@@ -19,6 +19,8 @@ import java.util.TreeMap;
 public final class Fetcher {
   /** Learns how a fetch ended. */
   public interface Listener {
+    UnitCache.Pins getPins();
+
     void onFetched();
 
     void onFetchFailed(String reason);
@@ -78,6 +80,9 @@ public final class Fetcher {
     Map<Integer, List<RangeRead>> forwarded = new TreeMap<>();
     for (Slice slice : fetched.slices()) {
       cache.putSlice(shard, slice);
+      if (!pending.round().listener.isFinished()) {
+        pending.round().listener.getPins().pinContext(shard, slice.context());
+      }
       if (pending.canFollowForwards()
           && slice.findHeader() instanceof Header.Forward(int homeShard)
           && cache.findValue(homeShard, slice.context(), UnitKeys.HEADER) == null) {

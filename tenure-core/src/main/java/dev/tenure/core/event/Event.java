@@ -110,6 +110,7 @@ final class Event implements Attempt.Listener {
             shard, context, correction.key(), Objects.requireNonNull(correction.value()));
       } else if (shard != leader.getShard()) {
         cache.putValue(shard, context, correction.key(), correction.value());
+        planner.getPins().pinContext(shard, context);
       }
     }
   }

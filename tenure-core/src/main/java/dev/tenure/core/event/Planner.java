@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
@@ -38,6 +39,7 @@ final class Planner implements Fetcher.Listener {
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Consumer<String> onFailure;
+  private final UnitCache.Pins pins;
   private final long timeMs;
   private final long randomSeed;
   private long stepBudget = EVENT_LOOP_STEPS;
@@ -49,6 +51,7 @@ final class Planner implements Fetcher.Listener {
     this.events = events;
     this.spec = spec;
     this.onFailure = onFailure;
+    this.pins = events.nodeState.getCache().createPins();
     this.timeMs = events.leader.getEnvironment().scheduler().getWallClockMs();
     this.randomSeed = events.leader.getEnvironment().random().nextLong();
   }
@@ -116,6 +119,7 @@ final class Planner implements Fetcher.Listener {
 
   void finishPlanning() {
     isFinished = true;
+    pins.releaseAll();
     if (view != null && stepBudget != EVENT_LOOP_STEPS) {
       view.abandonRun();
     }
@@ -124,6 +128,11 @@ final class Planner implements Fetcher.Listener {
   @Override
   public boolean isFinished() {
     return isFinished;
+  }
+
+  @Override
+  public UnitCache.Pins getPins() {
+    return pins;
   }
 
   @Override
