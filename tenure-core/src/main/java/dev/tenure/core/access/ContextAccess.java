@@ -7,7 +7,9 @@ import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,10 @@ final class ContextAccess {
 
   private static final long REPORT_INTERVAL_NS = 10_000_000;
 
+  private static final Comparator<Claim> RANGE_ORDER =
+      Comparator.comparing(Claim::key, UnitKeys.ORDER)
+          .thenComparing(ContextAccess::getRangeEnd, UnitKeys.ORDER);
+
   final ContextKey context;
 
   /** Exclusively admitted events by rank, then the others in order of arrival. */
@@ -25,7 +31,10 @@ final class ContextAccess {
 
   private final AccessTable table;
   private final TreeMap<byte[], UnitAccess> units = new TreeMap<>(UnitKeys.ORDER);
-  private final List<Hold> rangeHolds = new ArrayList<>();
+
+  /** Holders of equal ranges share an entry, so a write checks each distinct range once. */
+  private final TreeMap<Claim, UnitAccess> ranges = new TreeMap<>(RANGE_ORDER);
+
   private final List<ContextRequest> rankedHolders = new ArrayList<>();
 
   ContextAccess(AccessTable table, ContextKey context) {
@@ -34,7 +43,7 @@ final class ContextAccess {
   }
 
   boolean isUnused() {
-    return units.isEmpty() && rangeHolds.isEmpty() && waiters.isEmpty();
+    return units.isEmpty() && ranges.isEmpty() && waiters.isEmpty();
   }
 
   boolean isHeld(byte[] key) {
@@ -57,7 +66,7 @@ final class ContextAccess {
       return Verdict.WAIT;
     }
     Verdict verdict = Verdict.GRANT;
-    if (!units.isEmpty() || !rangeHolds.isEmpty()) {
+    if (!units.isEmpty() || !ranges.isEmpty()) {
       for (Claim claim : request.claims.claims()) {
         Verdict next =
             claim.guard() instanceof Guard.Range range
@@ -93,17 +102,14 @@ final class ContextAccess {
 
   void addHolds(ContextRequest request) {
     for (Claim claim : request.claims.claims()) {
-      Hold hold;
-      if (claim.guard() instanceof Guard.Range) {
-        hold = new Hold(request, claim, null);
-        rangeHolds.add(hold);
-      } else {
-        UnitAccess unit =
-            units.computeIfAbsent(
-                claim.key(), _ -> new UnitAccess(request.demand.getMode(claim), request.sinceNs));
-        hold = new Hold(request, claim, unit);
-        unit.addHold(hold);
-      }
+      UnitAccess unit =
+          claim.guard() instanceof Guard.Range
+              ? ranges.computeIfAbsent(
+                  claim, _ -> new UnitAccess(AccessMode.SHARED, request.sinceNs))
+              : units.computeIfAbsent(
+                  claim.key(), _ -> new UnitAccess(request.demand.getMode(claim), request.sinceNs));
+      Hold hold = new Hold(request, claim, unit);
+      unit.addHold(hold);
       request.holds.add(hold);
     }
     if (request.demand.rank() != Demand.SHARED_RANK) {
@@ -113,15 +119,15 @@ final class ContextAccess {
 
   void removeHolds(ContextRequest request) {
     for (Hold hold : request.holds) {
-      if (hold.unit != null) {
-        hold.unit.removeHold(hold);
-        if (hold.unit.getOldestHold() == null) {
-          units.remove(hold.claim.key());
-        }
+      hold.unit.removeHold(hold);
+      if (hold.unit.getOldestHold() != null) {
+        continue;
       }
-    }
-    if (!rangeHolds.isEmpty()) {
-      rangeHolds.removeIf(hold -> hold.request == request);
+      if (hold.claim.guard() instanceof Guard.Range) {
+        ranges.remove(hold.claim);
+      } else {
+        units.remove(hold.claim.key());
+      }
     }
     rankedHolders.remove(request);
   }
@@ -155,15 +161,12 @@ final class ContextAccess {
         }
       }
     }
-    if (verdict != Verdict.TURN_BACK && claim.hasEffect()) {
-      for (Hold hold : rangeHolds) {
-        if (UnitKeys.compare(hold.claim.key(), claim.key()) <= 0
-            && UnitKeys.compare(claim.key(), ((Guard.Range) hold.claim.guard()).end()) < 0) {
+    if (verdict != Verdict.TURN_BACK && claim.hasEffect() && !ranges.isEmpty()) {
+      for (Map.Entry<Claim, UnitAccess> range : ranges.entrySet()) {
+        if (UnitKeys.compare(range.getKey().key(), claim.key()) <= 0
+            && UnitKeys.compare(claim.key(), getRangeEnd(range.getKey())) < 0) {
           verdict = Verdict.WAIT;
-          if (isStalled(hold, request, nowNs)) {
-            request.isStalled = true;
-            table.reportStalledHolder(hold.request.acquisition);
-          }
+          findStalledHolders(request, range.getValue(), nowNs);
         }
       }
     }
@@ -195,6 +198,10 @@ final class ContextAccess {
         table.reportStalledHolder(hold.request.acquisition);
       }
     }
+  }
+
+  private static byte[] getRangeEnd(Claim claim) {
+    return ((Guard.Range) claim.guard()).end();
   }
 
   private static boolean isStalled(Hold hold, ContextRequest waiter, long nowNs) {

@@ -8,13 +8,13 @@ final class Hold {
   final ContextRequest request;
   final Claim claim;
 
-  /** Null for a range. */
-  final @Nullable UnitAccess unit;
+  /** The holders of the same unit, or of an equal range. */
+  final UnitAccess unit;
 
   @Nullable Hold previous;
   @Nullable Hold next;
 
-  Hold(ContextRequest request, Claim claim, @Nullable UnitAccess unit) {
+  Hold(ContextRequest request, Claim claim, UnitAccess unit) {
     this.request = request;
     this.claim = claim;
     this.unit = unit;
