@@ -2,43 +2,49 @@ package dev.tenure.core.execution;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.Unit;
 import java.time.Instant;
 import java.util.HexFormat;
 
 /**
- * A follow-up event that was rejected or exceeded a limit: a unit of {@link
- * SystemContexts#DEAD_LETTERS}, which stays until an operator retries or discards it.
+ * A follow-up event that was rejected or exceeded a limit. Its unit in {@link
+ * SystemContexts#DEAD_LETTERS} holds this description and then the invocation, and stays until an
+ * operator retries or discards it.
  *
  * @param id the unit's key in hexadecimal
  * @param reason the exception or the limit
- * @param invocation the encoded {@link dev.tenure.core.schema.Invocation}
  */
 public record DeadLetter(
-    String id,
-    Instant failureTime,
-    String target,
-    String method,
-    String reason,
-    byte[] invocation) {
+    String id, Instant failureTime, String target, String method, String reason) {
   public static DeadLetter decode(Unit unit) {
+    return readDescription(unit.key(), new ByteReader(unit.value()));
+  }
+
+  /** Returns the invocation in the stored {@code unit}. */
+  static Invocation decodeInvocation(Unit unit) {
     ByteReader reader = new ByteReader(unit.value());
+    readDescription(unit.key(), reader);
+    return Invocation.decode(reader.readBytes());
+  }
+
+  Unit encode(byte[] invocation) {
+    ByteWriter value =
+        new ByteWriter()
+            .writeLong(failureTime.toEpochMilli())
+            .writeString(target)
+            .writeString(method)
+            .writeString(reason)
+            .writeBytes(invocation);
+    return new Unit(HexFormat.of().parseHex(id), value.toByteArray());
+  }
+
+  private static DeadLetter readDescription(byte[] key, ByteReader reader) {
     return new DeadLetter(
-        HexFormat.of().formatHex(unit.key()),
+        HexFormat.of().formatHex(key),
         Instant.ofEpochMilli(reader.readLong()),
         reader.readString(),
         reader.readString(),
-        reader.readString(),
-        reader.readBytes());
-  }
-
-  byte[] encode() {
-    return new ByteWriter()
-        .writeLong(failureTime.toEpochMilli())
-        .writeString(target)
-        .writeString(method)
-        .writeString(reason)
-        .writeBytes(invocation)
-        .toByteArray();
+        reader.readString());
   }
 }

@@ -9,9 +9,11 @@ import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * run and a cancellation both delete the unit under a guard, so exactly one of them commits.
  */
 final class Outbox {
-  static final Duration MAX_DELAY = Duration.ofDays(365_000);
+  private static final int DEAD_LETTER_PAGE_SIZE = 32;
+  private static final Duration MAX_DELAY = Duration.ofDays(365_000);
 
   /** The shard and the key of the outbox unit. */
   private static final Pattern TIMER_ID = Pattern.compile("([0-9]{1,9})-([0-7][0-9a-f]{55})");
@@ -99,10 +102,19 @@ final class Outbox {
               Instant.ofEpochMilli(input.timeMs()),
               target,
               method,
-              reason,
-              invocation);
-      openLocalContext(SystemContexts.DEAD_LETTERS).writeUnit(input.payload(), letter.encode());
+              reason);
+      openLocalContext(SystemContexts.DEAD_LETTERS)
+          .writeUnit(input.payload(), letter.encode(invocation).value());
     }
+  }
+
+  /** Returns a page of the dead letters of the coordinator's shard, without their invocations. */
+  List<Unit> listDeadLetters(byte[] previousKey) {
+    List<Unit> page =
+        openLocalContext(SystemContexts.DEAD_LETTERS)
+            .scanUnits(
+                UnitKeys.getSuccessor(previousKey), UnitKeys.MAX, false, DEAD_LETTER_PAGE_SIZE);
+    return page.stream().map(unit -> DeadLetter.decode(unit).encode(new byte[0])).toList();
   }
 
   /** Removes a dead letter of the coordinator's shard, and returns whether it was there. */
@@ -111,8 +123,7 @@ final class Outbox {
     byte[] letter = letters.readUnit(key);
     letters.deleteUnit(key);
     if (letter != null && isRetried) {
-      scheduleEvent(
-          Duration.ZERO, Invocation.decode(DeadLetter.decode(new Unit(key, letter)).invocation()));
+      scheduleEvent(Duration.ZERO, DeadLetter.decodeInvocation(new Unit(key, letter)));
     }
     return letter != null;
   }

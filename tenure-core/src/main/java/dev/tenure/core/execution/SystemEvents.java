@@ -9,6 +9,7 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -24,6 +25,7 @@ public final class SystemEvents {
   private static final int DESCRIBE = 2;
   private static final int REFRESH_DOMINATORS = 3;
   private static final int RESOLVE_DEAD_LETTER = 4;
+  private static final int LIST_DEAD_LETTERS = 5;
 
   private SystemEvents() {}
 
@@ -65,6 +67,21 @@ public final class SystemEvents {
         .encode();
   }
 
+  /**
+   * Returns the payload of a read-only event that lists a page of one shard's dead letters after
+   * {@code previousId}.
+   */
+  public static byte[] encodeListDeadLetters(String previousId) {
+    return Invocation.ofSystemEvent(
+            SystemContexts.DEAD_LETTERS, LIST_DEAD_LETTERS, HexFormat.of().parseHex(previousId))
+        .encode();
+  }
+
+  /** Returns the page in {@code result}, which is empty after the last dead letter. */
+  public static List<DeadLetter> decodeDeadLetters(byte[] result) {
+    return new ByteReader(result).readList(reader -> DeadLetter.decode(Unit.readFrom(reader)));
+  }
+
   static void sendDominatorTasks(List<DominatorRefresh.Task> tasks, Outbox outbox) {
     for (int start = 0; start < tasks.size(); start += DominatorRefresh.MAX_TASKS_PER_EVENT) {
       List<DominatorRefresh.Task> batch =
@@ -93,6 +110,10 @@ public final class SystemEvents {
             outbox);
         yield new byte[0];
       }
+      case LIST_DEAD_LETTERS ->
+          new ByteWriter()
+              .writeList(outbox.listDeadLetters(invocation.arguments()), Unit::writeTo)
+              .toByteArray();
       case RESOLVE_DEAD_LETTER -> {
         byte[] key = arguments.readBytes();
         if (!outbox.resolveDeadLetter(key, arguments.readBoolean())) {

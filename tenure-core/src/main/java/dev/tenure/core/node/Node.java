@@ -144,6 +144,7 @@ public final class Node {
     if (services == null) {
       services = new NodeServices(environment, disk, config, runner, maps, routing);
       ClusterCommands.registerCommands(adminRegistry, services);
+      DeadLetterCommands.registerCommands(adminRegistry, services);
       services.start();
     } else {
       services.getPlacement().updateMap(map);

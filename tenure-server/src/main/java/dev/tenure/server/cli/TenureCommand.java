@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       CredentialsCommand.class,
       DeployCommand.class,
+      DeadLettersCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       MoveCommand.class,

@@ -1,7 +1,8 @@
 package dev.tenure.testkit.execution;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
@@ -10,21 +11,21 @@ import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import dev.tenure.testkit.SimulatedCluster;
-import dev.tenure.testkit.SimulatedNode;
-import java.util.concurrent.CompletableFuture;
 
 /** Runs the events that guard whole contexts against a stream of writers, on the real protocol. */
 class ConcurrentOwnershipTest {
   private static final ApplicationCode CODE = ApplicationLoader.loadClasses(Node.class);
 
-  private final SimulatedCluster cluster = SimulatedCluster.builder(CODE).setSeed(1).setNodeCount(5).start();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder(CODE).setSeed(1).setNodeCount(5).start();
   private final TenureClient client = cluster.getClient();
   private final Ref<Node> hot = client.create(Node::new, "hot", "");
   private final List<CompletableFuture<Outcome<String>>> writes = new ArrayList<>();
@@ -34,7 +35,8 @@ class ConcurrentOwnershipTest {
     adoptScatteredChildren();
     for (int destination = 0; destination < 4; destination++) {
       int source = cluster.findHomeShard(hot);
-      byte[] move = SystemEvents.encodeMove(List.of(StoredNames.getContextKey(hot)), destination, 0);
+      byte[] move =
+          SystemEvents.encodeMove(List.of(StoredNames.getContextKey(hot)), destination, 0);
       CompletableFuture<Reply> reply = new CompletableFuture<>();
       SimulatedNode leader = cluster.awaitLeader(source);
       writeFor(50);
@@ -52,7 +54,8 @@ class ConcurrentOwnershipTest {
     adoptScatteredChildren();
     Ref<Node> owner = client.create(Node::new, "owner", "");
     writeFor(50);
-    CompletableFuture<Outcome<Void>> adoption = client.submit(owner, Node::addChild, asContext(hot));
+    CompletableFuture<Outcome<Void>> adoption =
+        client.submit(owner, Node::addChild, asContext(hot));
     writeUntilDone(adoption);
     assertThat(adoption.join()).isInstanceOf(Outcome.Committed.class);
     checkWrites();
@@ -65,10 +68,17 @@ class ConcurrentOwnershipTest {
   }
 
   private void adoptScatteredChildren() {
-    client.call(hot, Node::adoptChildren, IntStream.range(0, 20).mapToObj(index -> client.<Node, String, String>create(Node::new, "c" + index, "")).toList());
+    client.call(
+        hot,
+        Node::adoptChildren,
+        IntStream.range(0, 20)
+            .mapToObj(index -> client.<Node, String, String>create(Node::new, "c" + index, ""))
+            .toList());
   }
 
-  /** Increments the hot context twice per simulated millisecond, from the shards of its children. */
+  /**
+   * Increments the hot context twice per simulated millisecond, from the shards of its children.
+   */
   private void writeFor(int durationMs) {
     for (int index = 0; index < 2 * durationMs; index++) {
       Node child = asContext(Ref.of(Node.class, "c" + writes.size() % 20));

@@ -1,0 +1,98 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.execution.DeadLetter;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.node.DeadLetterCommands;
+import dev.tenure.server.AdminSession;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure dead-letters}. */
+@Command(
+    name = "dead-letters",
+    description = "Lists, retries or discards follow-up events that were rejected.")
+final class DeadLettersCommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** The first two columns of a row of {@code list}. */
+  static final class LetterParameters {
+    @Parameters(
+        index = "0",
+        paramLabel = "SHARD",
+        description = "The shard that stores the dead letter.")
+    int shard;
+
+    @Parameters(index = "1", paramLabel = "ID", description = "The id of the dead letter.")
+    String id = "";
+  }
+
+  @Command(name = "list", description = "Lists the dead letters of every shard.")
+  void listLetters(@Mixin ClusterOption cluster) throws IOException {
+    TextTable table = new TextTable("SHARD", "ID", "TIME", "TARGET", "METHOD", "REASON");
+    try (AdminSession session = cluster.openAdminSession()) {
+      int shardCount = session.awaitMap().getShardCount();
+      for (int shard = 0; shard < shardCount; shard++) {
+        for (List<DeadLetter> page = fetchPage(session, shard, "");
+            !page.isEmpty();
+            page = fetchPage(session, shard, page.getLast().id())) {
+          for (DeadLetter letter : page) {
+            table.addRow(
+                shard,
+                letter.id(),
+                letter.failureTime(),
+                replaceControlCharacters(letter.target()),
+                letter.method(),
+                replaceControlCharacters(letter.reason()));
+          }
+        }
+      }
+    }
+    System.out.print(table);
+  }
+
+  @Command(name = "retry", description = "Sends the follow-up event of a dead letter again.")
+  void retryLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters letter)
+      throws IOException {
+    try (AdminSession session = cluster.openAdminSession()) {
+      runCommand(session, letter.shard, DeadLetterCommands.RETRY, letter.id);
+    }
+    System.out.println("The follow-up event was sent again.");
+  }
+
+  @Command(name = "discard", description = "Deletes a dead letter.")
+  void discardLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters letter)
+      throws IOException {
+    try (AdminSession session = cluster.openAdminSession()) {
+      runCommand(session, letter.shard, DeadLetterCommands.DISCARD, letter.id);
+    }
+    System.out.println("The dead letter was discarded.");
+  }
+
+  private static List<DeadLetter> fetchPage(AdminSession session, int shard, String previousId)
+      throws IOException {
+    return SystemEvents.decodeDeadLetters(
+        runCommand(session, shard, DeadLetterCommands.LIST, previousId));
+  }
+
+  private static byte[] runCommand(AdminSession session, int shard, String name, String id)
+      throws IOException {
+    AdminResult result =
+        session
+            .sendToLeader(shard, name, writer -> writer.writeInt(shard).writeString(id), TIMEOUT)
+            .join();
+    if (!result.isSuccess()) {
+      throw new IOException("shard " + shard + ": " + result.getText());
+    }
+    return result.body();
+  }
+
+  /** Keeps the application's text from breaking a row or controlling the terminal. */
+  private static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+}
