@@ -16,12 +16,11 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A connection to a cluster with the administrator's credential. Thread-safe. */
 public final class AdminSession implements AutoCloseable {
@@ -33,7 +32,6 @@ public final class AdminSession implements AutoCloseable {
   private final EventLoop loop;
   private final AdminClient client;
   private final ClusterRouter router;
-  private volatile @Nullable String lastRejection;
 
   /** Starts to connect, without waiting. */
   public AdminSession(ClusterDescriptor descriptor) {
@@ -42,7 +40,9 @@ public final class AdminSession implements AutoCloseable {
     seeds = descriptor.getAddresses();
     loop = new EventLoop("tenure-admin", loopFailure::completeExceptionally);
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, new Counters());
-    network.setRejectionListener((node, reason) -> lastRejection = node + ": " + reason);
+    network.setRejectionListener((node, reason) ->
+        mapArrival.completeExceptionally(
+            new IOException("the handshake with " + node + " failed: " + reason)));
     client = loop.callAndWait(() -> new AdminClient(loop, network, random));
     router = loop.callAndWait(() -> ClusterRouter.connectToSeeds(loop, network, random, seeds));
     loop.execute(() -> router.runWhenReady(() -> mapArrival.complete(true)));
@@ -50,13 +50,15 @@ public final class AdminSession implements AutoCloseable {
 
   /** Returns the newest map that this session has seen, waiting for the first one. */
   public ClusterMap awaitMap() throws IOException {
-    if (!mapArrival.copy().completeOnTimeout(false, MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
-      throw new IOException(
-          "cannot connect to the cluster: "
-              + Objects.requireNonNullElse(
-                  lastRejection,
-                  "none of its %d nodes answered within %d s"
-                      .formatted(seeds.size(), MAP_TIMEOUT_SECONDS)));
+    try {
+      mapArrival.copy().orTimeout(MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      String reason =
+          e.getCause() instanceof IOException rejection
+              ? rejection.getMessage()
+              : "none of its %d nodes answered within %d s"
+                  .formatted(seeds.size(), MAP_TIMEOUT_SECONDS);
+      throw new IOException("cannot connect to the cluster: " + reason, e);
     }
     return loop.callAndWait(router::getMap);
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler.Cancellable;
+import dev.tenure.core.request.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -33,6 +34,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
   static final int ERROR_FRAME = 0xFF;
 
   private static final int MAX_UNAUTHENTICATED_PAYLOAD_BYTES = 1024;
+  private static final int MAX_CLIENT_PAYLOAD_BYTES = Request.MAX_PAYLOAD_BYTES + 1024;
   private static final int MAX_ERROR_BYTES = 1024;
   private static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
   private static final Channel[] CHANNELS = Channel.values();
@@ -124,7 +126,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
 
   @Override
   public int getMaxPayloadBytes() {
-    return handshake.isComplete() ? Network.MAX_MESSAGE_BYTES : MAX_UNAUTHENTICATED_PAYLOAD_BYTES;
+    if (!handshake.isComplete()) {
+      return MAX_UNAUTHENTICATED_PAYLOAD_BYTES;
+    }
+    return handshake.getRemoteRole() == Role.CLIENT
+        ? MAX_CLIENT_PAYLOAD_BYTES
+        : Network.MAX_MESSAGE_BYTES;
   }
 
   @Override
@@ -172,13 +179,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
       return;
     }
     state = State.OPEN;
-    handshakeTimer.cancel();
+    finishHandshake();
     if (peer == null) {
       peer = network.acceptPeer(handshake.getRemoteRole(), handshake.getRemoteAddress());
       peer.attachInbound(this);
     } else {
       peer.attachOutbound(this);
     }
+  }
+
+  private void finishHandshake() {
+    handshakeTimer.cancel();
+    network.getConnector().removeUnauthenticated(this);
   }
 
   private void handleErrorFrame(ByteReader payload) {
@@ -217,7 +229,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
       closeWithError("truncated frame: the stream ended after " + incompleteBytes + " bytes of it");
     }
     state = State.CLOSED;
-    handshakeTimer.cancel();
+    finishHandshake();
     if (peer != null) {
       peer.detachConnection(this);
     }

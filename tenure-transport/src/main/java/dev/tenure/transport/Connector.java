@@ -14,12 +14,18 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and accepts the sockets of one {@link TcpNetwork}, and gives each a {@link Connection}. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its receiver.
 final class Connector {
+  /** Above this, the oldest is closed, so that idle sockets cannot use up the file descriptors. */
+  static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
+
   private final TcpNetwork network;
+  private final SequencedSet<Connection> unauthenticatedConnections = new LinkedHashSet<>();
 
   Connector(TcpNetwork network) {
     this.network = network;
@@ -57,9 +63,20 @@ final class Connector {
     });
   }
 
+  void removeUnauthenticated(Connection connection) {
+    unauthenticatedConnections.remove(connection);
+  }
+
   @SuppressWarnings("AddressSelection") // A node listens on exactly one address.
   static InetSocketAddress resolveAddress(Address address) {
     return new InetSocketAddress(address.host(), address.port());
+  }
+
+  private void addUnauthenticated(Connection connection) {
+    unauthenticatedConnections.add(connection);
+    if (unauthenticatedConnections.size() > MAX_UNAUTHENTICATED_CONNECTIONS) {
+      unauthenticatedConnections.removeFirst().close();
+    }
   }
 
   private void connectResolved(Peer peer, InetSocketAddress address, Runnable onClose) {
@@ -107,7 +124,11 @@ final class Connector {
             .pipeline()
             .addLast(initiatorTls.newHandler(socket.alloc(), address.host(), address.port()));
       }
-      socket.pipeline().addLast(new Connection(network, socket, destination));
+      Connection connection = new Connection(network, socket, destination);
+      socket.pipeline().addLast(connection);
+      if (destination == null) {
+        addUnauthenticated(connection);
+      }
     }
   }
 }

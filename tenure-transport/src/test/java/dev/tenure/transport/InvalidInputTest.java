@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -166,7 +168,7 @@ class InvalidInputTest {
 
   @Test
   void rejectsOversizedFrameByItsHeader() throws IOException {
-    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+    try (RawConnection connection = new RawConnection(Role.ADMIN).completeHandshake()) {
       connection.writeBytes(
           new ByteWriter()
               .writeInt(Network.MAX_MESSAGE_BYTES + 1)
@@ -191,6 +193,27 @@ class InvalidInputTest {
       connection.writeBytes(Arrays.copyOf(createMessageFrame(Channel.CLIENT), 8));
       connection.finishStream();
       assertThat(node.getCount("connection_errors")).isOne();
+    }
+  }
+
+  @Test
+  void closesOldestOfTooManyUnauthenticatedConnections() throws IOException {
+    List<RawConnection> connections = new ArrayList<>();
+    try {
+      while (connections.size() <= Connector.MAX_UNAUTHENTICATED_CONNECTIONS) {
+        RawConnection connection = new RawConnection(Role.CLIENT);
+        connections.add(connection);
+        connection.writeBytes(connection.createHelloFrame());
+        connection.readFrame(Connection.HANDSHAKE_FRAME);
+      }
+      // The node closed it before it sent the last challenge, and long before the handshake
+      // timeout.
+      connections.getFirst().socket.setSoTimeout(2_000);
+      assertThat(connections.getFirst().input.read()).isEqualTo(-1);
+    } finally {
+      for (RawConnection connection : connections) {
+        connection.close();
+      }
     }
   }
 

@@ -184,7 +184,7 @@ public final class Node {
       return maps.getJoinProblem();
     }
     if (map.findMember(address) == null) {
-      return "this node was drained; stop it, and empty its data directory before it joins again";
+      return NodeStatus.DRAINED_PROBLEM;
     }
     String diskFailure = services.getPlacement().getDiskFailure();
     if (diskFailure != null || hasCaughtUp) {

@@ -27,6 +27,14 @@ public record NodeStatus(
   /** The name of the admin command that returns a node's status. It takes no arguments. */
   public static final String COMMAND = "status";
 
+  static final String DRAINED_PROBLEM =
+      "this node was drained; stop it, and empty its data directory before it joins again";
+
+  /** Returns whether the node has left the cluster, so that it will never become ready. */
+  public boolean isDrained() {
+    return problem.equals(DRAINED_PROBLEM);
+  }
+
   public boolean isReady() {
     return problem.isEmpty();
   }

@@ -61,6 +61,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // Invalid input is reported once, and before any file or process exists.
+    options.checkBatchingDelay();
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Files.createDirectories(directory);

@@ -100,12 +100,16 @@ final class NodeOptions {
         .setSplitThresholdBytes(splitThresholdBytes);
   }
 
-  Duration getBatchingDelay() {
+  void checkBatchingDelay() {
     if (batchingDelayUs < 0 || batchingDelayUs > MAX_BATCHING_DELAY_US) {
       throw new IllegalArgumentException(
           "--batching-delay-us must be from 0 to %d, got %d"
               .formatted(MAX_BATCHING_DELAY_US, batchingDelayUs));
     }
+  }
+
+  Duration getBatchingDelay() {
+    checkBatchingDelay();
     return Duration.ofNanos(batchingDelayUs * 1_000);
   }
 }

@@ -70,12 +70,13 @@ final class ReadinessProbe {
     Map<LocalNode, String> problems = new LinkedHashMap<>();
     for (int index = 0; index < nodes.size(); index++) {
       AdminResult result = results.get(index).join();
-      String problem =
-          result.isSuccess()
-              ? NodeStatus.readFrom(new ByteReader(result.body())).problem()
-              : result.getText();
-      if (!problem.isEmpty()) {
-        problems.put(nodes.get(index), problem);
+      if (!result.isSuccess()) {
+        problems.put(nodes.get(index), result.getText());
+        continue;
+      }
+      NodeStatus status = NodeStatus.readFrom(new ByteReader(result.body()));
+      if (!status.isReady() && !status.isDrained()) {
+        problems.put(nodes.get(index), status.problem());
       }
     }
     return problems;

@@ -1,0 +1,130 @@
+package dev.tenure.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.server.Account;
+import dev.tenure.server.TestApplication;
+import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs {@code bin/tenure} as a user does, from another directory and with relative paths. */
+class TenureCommandIT {
+  private static final String START = "cluster start --nodes 3 --app application.jar --data data";
+
+  @TempDir Path temporaryDirectory;
+  private Path workingDirectory;
+
+  @BeforeEach
+  void writeApplication() throws IOException {
+    workingDirectory = Files.createDirectory(temporaryDirectory.resolve("name with spaces"));
+    TestApplication.writeJar(workingDirectory);
+  }
+
+  @AfterEach
+  void killRemainingNodes() throws IOException {
+    if (Files.exists(getDescriptorFile())) {
+      openCluster().close();
+    }
+  }
+
+  @Test
+  void startsRestartsAndStopsCluster() throws Exception {
+    assertThat(
+            runCommand(
+                0, START + " --placement scatter --disable escrow,hand-down --jvm-option=-Xmx200m"))
+        .contains("Started 3 of 3 nodes");
+    Ref<Account> account;
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      account = client.create(Account::new, "a");
+      client.call(account, Account::deposit, 5L);
+    }
+    assertThat(runCommand(1, START + " --placement ownership"))
+        .contains("was created with scatter");
+    assertThat(
+            runCommand(
+                1,
+                "node --app application.jar --data data/node-0 --credentials data/credentials --address "
+                    + readNodeEntry(0).get("address").asString()))
+        .contains("the data directory data/node-0 is in use by another process");
+
+    JsonNode survivor = readNodeEntry(0);
+    assertThat(Path.of(survivor.get("data_directory").asString())).isNotEmptyDirectory();
+    openCluster().getNode(1).kill();
+    assertThat(runCommand(0, START)).contains("Started 1 of 3 nodes");
+    assertThat(readNodeEntry(0)).isEqualTo(survivor);
+    ProcessHandle restarted = ProcessHandle.of(readNodeEntry(1).get("pid").asLong()).orElseThrow();
+    assertThat(restarted.info().commandLine().orElseThrow())
+        .contains("--placement=scatter", "--disable=escrow,hand-down", "-Xmx200m");
+
+    assertThat(runCommand(0, "cluster stop --data data")).contains("Stopped 3 of 3 nodes");
+    assertThat(openCluster().getNodes()).noneMatch(LocalNode::isRunning);
+    runCommand(0, START);
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      assertThat(client.call(account, Account::deposit, 1L)).isEqualTo(6);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cluster start --nodes 3 --app missing.jar --data data | 1 | missing.jar",
+        "cluster start --nodes 0 --app application.jar --data data | 1 | must be positive, got 0",
+        START + " --disable escro | 1 | escro",
+        START + " --batching-delay-us=-1 | 1 | --batching-delay-us must be from 0",
+        START + " --placement random | 2 | --placement",
+        "cluster stop --data data | 1 | is not the directory of a cluster",
+        "node --app application.jar --data data --credentials absent | 1 | credentials from absent",
+      })
+  void explainsInvalidInputAndCreatesNothing(String arguments, int exitCode, String message)
+      throws Exception {
+    assertThat(runCommand(exitCode, arguments)).contains(message).doesNotContain("\tat ");
+    assertThat(workingDirectory.resolve("data")).doesNotExist();
+  }
+
+  private Path getDescriptorFile() {
+    return workingDirectory.resolve("data/cluster.json");
+  }
+
+  private LocalCluster openCluster() throws IOException {
+    return LocalCluster.openExisting(workingDirectory.resolve("data"));
+  }
+
+  private JsonNode readNodeEntry(int id) {
+    return JsonMapper.shared().readTree(getDescriptorFile()).get("nodes").get(id);
+  }
+
+  private String runCommand(int expectedExitCode, String arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
+    command.addFirst(Path.of(System.getProperty("tenure.home"), "bin/tenure").toString());
+    Path outputFile = temporaryDirectory.resolve("output.txt");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    if (!process.waitFor(3, TimeUnit.MINUTES)) {
+      process.destroyForcibly();
+    }
+    String output = Files.readString(outputFile);
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    return output;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tenure.server.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.server.Account;
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.TestApplication;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterIT {
+  @TempDir Path directory;
+
+  @Test
+  void keepsDataThroughEachFault() throws IOException {
+    LaunchSettings settings = LaunchSettings.of(3, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings);
+        TenureClient client = TenureClient.connect(cluster.getDescriptorFile())) {
+      Ref<Account> account = client.create(Account::new, "a");
+      assertThat(client.call(account, Account::deposit, 1L)).isEqualTo(1);
+
+      cluster.getNode(0).pause();
+      assertThat(answersWithin(cluster, 0, Duration.ofSeconds(1))).isFalse();
+      cluster.getNode(0).resume();
+      assertThat(answersWithin(cluster, 0, Duration.ofSeconds(30))).isTrue();
+
+      cluster.getNode(1).wipeData();
+      assertThat(cluster.getNode(1).getDataDirectory()).doesNotExist();
+      cluster.startNode(cluster.getNode(1));
+
+      cluster.stopNode(cluster.getNode(2));
+      assertThat(cluster.getNode(2).getLogFile()).content().contains("is stopping");
+      for (LocalNode node : cluster.getNodes()) {
+        node.simulateReboot();
+      }
+      assertThat(cluster.startStoppedNodes()).hasSize(3);
+
+      assertThat(cluster.addNodes(1)).singleElement().matches(LocalNode::isRunning);
+      assertThat(client.call(account, Account::deposit, 1L)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void reportsOutputOfNodeThatFailsToStart() {
+    LaunchSettings settings = LaunchSettings.of(1, directory.resolve("missing.jar"));
+    assertThatIOException()
+        .isThrownBy(() -> LocalCluster.start(directory, settings))
+        .withMessageContainingAll("node 0", "exited", "missing.jar");
+  }
+
+  private static boolean answersWithin(LocalCluster cluster, int id, Duration timeout) {
+    try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      return session
+          .sendToNode(
+              cluster.getNode(id).getAddress(),
+              NodeStatus.COMMAND,
+              AdminClient.NO_ARGUMENTS,
+              timeout)
+          .join()
+          .isSuccess();
+    }
+  }
+}
