@@ -103,7 +103,7 @@ final class ProgramGenerator {
                   "(#I * 2)",
                   "(7 / #I)",
                   "((int) (byte) #I)",
-                  "((Source) this::getA).getA()",
+                  "((Source) this::getA).getA()", "((Source) () -> 2 * ((IntSupplier) this::getA).getAsInt()).getA()",
                   "((IntSupplier) () -> b + 1).getAsInt()",
                   "(new int[] {#I})[0]",
                   "(switch (#I) { case 1 -> #I; default -> #I; })"),
@@ -142,7 +142,7 @@ final class ProgramGenerator {
                   "requireBelow(#L, #L);",
                   "for (int #N = 0; #N < 3 && #B; #N++) { #S }",
                   "try { #S #S } catch (RuntimeException #N) { #S }",
-                  "try { #S } finally { #S }"));
+                  "try { #S } finally { #S }", "try { a += 1 / (p & 1); } catch (RuntimeException #N) { a = flag ? a : 1; }", "Math.addExact(#l, #L);", "{ x += 2; flag = x #R #I; }", "{ c -= Long.MAX_VALUE; c -= #L; }"));
 
   private final SplittableRandom random;
   private int nameCount;
@@ -157,7 +157,7 @@ final class ProgramGenerator {
     for (int index = 0; index < methodCount; index++) {
       String body = expandTemplate("#S ".repeat(random.nextInt(1, 4)), random.nextInt(1, 5));
       members.append(
-          "public long method%d(int p, long q) { int x = 1; long y = 2; %s return 0; }\n"
+          "public long method%d(int p, long q) { int x = a; long y = c; %s return 0; }\n"
               .formatted(index, body));
     }
     return members.toString();

@@ -4,11 +4,6 @@ package dev.tenure.core.escrow;
 final class Saturating {
   private Saturating() {}
 
-  static long add(long left, long right) {
-    long sum = left + right;
-    return (sum < left) == (right < 0) ? sum : right < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-  }
-
   static long subtract(long left, long right) {
     long difference = left - right;
     return (difference < left) == (right > 0)

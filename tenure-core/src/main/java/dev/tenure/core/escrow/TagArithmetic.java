@@ -15,24 +15,13 @@ public final class TagArithmetic {
   /** Returns the tag of {@code left + right} as a {@code long}. */
   public static @Nullable Tag add(
       long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
-    if (leftTag == null && rightTag == null) {
-      return null;
-    }
-    return excludeOverflow(
-        combineTags(leftTag, rightTag, site), left + right, Saturating.add(left, right), site);
+    return keepWithinLong(left + right, combineTags(leftTag, rightTag, site));
   }
 
   /** Returns the tag of {@code left - right} as a {@code long}. */
   public static @Nullable Tag subtract(
       long left, @Nullable Tag leftTag, long right, @Nullable Tag rightTag, String site) {
-    if (leftTag == null && rightTag == null) {
-      return null;
-    }
-    return excludeOverflow(
-        combineTags(leftTag, negateTag(rightTag), site),
-        left - right,
-        Saturating.subtract(left, right),
-        site);
+    return keepWithinLong(left - right, combineTags(leftTag, negateTag(rightTag), site));
   }
 
   /** Returns the tag of {@code (int) value}. */
@@ -122,13 +111,11 @@ public final class TagArithmetic {
     return tag == null ? null : tag.negate();
   }
 
-  private static @Nullable Tag excludeOverflow(
-      @Nullable Tag tag, long wrappedResult, long saturatedResult, String site) {
-    if (tag == null || wrappedResult != saturatedResult) {
-      Tag.makeExact(tag, site);
-      return null;
+  /** Narrows the guard so that an operation overflows only if it did in this run. */
+  private static @Nullable Tag keepWithinLong(long wrappedResult, @Nullable Tag tag) {
+    if (tag != null) {
+      tag.keepWithin(wrappedResult, Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    tag.keepWithin(wrappedResult, Long.MIN_VALUE, Long.MAX_VALUE);
     return tag;
   }
 }
