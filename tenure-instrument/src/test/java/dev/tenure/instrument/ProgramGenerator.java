@@ -103,7 +103,8 @@ final class ProgramGenerator {
                   "(#I * 2)",
                   "(7 / #I)",
                   "((int) (byte) #I)",
-                  "((Source) this::getA).getA()", "((Source) () -> 2 * ((IntSupplier) this::getA).getAsInt()).getA()",
+                  "((Source) this::getA).getA()",
+                  "((Source) () -> 2 * ((IntSupplier) this::getA).getAsInt()).getA()",
                   "((IntSupplier) () -> b + 1).getAsInt()",
                   "(new int[] {#I})[0]",
                   "(switch (#I) { case 1 -> #I; default -> #I; })"),
@@ -142,7 +143,11 @@ final class ProgramGenerator {
                   "requireBelow(#L, #L);",
                   "for (int #N = 0; #N < 3 && #B; #N++) { #S }",
                   "try { #S #S } catch (RuntimeException #N) { #S }",
-                  "try { #S } finally { #S }", "try { a += 1 / (p & 1); } catch (RuntimeException #N) { a = flag ? a : 1; }", "Math.addExact(#l, #L);", "{ x += 2; flag = x #R #I; }", "{ c -= Long.MAX_VALUE; c -= #L; }"));
+                  "try { #S } finally { #S }",
+                  "try { a += 1 / (p & 1); } catch (RuntimeException #N) { a = flag ? a : 1; }",
+                  "Math.addExact(#l, #L);",
+                  "{ x += 2; flag = x #R #I; }",
+                  "{ c -= Long.MAX_VALUE; c -= #L; }"));
 
   private final SplittableRandom random;
   private int nameCount;

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <em>base</em> is the value that the run planned on. The <em>shift</em> is the unknown
  * difference between the value at commit and the base. Invariant: for every shift from {@code
- * -maxDecrease} to {@code maxIncrease}, the run so far takes the same branches
- * and computes the same values, except that each value with a {@link Tag} of this counter moves by
- * the shift. One thread uses a counter.
+ * -maxDecrease} to {@code maxIncrease}, the run so far takes the same branches and computes the
+ * same values, except that each value with a {@link Tag} of this counter moves by the shift. One
+ * thread uses a counter.
  */
 public final class Counter {
   private final byte @Nullable [] storedValue;

@@ -2,8 +2,10 @@ package dev.tenure.core.hook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tenure.core.run.CacheMissException;
 import org.junit.jupiter.api.Test;
+
 class RunScopeTest {
   @Test
   void budgetIsExactAcrossSlices() {
@@ -30,13 +32,18 @@ class RunScopeTest {
 
   @Test
   void abandonedRunEndsBeforeItsBudget() {
-    RunHandler abandoned = new RunHandler() {
-      @Override
-      public ContextState beginConstruction(ContextObject object) { throw new UnsupportedOperationException(); }
+    RunHandler abandoned =
+        new RunHandler() {
+          @Override
+          public ContextState beginConstruction(ContextObject object) {
+            throw new UnsupportedOperationException();
+          }
 
-      @Override
-      public boolean isAbandoned() { return true; }
-    };
+          @Override
+          public boolean isAbandoned() {
+            return true;
+          }
+        };
     try (RunScope scope = RunScope.open(abandoned, Long.MAX_VALUE, false)) {
       assertThatThrownBy(() -> scope.countSteps(100_000)).isInstanceOf(RunAbortedError.class);
     }
