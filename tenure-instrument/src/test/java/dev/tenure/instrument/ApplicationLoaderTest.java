@@ -7,6 +7,8 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -51,6 +53,23 @@ class ApplicationLoaderTest {
 
     assertThat(classes).extracting(Class::getSimpleName).containsExactly("Book", "Shelf");
     assertThat(classes).doesNotContain(Shelf.class);
+  }
+
+  @Test
+  void loadsAPackageFromADirectoryOrAJar(@TempDir Path directory) throws Exception {
+    Path jarFile =
+        Files.write(
+            directory.resolve("my app.jar"),
+            createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers(""))));
+
+    assertThat(ApplicationLoader.loadPackage(Book.class).getClasses())
+        .extracting(Class::getSimpleName)
+        .contains("Shelf");
+    try (URLClassLoader loader = new URLClassLoader(new URL[] {jarFile.toUri().toURL()})) {
+      assertThat(ApplicationLoader.loadPackage(loader.loadClass("app.Subject")).getClasses())
+          .extracting(Class::getName)
+          .containsExactly("app.Subject");
+    }
   }
 
   @Test
