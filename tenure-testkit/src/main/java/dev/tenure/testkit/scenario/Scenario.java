@@ -174,7 +174,9 @@ public final class Scenario<C> {
     for (Operation<C> operation : recorder.getHistory()) {
       String prefix =
           operation.resolvedNs() == operation.answeredNs() ? "history." : "history.unknown_then_";
-      counters.merge(prefix + operation.status().name().toLowerCase(Locale.ROOT), 1L, Long::sum);
+      String suffix = operation.result() instanceof Enum<?> constant ? "." + constant : "";
+      counters.merge(
+          prefix + operation.status().name().toLowerCase(Locale.ROOT) + suffix, 1L, Long::sum);
     }
     return new Summary(cluster.getSimulation().getTraceHash(), counters);
   }

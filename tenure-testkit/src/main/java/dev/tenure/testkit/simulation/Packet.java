@@ -1,9 +1,12 @@
 package dev.tenure.testkit.simulation;
 
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** One serialized message in a {@link SimulatedNetwork}. */
 public record Packet(Address sender, Address destination, Channel channel, byte[] payload) {
@@ -11,13 +14,24 @@ public record Packet(Address sender, Address destination, Channel channel, byte[
     return new ByteReader(payload);
   }
 
-  /** Returns the first byte of the payload, which is the type tag on most channels. */
-  public int getTag() {
-    return payload[0] & 0xFF;
+  /**
+   * Decodes a packet between two nodes on the commit channel, and returns null for any other
+   * channel.
+   */
+  public @Nullable ShardMessage findShardMessage() {
+    return channel == Channel.COMMIT ? readEnvelope().message() : null;
   }
 
   @Override
   public String toString() {
-    return sender + " -> " + destination + " " + channel + " " + HexFormat.of().formatHex(payload);
+    Object contents =
+        channel == Channel.COMMIT ? readEnvelope() : HexFormat.of().formatHex(payload);
+    return sender + " -> " + destination + " " + channel + " " + contents;
+  }
+
+  private Envelope readEnvelope() {
+    ByteReader reader = openPayload();
+    reader.skipBytes(Integer.BYTES); // The cluster's tag.
+    return Envelope.readFrom(reader);
   }
 }

@@ -75,8 +75,8 @@ class SimulatedNetworkTest {
 
   @Test
   void filtersHoldAndDuplicateChosenPackets() {
-    PacketFilter held = network.holdPackets(packet -> packet.getTag() == 0);
-    PacketFilter copied = network.copyPackets(packet -> packet.getTag() == 1);
+    PacketFilter held = network.holdPackets(packet -> packet.payload()[0] == 0);
+    PacketFilter copied = network.copyPackets(packet -> packet.payload()[0] == 1);
     left.sendNumbers(RIGHT, Channel.COMMIT, 3);
     simulation.runFor(SECOND);
     held.releasePackets();

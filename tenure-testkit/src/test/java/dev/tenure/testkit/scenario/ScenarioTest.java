@@ -1,0 +1,130 @@
+package dev.tenure.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.testkit.PlantedBug;
+import dev.tenure.testkit.history.Violation;
+import dev.tenure.testkit.workload.GraphWorkload;
+import dev.tenure.testkit.workload.ListAppendWorkload;
+import dev.tenure.testkit.workload.TimerWorkload;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ScenarioTest {
+  private static final int SEED_COUNT = 1_000;
+
+  /** Recovery paths that every workload has to reach, or its seeds prove too little. */
+  private static final List<String> COMMON_PATHS =
+      List.of(
+          "admission.logged_outcomes",
+          "admission.stored_outcomes",
+          "coordinator.orphaned_grants",
+          "coordinator.recovered_decisions",
+          "coordinator.revoked_grants",
+          "event.exclusive_admissions",
+          "history.refused",
+          "history.unknown_then_committed",
+          "history.unknown_then_refused",
+          "log.gaps_found",
+          "log.segments_recycled",
+          "log.write_failures",
+          "operator.moves_committed",
+          "outcome.expired_units",
+          "participant.recovered_grants",
+          "placement.members_failed",
+          "placement.members_removed",
+          "replication.conflicts_truncated",
+          "replication.disk_handovers",
+          "replication.membership_steps",
+          "replication.snapshots_installed",
+          "replication.snapshots_unreadable",
+          "replication.unverified_restarts",
+          "reply.expired");
+
+  @Test
+  void listAppendsAreStrictlySerializable() {
+    assertSeedsPass(
+        ListAppendWorkload::new,
+        "admission.hand_downs",
+        "admission.take_backs",
+        "coordinator.lost_read_grants",
+        "coordinator.ordered_waits",
+        "coordinator.stuck_yields",
+        "participant.late_prepares",
+        "participant.late_releases",
+        "standing.recalls");
+  }
+
+  @Test
+  void ownershipChangesMatchTheSerialModel() {
+    assertSeedsPass(GraphWorkload::new, "outbox.started_events", "standing.recalls");
+  }
+
+  @Test
+  void followUpEventsTakeEffectExactlyOnce() {
+    assertSeedsPass(TimerWorkload::new, "outbox.started_events");
+  }
+
+  @Test
+  void seedsReplayIdentically() {
+    for (Supplier<Workload<?>> workload :
+        List.<Supplier<Workload<?>>>of(
+            ListAppendWorkload::new, GraphWorkload::new, TimerWorkload::new)) {
+      assertThat(SeedReport.runSeeds(workload, 1, 32).requireNoFailures())
+          .isEqualTo(SeedReport.runSeeds(workload, 1, 32));
+    }
+    assertThat(Scenario.runSeed(new TimerWorkload(), 1).traceHash())
+        .isNotEqualTo(Scenario.runSeed(new TimerWorkload(), 2).traceHash());
+  }
+
+  @Test
+  void findsUnvalidatedReads() {
+    assertSomeSeedFails(
+        ListAppendWorkload::new, PlantedBug::skipReadValidation, "strict serializability");
+    assertSomeSeedFails(
+        GraphWorkload::new, PlantedBug::skipReadValidation, "no serial order exists");
+  }
+
+  @Test
+  void findsLostFollowUpEvents() {
+    assertSomeSeedFails(
+        TimerWorkload::new,
+        application ->
+            PlantedBug.loseEffects(
+                application, (context, _) -> context.equals(SystemContexts.OUTBOX)),
+        "lacks a delivery");
+  }
+
+  private static void assertSeedsPass(Supplier<Workload<?>> workload, String... paths) {
+    Map<String, Long> counters =
+        SeedReport.runSeeds(workload, 1, SEED_COUNT).requireNoFailures().counters();
+    assertThat(counters.keySet())
+        .filteredOn(name -> counters.get(name) > 0)
+        .containsAll(COMMON_PATHS)
+        .contains(paths);
+  }
+
+  private static void assertSomeSeedFails(
+      Supplier<Workload<?>> workload,
+      Function<ApplicationCode, EventRunner> plantedBug,
+      String expectedText) {
+    Stream<Throwable> failures =
+        LongStream.rangeClosed(1, 100)
+            .mapToObj(
+                seed -> catchThrowable(() -> Scenario.runSeed(workload.get(), seed, plantedBug)));
+    assertThat(
+            failures.anyMatch(failure ->
+                failure instanceof Violation && failure.getMessage().contains(expectedText)))
+        .as("some seed reports '%s'", expectedText)
+        .isTrue();
+  }
+}
