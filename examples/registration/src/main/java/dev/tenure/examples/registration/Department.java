@@ -82,8 +82,8 @@ public class Department {
     quota.removeEnrollment();
   }
 
-  void addStudent(String studentId, Student student) {
-    students.put(studentId, student);
+  void addStudent(Student student) {
+    students.put(student.getId(), student);
   }
 
   void removeStudent(String studentId) {

@@ -6,6 +6,8 @@ import dev.tenure.Tenure;
 import dev.tenure.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,7 +69,7 @@ public class Section {
   }
 
   /**
-   * Sets the capacity. If that removes reserved seats, their offers compete for those that remain.
+   * Sets the capacity. If that removes reserved seats, the newest offers return to the waitlist.
    */
   public void setCapacity(int capacity) {
     if (capacity < 0) {
@@ -77,6 +79,14 @@ public class Section {
       throw new RegistrationException(Reason.BELOW_ENROLLMENT);
     }
     unreservedCapacity = capacity - offers.size();
+    while (roster.size() > unreservedCapacity) {
+      String studentId =
+          Collections.max(
+                  offers.entrySet(), Comparator.comparing(offer -> offer.getValue().dueTime()))
+              .getKey();
+      withdrawOffer(studentId);
+      waitlist.addFirst(studentId);
+    }
     offerFreeSeats();
   }
 

@@ -15,6 +15,9 @@ import java.util.Map;
  */
 @Context
 public class University {
+  /** A new student, and the departments that admit the student. */
+  public record Admission(Student student, List<Department> departments) {}
+
   @Id private final String id;
   private final Map<String, Department> departments = new HashMap<>();
 
@@ -102,13 +105,20 @@ public class University {
 
   /** Takes ownership of a department. Idempotent. */
   public void addDepartment(Department department) {
-    departments.put(Tenure.getRef(department).getId(), department);
+    departments.put(department.getId(), department);
   }
 
   /** Makes a new student a member of departments, without changing the version. Idempotent. */
   public void admitStudent(Student student, List<Department> studentDepartments) {
     for (Department department : studentDepartments) {
       addMembership(student, department);
+    }
+  }
+
+  /** Admits many students in one event. Idempotent. */
+  public void admitStudents(List<Admission> admissions) {
+    for (Admission admission : admissions) {
+      admitStudent(admission.student(), admission.departments());
     }
   }
 
@@ -135,8 +145,8 @@ public class University {
   }
 
   private void addMembership(Student student, Department department) {
-    // The event may call a new student only after a department owns it.
-    department.addStudent(Tenure.getRef(student).getId(), student);
+    // The event may change a new student only after a department owns it.
+    department.addStudent(student);
     student.addDepartment(department.getId());
   }
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 
 /**
  * Loads a validated catalog into a cluster. Every event is idempotent, so an interrupted import is
@@ -34,7 +35,9 @@ import java.util.Map;
  * then adopted. Quotas, courses and sections are created by their owner, and so can live with it.
  */
 final class Importer {
-  private static final int MAX_PENDING_COUNT = Integer.getInteger("w", 4096);
+  private static final int MAX_PENDING_COUNT = Integer.getInteger("w", 1024);
+  private static final int STUDENTS_PER_BATCH = Integer.getInteger("b", 200);
+  private static final int MAX_PENDING_BATCH_COUNT = Integer.getInteger("p", 32);
   private static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
 
   private final TenureClient client;
@@ -130,14 +133,23 @@ final class Importer {
     }
   }
 
+  /**
+   * A batch asks each department's shard once for all its students, and shares none with another.
+   */
   private void admitStudents() {
-    for (StudentRow student : catalog.students().values()) {
-      List<Department> departments =
-          student.departmentIds().stream().map(Operation::asDepartment).toList();
-      pipeline.submit(() ->
-          client.submit(
-              UNIVERSITY, University::admitStudent, asStudent(student.id()), departments));
-    }
+    RequestPipeline batches = new RequestPipeline(MAX_PENDING_BATCH_COUNT);
+    catalog.students().values().stream()
+        .map(Importer::createAdmission)
+        .gather(Gatherers.windowFixed(STUDENTS_PER_BATCH))
+        .forEach(batch ->
+            batches.submit(() -> client.submit(UNIVERSITY, University::admitStudents, batch)));
+    batches.awaitCompletion();
+  }
+
+  private static University.Admission createAdmission(StudentRow student) {
+    return new University.Admission(
+        asStudent(student.id()),
+        student.departmentIds().stream().map(Operation::asDepartment).toList());
   }
 
   private void importEnrollments() {
