@@ -101,7 +101,7 @@ public final class Node {
     if (services == null) {
       onDone.run();
     } else {
-      handOverShards(services.getPlacement(), services.getReplication().getGroups(), 0, onDone);
+      handOverShards(services.getPlacement(), 0, onDone);
     }
   }
 
@@ -151,19 +151,18 @@ public final class Node {
     }
   }
 
-  /** The interval after the last attempt lets this node redirect clients to the new leaders. */
-  private void handOverShards(
-      PlacementService placement, List<Integer> shards, int attemptCount, Runnable onDone) {
-    List<Integer> pendingShards =
-        attemptCount < MAX_HANDOVER_ATTEMPTS ? placement.handOverShards(shards) : List.of();
-    if (pendingShards.isEmpty()) {
-      onDone.run();
-    } else {
+  /**
+   * Repeats the handover, since a shard may be handed to this node meanwhile. In the interval after
+   * each attempt, the node redirects clients to the new leaders.
+   */
+  private void handOverShards(PlacementService placement, int attemptCount, Runnable onDone) {
+    if (attemptCount < MAX_HANDOVER_ATTEMPTS && (placement.handOverShards() || attemptCount == 0)) {
       environment
           .scheduler()
           .schedule(
-              HANDOVER_INTERVAL_NS,
-              () -> handOverShards(placement, pendingShards, attemptCount + 1, onDone));
+              HANDOVER_INTERVAL_NS, () -> handOverShards(placement, attemptCount + 1, onDone));
+    } else {
+      onDone.run();
     }
   }
 

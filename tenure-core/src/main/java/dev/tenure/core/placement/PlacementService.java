@@ -8,7 +8,6 @@ import dev.tenure.core.placement.ClusterMessage.Report;
 import dev.tenure.core.placement.ClusterMessage.Split;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.replication.StateMachine;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -74,17 +73,16 @@ public final class PlacementService {
   }
 
   /**
-   * Asks other replicas to take over those of {@code candidateShards} that this node leads, and
-   * returns the shards for which it asked.
+   * Asks other replicas to take over the shards that this node leads. Returns whether it asked any.
    */
-  public List<Integer> handOverShards(List<Integer> candidateShards) {
-    List<Integer> pendingShards = new ArrayList<>();
-    for (int shard : candidateShards) {
-      if (reconciler.handOverShard(shard, pendingShards.size())) {
-        pendingShards.add(shard);
+  public boolean handOverShards() {
+    int handoverCount = 0;
+    for (int shard : replication.getGroups()) {
+      if (reconciler.handOverShard(shard, handoverCount)) {
+        handoverCount++;
       }
     }
-    return pendingShards;
+    return handoverCount > 0;
   }
 
   private void handleMessage(Address sender, ClusterMessage message) {

@@ -114,6 +114,11 @@ final class Follower {
     reportedIndex = getDurableMatchIndex();
     reportedRound = round;
     group.sendMessage(
-        leaderAddress, new AppendReply(reportedIndex, round, group.getRecovery().isTermKnown()));
+        leaderAddress,
+        new AppendReply(
+            reportedIndex,
+            round,
+            group.getRecovery().isTermKnown(),
+            !group.store.isVerified() || group.applier.isRestoring()));
   }
 }

@@ -42,6 +42,7 @@ final class FollowerLink {
   private long acknowledgedIndex;
   private long acknowledgedRound;
   private boolean isBinding = true;
+  private boolean isRecovering;
   private int silentTicks;
   private DiskHealth diskHealth = DiskHealth.HEALTHY;
   private @Nullable SnapshotSender transfer;
@@ -89,6 +90,7 @@ final class FollowerLink {
   /** Returns whether the follower is healthy and lacks only entries that are in flight. */
   boolean isCaughtUp() {
     return isBinding
+        && !isRecovering
         && silentTicks < Ticks.SILENCE_TIMEOUT - 1
         && diskHealth == DiskHealth.HEALTHY
         && transfer == null
@@ -153,6 +155,7 @@ final class FollowerLink {
     sentIndex = Math.max(sentIndex, matchIndex);
     windowStartIndex = Math.max(windowStartIndex, matchIndex);
     isBinding = reply.isBinding();
+    isRecovering = reply.isRecovering();
     if (isBinding) {
       acknowledgedIndex = Math.max(acknowledgedIndex, reply.durableIndex());
       acknowledgedRound = Math.max(acknowledgedRound, reply.round());

@@ -41,7 +41,10 @@ final class MembershipChange {
     if (targetVoters.contains(group.host.getLocalAddress())) {
       return true;
     }
-    leader.transferLeadership(targetVoters::contains);
+    // The first voter is the preferred leader, so any other successor would hand over again.
+    Address preferred = targetVoters.getFirst();
+    leader.transferLeadership(
+        leader.isCaughtUp(preferred) ? preferred::equals : targetVoters::contains);
     return false;
   }
 

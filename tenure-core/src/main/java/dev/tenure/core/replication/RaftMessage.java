@@ -36,7 +36,11 @@ sealed interface RaftMessage extends Message {
               reader.readVarLong(),
               reader.readVarLong());
       case APPEND_REPLY ->
-          new AppendReply(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+          new AppendReply(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
       case APPEND_REJECTION -> new AppendRejection(reader.readVarLong(), reader.readVarLong());
       case VOTE_REQUEST ->
           new VoteRequest(reader.readLong(), reader.readBoolean(), LogPosition.readFrom(reader));
@@ -94,15 +98,19 @@ sealed interface RaftMessage extends Message {
    *
    * @param isBinding false while the follower may have forgotten a later term, in which case the
    *     reply serves flow control only
+   * @param isRecovering whether the follower is unverified or is loading a snapshot, and so cannot
+   *     campaign
    */
-  record AppendReply(long durableIndex, long round, boolean isBinding) implements RaftMessage {
+  record AppendReply(long durableIndex, long round, boolean isBinding, boolean isRecovering)
+      implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer
           .writeEnum(Kind.APPEND_REPLY)
           .writeVarLong(durableIndex)
           .writeVarLong(round)
-          .writeBoolean(isBinding);
+          .writeBoolean(isBinding)
+          .writeBoolean(isRecovering);
     }
   }
 

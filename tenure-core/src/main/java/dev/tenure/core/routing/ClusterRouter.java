@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link ShardRouter} of nodes and clients. Event loop only.
  *
- * <p>It sends nothing while no leader is suspected. A suspicion starts a <em>search</em>, which
+ * <p>It asks about no leader until one is suspected. A suspicion starts a <em>search</em>, which
  * queries the shard's replicas repeatedly until one answers that it leads. A node says so only of
  * itself, and only once it admits events, so a leader that the router reports is ready for them.
  * Answers carry the version of the sender's map, which is how the router notices moved replicas.
@@ -32,6 +32,7 @@ public final class ClusterRouter implements ShardRouter {
   private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long SLOW_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
   private static final long MAP_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(100);
+  private static final long MAP_REFRESH_INTERVAL_NS = SECONDS.toNanos(5);
 
   /** The least time between the last query of one search and the first query of the next. */
   private static final long MIN_SEARCH_GAP_NS = MILLISECONDS.toNanos(10);
@@ -91,7 +92,7 @@ public final class ClusterRouter implements ShardRouter {
     network.registerHandler(
         Channel.ROUTING,
         (sender, reader) -> router.handleReply(sender, RoutingMessage.readFrom(reader)));
-    router.querySeeds(List.copyOf(seeds), random.nextInt(seeds.size()));
+    router.refreshMap(List.copyOf(seeds), random.nextInt(seeds.size()));
     return router;
   }
 
@@ -226,8 +227,7 @@ public final class ClusterRouter implements ShardRouter {
     boolean isLong = isSearchLong(route);
     if (isLong && isMapQueryDue()) {
       // Every replica that this map names may have left the cluster.
-      List<Member> members = getMap().members();
-      queryMap(members.get(random.nextInt(members.size())).address());
+      queryMap(pickMember());
     }
     scheduleQuery(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS);
   }
@@ -244,12 +244,19 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
-  private void querySeeds(List<Address> seeds, int index) {
-    if (map == null) {
-      queryMap(seeds.get(index));
-      scheduler.schedule(
-          MAP_QUERY_INTERVAL_NS, () -> querySeeds(seeds, (index + 1) % seeds.size()));
-    }
+  /**
+   * Keeps a client's map recent, so that it still knows a member after those it started with leave.
+   */
+  private void refreshMap(List<Address> seeds, int seedIndex) {
+    queryMap(map == null ? seeds.get(seedIndex) : pickMember());
+    scheduler.schedule(
+        map == null ? MAP_QUERY_INTERVAL_NS : MAP_REFRESH_INTERVAL_NS,
+        () -> refreshMap(seeds, (seedIndex + 1) % seeds.size()));
+  }
+
+  private Address pickMember() {
+    List<Member> members = getMap().members();
+    return members.get(random.nextInt(members.size())).address();
   }
 
   private boolean isMapQueryDue() {

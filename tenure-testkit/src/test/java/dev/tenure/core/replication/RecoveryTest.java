@@ -84,7 +84,10 @@ final class RecoveryTest extends ThreeVoterScenario {
     cluster.injectMessage(
         spare,
         leader,
-        new Envelope(GROUP, 1, new AppendReply(getStatus(spare).lastIndex(), 0, false)));
+        new Envelope(
+            GROUP,
+            1,
+            new AppendReply(getStatus(spare).lastIndex(), 0, false, /* isRecovering= */ true)));
     cluster.proposeValue(leader, GROUP, 0);
     cluster.runForMs(200);
     for (RaftNode node : voters) {

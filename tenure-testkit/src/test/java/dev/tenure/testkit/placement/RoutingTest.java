@@ -53,15 +53,15 @@ class RoutingTest {
   }
 
   @Test
-  void sendsNothingOnceTheLeaderIsConfirmed() {
+  void onlyRefreshesItsMapOnceTheLeaderIsConfirmed() {
     services.getFirst().onLeadershipAcquired(0, 1);
     router.suspectLeader(0);
-    simulation.runFor(Duration.ofMillis(10));
+    simulation.runFor(Duration.ofSeconds(1));
     PacketFilter traffic = network.copyPackets(_ -> true);
 
     simulation.runFor(Duration.ofMinutes(1));
 
-    assertThat(traffic.getPackets()).isEmpty();
+    assertThat(traffic.getPackets()).hasSize(12);
   }
 
   @ParameterizedTest

@@ -1,0 +1,139 @@
+package dev.tenure.testkit.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.Node;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.SimulatedNetwork;
+import dev.tenure.testkit.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BootstrapTest {
+  private static final Address SEED = new Address("seed", 1);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(simulation);
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 3", "7, 3", "7, 5"})
+  void foundsOneClusterThatServes(int nodeCount, int replicationFactor) {
+    SimulatedCluster cluster =
+        Clusters.createBuilder(nodeCount)
+            .configureNodes(config -> config.setReplicationFactor(replicationFactor))
+            .start();
+    IncrementLoad load = IncrementLoad.startOnAllShards(cluster);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    load.verifyAllCommitted(Clusters.HANDOVER_LATENCY);
+    assertThat(cluster.getCounters()).containsEntry("placement.clusters_founded", 1L);
+    assertThat(cluster.getNodes()).allMatch(node -> Clusters.getLedShards(node).size() == 2);
+    assertThat(cluster.awaitLeader(0).getReplicaStatus(0).voters())
+        .hasSize(Math.min(nodeCount, replicationFactor));
+  }
+
+  @Test
+  void survivesAPowerLossAtAnyMomentOfFounding() {
+    for (int delayMs = 0; delayMs < 1500; delayMs += 1 + delayMs / 4) {
+      Simulation attempt = new Simulation(delayMs);
+      SimulatedNetwork attemptNetwork = new SimulatedNetwork(attempt);
+      NodeConfig config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(3).build();
+      List<Node> restartedNodes = new ArrayList<>();
+      for (Address address : List.of(SEED, new Address("second", 1), new Address("third", 1))) {
+        StandaloneNode node = new StandaloneNode(attempt, attemptNetwork, address, config);
+        attempt.schedule(
+            TimeUnit.MILLISECONDS.toNanos(delayMs), () -> restartedNodes.add(node.cyclePower()));
+      }
+
+      attempt.runFor(Duration.ofSeconds(10));
+
+      assertThat(restartedNodes)
+          .as("power loss after %d ms", delayMs)
+          .extracting(node -> node.getStatus().problem())
+          .containsExactly("", "", "");
+    }
+  }
+
+  @Test
+  void explainsWhyItCannotFound() {
+    Node seed = startNode(SEED, NodeConfig.builder(List.of(SEED)).setInitialNodeCount(2));
+    Node other =
+        startNode(
+            new Address("other", 1),
+            NodeConfig.builder(List.of(SEED)).setInitialNodeCount(2).setShardCount(9));
+    Node joiner = startNode(new Address("joiner", 1), NodeConfig.builder(List.of(SEED)));
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(seed.getStatus().problem()).contains("1 of 2 initial nodes");
+    assertThat(other.getStatus().problem()).contains("9 shards", "differ", "4 shards");
+    assertThat(joiner.getMap()).isNull();
+  }
+
+  @Test
+  void wipedFirstSeedRejoinsWhileAsManyNewNodesStart() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    IncrementLoad load = IncrementLoad.startOnAllShards(cluster);
+
+    Clusters.restartEmpty(cluster.getNodes().getFirst());
+    IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+    Clusters.waitUntil(
+        cluster,
+        "every node is ready",
+        () -> cluster.getNodes().stream().allMatch(node -> node.getNode().isReady()));
+
+    load.verifyAllCommitted(Clusters.FAILOVER_LATENCY);
+    assertThat(cluster.getCounters()).containsEntry("placement.clusters_founded", 1L);
+  }
+
+  @Test
+  void wipedOnlySeedLearnsOfItsClusterFromItsPeers() {
+    NodeConfig config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(3).build();
+    StandaloneNode seed = new StandaloneNode(simulation, network, SEED, config);
+    Node peer = new StandaloneNode(simulation, network, new Address("second", 1), config).getNode();
+    Node otherPeer =
+        new StandaloneNode(simulation, network, new Address("third", 1), config).getNode();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    seed.crash();
+    Node replacement = new StandaloneNode(simulation, network, SEED, config).getNode();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(List.of(replacement, otherPeer))
+        .allMatch(node -> node.isReady() && node.getMap().clusterId() == peer.getMap().clusterId());
+  }
+
+  @Test
+  void ignoresANodeOfAnotherClusterAtAMembersAddress() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    SimulatedNode member = cluster.getNodes().getLast();
+    member.crash();
+    NodeConfig config =
+        NodeConfig.builder(List.of(member.getAddress())).setInitialNodeCount(1).build();
+    Node foreignNode =
+        new StandaloneNode(
+                cluster.getSimulation(), cluster.getNetwork(), member.getAddress(), config)
+            .getNode();
+    IncrementLoad load = IncrementLoad.startOnShards(cluster, IntStream.of(0, 1));
+
+    cluster.runFor(Duration.ofSeconds(5));
+
+    load.verifyAllCommitted(Clusters.FAILOVER_LATENCY);
+    assertThat(foreignNode.getStatus().counters().get("node.foreign_messages")).isPositive();
+    assertThat(foreignNode.getStatus().replicas())
+        .allMatch(replica -> replica.isLeader() && replica.sizeBytes() == 0);
+  }
+
+  private Node startNode(Address address, NodeConfig.Builder config) {
+    return new StandaloneNode(simulation, network, address, config.build()).getNode();
+  }
+}
