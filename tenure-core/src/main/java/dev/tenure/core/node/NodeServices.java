@@ -60,6 +60,7 @@ final class NodeServices implements ReplicationHost.Listener {
   }
 
   void start() {
+    routing.setLeaderSearchListener(replication::suspectLeader);
     replication.start();
     placement.start();
   }

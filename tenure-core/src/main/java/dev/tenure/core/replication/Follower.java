@@ -6,6 +6,7 @@ import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendRejection;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
+import dev.tenure.core.replication.RaftMessage.WakeUp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,19 @@ import org.jspecify.annotations.Nullable;
  * durable.
  */
 final class Follower {
+  /** How often the leader is expected to send. */
+  private enum Mode {
+    ACTIVE,
+    /** On slow ticks only. The follower replies to each append, and sends nothing else. */
+    IDLE,
+    /** On every tick, as soon as it receives this follower's request. */
+    WAKING
+  }
+
   private final RaftGroup group;
   private final ReplicaLog log;
   private final Address leaderAddress;
+  private Mode mode = Mode.ACTIVE;
   private int silentTicks;
 
   /** The index up to which the log is known to equal the leader's. */
@@ -36,18 +47,34 @@ final class Follower {
     return leaderAddress;
   }
 
-  void onTick() {
-    if (++silentTicks < Ticks.SILENCE_TIMEOUT) {
-      // Shares the write of the node's heartbeat, and replaces any reply that was lost.
-      sendReply();
-    } else {
+  void onTick(boolean isSlowTick) {
+    if (mode == Mode.IDLE && !isSlowTick) {
+      return;
+    }
+    if (++silentTicks >= Ticks.SILENCE_TIMEOUT) {
       group.host.incrementCounter("replication.leader_timeouts");
       group.abandonLeader();
+    } else if (mode == Mode.WAKING) {
+      group.sendMessage(leaderAddress, new WakeUp());
+    } else if (mode == Mode.ACTIVE) {
+      // Shares one write with the other groups' heartbeats, and replaces any reply that was lost.
+      sendReply();
+    }
+  }
+
+  /** Returns to the timeout of an active group, of which one tick counts as elapsed. */
+  void suspectLeader() {
+    if (mode == Mode.IDLE) {
+      group.host.incrementCounter("replication.idle_groups_woken");
+      mode = Mode.WAKING;
+      silentTicks = 1;
+      group.sendMessage(leaderAddress, new WakeUp());
     }
   }
 
   void handleAppend(Append append) {
     silentTicks = 0;
+    mode = append.isIdle() ? Mode.IDLE : Mode.ACTIVE;
     round = Math.max(round, append.round());
     long index = append.previous().index();
     if (!log.getEntries().containsPosition(append.previous())) {
@@ -64,7 +91,9 @@ final class Follower {
     log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
     group.applier.applyCommittedEntries();
     group.applier.evictAppliedEntries(append.replicatedIndex());
-    if (log.getDurableIndex() >= matchIndex) {
+    if (mode == Mode.IDLE) {
+      sendReply();
+    } else if (log.getDurableIndex() >= matchIndex) {
       reportProgress(); // Otherwise the pending sync reports it.
     }
   }

@@ -78,6 +78,10 @@ final class FollowerLink {
     return acknowledgedRound;
   }
 
+  boolean hasRepliedSinceTick() {
+    return silentTicks == 0;
+  }
+
   long getTransferredBytes() {
     return transfer == null ? 0 : transfer.getSentBytes();
   }
@@ -205,6 +209,12 @@ final class FollowerLink {
     sentRound = leader.getRound();
     group.sendMessage(
         address,
-        new Append(previous, batch, group.log.getCommitIndex(), entries.getBaseIndex(), sentRound));
+        new Append(
+            previous,
+            batch,
+            group.log.getCommitIndex(),
+            entries.getBaseIndex(),
+            sentRound,
+            leader.isIdle()));
   }
 }

@@ -3,6 +3,7 @@ package dev.tenure.core.replication;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.log.DiskHealth;
+import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.Resignation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Leader implements Replica {
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long round;
   private long transferCount;
+  private long inactiveTicks;
   private boolean isEstablished;
   private boolean hasEnded;
   private boolean isFlushScheduled;
@@ -60,13 +62,13 @@ final class Leader implements Replica {
       throw new IllegalArgumentException(
           "entry has " + entry.length + " bytes, but the limit is " + MAX_ENTRY_BYTES);
     }
-    log.putEntry(log.getLastIndex() + 1, new Entry(term, false, entry));
-    scheduleFlush();
+    replicateEntry(new Entry(term, false, entry));
   }
 
   @Override
   public void confirmLeadership(Runnable callback) {
     if (!hasEnded) {
+      inactiveTicks = 0;
       confirmations.add(new Confirmation(round + 1, log.getLastIndex(), callback));
       scheduleFlush();
     }
@@ -74,6 +76,10 @@ final class Leader implements Replica {
 
   boolean isEstablished() {
     return isEstablished;
+  }
+
+  boolean isIdle() {
+    return inactiveTicks >= Ticks.IDLE_TIMEOUT;
   }
 
   long getRound() {
@@ -128,8 +134,7 @@ final class Leader implements Replica {
         .filter(link -> membership.voters().contains(link.getAddress()))
         .forEach(voterLinks::add);
     voterLinks.forEach(FollowerLink::markAsVoter);
-    log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(term, membership));
-    scheduleFlush();
+    replicateEntry(Entry.ofMembership(term, membership));
   }
 
   void changeMembers(List<Address> targetVoters) {
@@ -150,7 +155,15 @@ final class Leader implements Replica {
     }
   }
 
-  void onTick() {
+  void onTick(boolean isSlowTick) {
+    // An unanswered heartbeat restores the normal pace, so a lost majority is detected within 1 s.
+    if (isIdle() && !isSlowTick && hasMajorityReplied()) {
+      return;
+    }
+    inactiveTicks =
+        confirmations.isEmpty() && log.getCommitIndex() == log.getLastIndex()
+            ? inactiveTicks + 1
+            : 0;
     links.forEach(FollowerLink::onTick);
     if (!log.getMembership().hasMajority(this::isAvailable)) {
       group.host.incrementCounter("replication.majorities_lost");
@@ -165,6 +178,9 @@ final class Leader implements Replica {
   void handleReply(Address sender, RaftMessage reply) {
     FollowerLink link = findLink(sender);
     if (link != null) {
+      if (!(reply instanceof AppendReply)) {
+        inactiveTicks = 0;
+      }
       link.handleReply(reply);
       if (link.canSendEntries() || membershipChange != null) {
         scheduleFlush();
@@ -199,6 +215,20 @@ final class Leader implements Replica {
     if (isEstablished) {
       group.applier.getStateMachine().onLeadershipLost();
     }
+  }
+
+  private void replicateEntry(Entry entry) {
+    inactiveTicks = 0;
+    log.putEntry(log.getLastIndex() + 1, entry);
+    scheduleFlush();
+  }
+
+  private boolean hasMajorityReplied() {
+    int count = 1;
+    for (FollowerLink link : voterLinks) {
+      count += link.hasRepliedSinceTick() ? 1 : 0;
+    }
+    return 2 * count > voterLinks.size() + 1;
   }
 
   private void handleUnhealthyDisk() {

@@ -15,12 +15,14 @@ import java.util.Set;
  */
 final class PeerMonitor {
   private static final class Peer {
-    long silentTicks;
+    long silentSlowTicks;
     DiskHealth diskHealth = DiskHealth.HEALTHY;
   }
 
   private final Network network;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  private DiskHealth reportedHealth = DiskHealth.HEALTHY;
 
   PeerMonitor(Network network) {
     this.network = network;
@@ -36,10 +38,15 @@ final class PeerMonitor {
     }
   }
 
-  void onTick(DiskHealth localHealth) {
+  /** Sends heartbeats on slow ticks, and whenever {@code localHealth} has changed. */
+  void onTick(boolean isSlowTick, DiskHealth localHealth) {
+    if (!isSlowTick && localHealth == reportedHealth) {
+      return;
+    }
+    reportedHealth = localHealth;
     Envelope heartbeat = new Envelope(0, 0, new RaftMessage.Heartbeat(localHealth));
     peers.forEach((address, peer) -> {
-      peer.silentTicks++;
+      peer.silentSlowTicks += isSlowTick ? 1 : 0;
       network.send(address, Channel.REPLICATION, heartbeat);
     });
   }
@@ -47,7 +54,7 @@ final class PeerMonitor {
   void handleHeartbeat(Address sender, RaftMessage.Heartbeat heartbeat) {
     Peer peer = peers.get(sender);
     if (peer != null) {
-      peer.silentTicks = 0;
+      peer.silentSlowTicks = 0;
       peer.diskHealth = heartbeat.diskHealth();
     }
   }
@@ -63,8 +70,8 @@ final class PeerMonitor {
         statuses.add(
             new PeerStatus(
                 address,
-                peer.silentTicks < Ticks.SILENCE_TIMEOUT,
-                peer.silentTicks * Ticks.INTERVAL_NS,
+                peer.silentSlowTicks < Ticks.SILENCE_TIMEOUT,
+                peer.silentSlowTicks * Ticks.SLOW_TICK_PERIOD * Ticks.INTERVAL_NS,
                 peer.diskHealth == DiskHealth.HEALTHY)));
     return statuses;
   }

@@ -5,7 +5,7 @@ import dev.tenure.core.environment.Address;
 /**
  * The liveness of a node that shares a group with this one.
  *
- * @param silenceNs the time since its last message, excluding pauses of the local node
+ * @param silenceNs the time since its last heartbeat, excluding pauses of the local node
  * @param isDiskHealthy whether its last heartbeat reported a working disk
  */
 public record PeerStatus(Address address, boolean isAlive, long silenceNs, boolean isDiskHealthy) {}

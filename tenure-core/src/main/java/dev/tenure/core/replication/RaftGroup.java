@@ -103,12 +103,18 @@ final class RaftGroup {
         .send(destination, Channel.REPLICATION, new Envelope(id, store.getTerm(), message));
   }
 
-  void onTick() {
+  void suspectLeader() {
+    if (follower != null) {
+      follower.suspectLeader();
+    }
+  }
+
+  void onTick(boolean isSlowTick) {
     recovery.onTick();
     if (leader != null) {
-      leader.onTick();
+      leader.onTick(isSlowTick);
     } else if (follower != null) {
-      follower.onTick();
+      follower.onTick(isSlowTick);
     } else {
       election.onTick();
     }

@@ -38,6 +38,7 @@ final class RaftHost implements ReplicationHost {
   private final Map<Integer, RaftGroup> groups = new TreeMap<>();
   private final Set<Integer> changedGroups = new TreeSet<>();
   private @Nullable HostServices services;
+  private long tickCount;
 
   RaftHost(Environment environment, Disk disk, ReplicationOptions options, Listener listener) {
     this.environment = environment;
@@ -100,6 +101,14 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
+  public void suspectLeader(int group) {
+    RaftGroup replica = groups.get(group);
+    if (replica != null) {
+      replica.suspectLeader();
+    }
+  }
+
+  @Override
   public void forceSoleMembership(int group) {
     RaftGroup replica = groups.get(group);
     if (replica != null) {
@@ -116,12 +125,6 @@ final class RaftHost implements ReplicationHost {
   public @Nullable GroupStatus getStatus(int group) {
     RaftGroup replica = groups.get(group);
     return replica == null ? null : replica.getStatus();
-  }
-
-  @Override
-  public @Nullable Address getLeader(int group) {
-    RaftGroup replica = groups.get(group);
-    return replica == null ? null : replica.getLeaderAddress();
   }
 
   @Override
@@ -225,8 +228,9 @@ final class RaftHost implements ReplicationHost {
         .schedule(
             Ticks.INTERVAL_NS,
             () -> {
-              peers.onTick(getServices().sharedLog().getHealth());
-              List.copyOf(groups.values()).forEach(RaftGroup::onTick);
+              boolean isSlowTick = ++tickCount % Ticks.SLOW_TICK_PERIOD == 0;
+              peers.onTick(isSlowTick, getServices().sharedLog().getHealth());
+              List.copyOf(groups.values()).forEach(replica -> replica.onTick(isSlowTick));
               limitEntryCaches();
               compactor.onTick();
               scheduleTick(compactor);

@@ -22,7 +22,8 @@ sealed interface RaftMessage extends Message {
     SNAPSHOT_CHUNK,
     SNAPSHOT_REPLY,
     RECOVERY_QUERY,
-    RECOVERY_REPLY
+    RECOVERY_REPLY,
+    WAKE_UP
   }
 
   static RaftMessage readFrom(Kind kind, ByteReader reader) {
@@ -34,7 +35,8 @@ sealed interface RaftMessage extends Message {
               reader.readList(Entry::readFrom),
               reader.readVarLong(),
               reader.readVarLong(),
-              reader.readVarLong());
+              reader.readVarLong(),
+              reader.readBoolean());
       case APPEND_REPLY ->
           new AppendReply(
               reader.readVarLong(),
@@ -54,6 +56,7 @@ sealed interface RaftMessage extends Message {
               reader.readVarInt(),
               reader.readNullableBytes());
       case SNAPSHOT_REPLY -> new SnapshotReply(reader.readVarLong(), reader.readVarInt());
+      case WAKE_UP -> new WakeUp();
       case RECOVERY_QUERY -> new RecoveryQuery(reader.readLong());
       case RECOVERY_REPLY ->
           new RecoveryReply(
@@ -65,7 +68,7 @@ sealed interface RaftMessage extends Message {
     };
   }
 
-  /** From node to node on every tick. Its envelope's group and term are unused. */
+  /** From node to node. Its envelope's group and term are unused. */
   record Heartbeat(DiskHealth diskHealth) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
@@ -78,9 +81,15 @@ sealed interface RaftMessage extends Message {
    *
    * @param replicatedIndex the index up to which every member has the log, so nobody need cache it
    * @param round the leader's latest confirmation round, which replies echo
+   * @param isIdle whether the leader now sends only on slow ticks
    */
   record Append(
-      LogPosition previous, List<Entry> entries, long commitIndex, long replicatedIndex, long round)
+      LogPosition previous,
+      List<Entry> entries,
+      long commitIndex,
+      long replicatedIndex,
+      long round,
+      boolean isIdle)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
@@ -89,7 +98,16 @@ sealed interface RaftMessage extends Message {
           .writeList(entries, Entry::writeTo)
           .writeVarLong(commitIndex)
           .writeVarLong(replicatedIndex)
-          .writeVarLong(round);
+          .writeVarLong(round)
+          .writeBoolean(isIdle);
+    }
+  }
+
+  /** Asks the leader of an idle group to send on every tick again. */
+  record WakeUp() implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Kind.WAKE_UP);
     }
   }
 

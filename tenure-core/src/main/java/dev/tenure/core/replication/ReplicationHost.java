@@ -69,9 +69,15 @@ public interface ReplicationHost {
   void transferLeadership(int group, Address target);
 
   /**
+   * Reports that somebody is looking for the leader of {@code group}. An idle group, which
+   * otherwise needs 2 s to detect a dead leader, then detects one as fast as an active group does.
+   */
+  void suspectLeader(int group);
+
+  /**
    * Makes the local replica the only voter and the leader of a group that has lost its majority for
-   * good. Entries that this replica lacks are lost. The lost members must never return with their
-   * data.
+   * good. Entries that this replica lacks are lost. Every other replica must have been removed or
+   * be lost for good, since its log may contradict this one.
    */
   void forceSoleMembership(int group);
 
@@ -80,9 +86,6 @@ public interface ReplicationHost {
 
   /** Returns the state of the local replica, or null if {@code group} is not hosted. */
   @Nullable GroupStatus getStatus(int group);
-
-  /** Returns the leader that the local replica follows or is, if any. Does not allocate. */
-  @Nullable Address getLeader(int group);
 
   /** Returns the nodes that share a group with this node, and so exchange heartbeats with it. */
   List<PeerStatus> getPeers();

@@ -25,5 +25,13 @@ final class Ticks {
   /** A snapshot transfer is abandoned after this long without progress. */
   static final int TRANSFER_TIMEOUT = 20;
 
+  /** A group becomes idle after this long without an entry, a read or a member that lags. */
+  static final int IDLE_TIMEOUT = 20;
+
+  /**
+   * An idle group counts only one in this many ticks, which stretches its heartbeats and timeouts.
+   */
+  static final int SLOW_TICK_PERIOD = 5;
+
   private Ticks() {}
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * A node's end of the routing channel: it answers queries, and owns the node's own router.
@@ -34,6 +35,7 @@ public final class RoutingService {
   private final ClusterRouter router;
   private final Map<Integer, Long> leaderTerms = new HashMap<>();
   private final SequencedMap<DeniedQuery, Long> denialTimesNs = new LinkedHashMap<>();
+  private IntConsumer leaderSearchListener = _ -> {};
 
   /** Registers the handler of {@link Channel#ROUTING}, which is silent until there is a map. */
   public RoutingService(Environment environment) {
@@ -45,6 +47,11 @@ public final class RoutingService {
 
   public ClusterRouter getRouter() {
     return router;
+  }
+
+  /** Sets the listener for queries about a shard that this node does not lead. */
+  public void setLeaderSearchListener(IntConsumer listener) {
+    leaderSearchListener = listener;
   }
 
   public void updateMap(ClusterMap map) {
@@ -96,6 +103,7 @@ public final class RoutingService {
 
   private void handleLeaderQuery(Address sender, int shard) {
     if (!leaderTerms.containsKey(shard)) {
+      leaderSearchListener.accept(shard);
       denialTimesNs.putLast(new DeniedQuery(sender, shard), scheduler.getNowNs());
       if (denialTimesNs.size() > MAX_DENIED_QUERIES) {
         denialTimesNs.pollFirstEntry();

@@ -68,7 +68,7 @@ final class CommitTest extends ThreeVoterScenario {
         leader,
         second,
         new Envelope(
-            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0)));
+            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0, false)));
     cluster.runForMs(50);
     second.disk.setHealth(SimulatedDisk.Health.STALLED);
     PacketFilter acknowledgments =
@@ -80,7 +80,7 @@ final class CommitTest extends ThreeVoterScenario {
         third,
         second,
         new Envelope(
-            GROUP, 2, new Append(last, List.of(new Entry(2, false, new byte[8])), 0, 0, 0)));
+            GROUP, 2, new Append(last, List.of(new Entry(2, false, new byte[8])), 0, 0, 0, false)));
     cluster.runForMs(150);
     assertThat(acknowledgments.hasPackets()).isFalse();
 
@@ -97,9 +97,11 @@ final class CommitTest extends ThreeVoterScenario {
         leader,
         second,
         new Envelope(
-            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0)));
+            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0, false)));
     cluster.injectMessage(
-        third, second, new Envelope(GROUP, 2, new Append(last, List.of(), last.index() + 1, 0, 0)));
+        third,
+        second,
+        new Envelope(GROUP, 2, new Append(last, List.of(), last.index() + 1, 0, 0, false)));
     cluster.runForMs(50);
 
     assertThat(getStatus(second).commitIndex()).isEqualTo(last.index());

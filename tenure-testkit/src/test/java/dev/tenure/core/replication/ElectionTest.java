@@ -51,6 +51,45 @@ final class ElectionTest extends ThreeVoterScenario {
   }
 
   @Test
+  void idleGroupSendsRarelyAndKeepsItsLeaderWhenSuspected() {
+    cluster.runForMs(3_000);
+    PacketFilter packets =
+        cluster.network.copyPackets(packet ->
+            packet.sender().equals(leader.address) && packet.destination().equals(second.address));
+    cluster.runForMs(10_000);
+    assertThat(packets.getPackets()).hasSizeLessThanOrEqualTo(40);
+
+    for (int round = 0; round < 10; round++) {
+      voters.forEach(node -> node.host.suspectLeader(GROUP));
+      cluster.runForMs(3_050);
+    }
+    assertThat(cluster.getCount("replication.idle_groups_woken")).isEqualTo(20);
+    assertThat(cluster.getCount("replication.leader_timeouts")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idleGroupReplacesACrashedLeader(boolean isSuspected) {
+    cluster.runForMs(3_000);
+    leader.process.crash();
+    if (isSuspected) {
+      List.of(second, third).forEach(node -> node.host.suspectLeader(GROUP));
+    }
+    cluster.runForMs(isSuspected ? 400 : 2_100);
+
+    assertThat(cluster.findLeader(GROUP)).isPresent();
+  }
+
+  @Test
+  void idleLeaderDetectsALostMajorityWithinASecond() {
+    cluster.runForMs(3_000);
+    cluster.isolateNode(leader);
+    cluster.runForMs(1_000);
+
+    assertThat(leader.isLeader(GROUP)).isFalse();
+  }
+
+  @Test
   void followerThatCannotHearTheLeaderDeposesNobody() {
     cluster.network.partitionOneWay(List.of(leader.address), List.of(second.address));
     assertNoNewLeader();

@@ -32,6 +32,7 @@ final class RandomizedReplicationTest {
               "replication.conflicts_truncated",
               "replication.disk_handovers",
               "replication.disk_resignations",
+              "replication.idle_groups_woken",
               "replication.leadership_transfers",
               "replication.majorities_lost",
               "replication.membership_steps",

@@ -61,8 +61,11 @@ final class RandomizedRun {
             probability,
             Duration.ofSeconds(2)));
     int stepsPerFault = random.nextInt(3, 20);
+    int idleFromStep = random.nextInt(4) == 0 ? 30 : STEPS_PER_PHASE;
     for (int step = 0; step < STEPS_PER_PHASE; step++) {
-      submitLoad();
+      if (step < idleFromStep || step % 120 == 0) {
+        submitLoad();
+      }
       cluster.runForMs(random.nextInt(4));
       if (random.nextInt(stepsPerFault) == 0) {
         injectFault(drawNode());
@@ -92,7 +95,7 @@ final class RandomizedRun {
 
   private void injectFault(RaftNode node) {
     int group = random.nextInt(GROUP_COUNT);
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(19)) {
       case 0 -> node.process.crash();
       case 1 -> node.losePower();
       case 2 -> node.restartProcess();
@@ -116,6 +119,10 @@ final class RandomizedRun {
         healFaults();
       }
       case 13, 14 -> healNode(node);
+      case 15 ->
+          cluster.nodes.stream()
+              .filter(RaftNode::isRunning)
+              .forEach(running -> running.host.suspectLeader(group));
       default -> healFaults();
     }
   }
