@@ -2,6 +2,8 @@ package dev.tenure.server;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.Tenure;
 
 /** The context class of {@link TestApplication}. */
 @Context
@@ -15,6 +17,12 @@ public class Account {
 
   public String getId() {
     return id;
+  }
+
+  public void sendDeposits(Ref<Account> target, int depositCount) {
+    for (int index = 0; index < depositCount; index++) {
+      Tenure.sendEvent(target, Account::deposit, 1L);
+    }
   }
 
   public long deposit(long amount) {

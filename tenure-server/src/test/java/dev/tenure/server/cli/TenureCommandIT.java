@@ -80,6 +80,34 @@ class TenureCommandIT {
     }
   }
 
+  @Test
+  void listsRetriesAndDiscardsDeadLetters() throws Exception {
+    runCommand(0, START);
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      Ref<Account> sender = client.create(Account::new, "a");
+      Ref<Account> receiver = Ref.of(Account.class, "b");
+      client.call(sender, Account::sendDeposits, receiver, 40);
+      List<String> letters = awaitDeadLetters(40);
+      assertThat(letters.getFirst()).contains("Account.deposit", "Account/b does not exist");
+      List<String> names =
+          letters.stream().map(row -> row.replaceFirst("(\\S+) +(\\S+).*", "$1 $2")).toList();
+
+      client.create(Account::new, "b");
+      runCommand(0, "dead-letters retry --cluster data/cluster.json " + names.get(0));
+      runCommand(0, "dead-letters discard --cluster data/cluster.json " + names.get(1));
+      assertThat(runCommand(1, "dead-letters retry --cluster data/cluster.json " + names.get(0)))
+          .contains("no dead letter")
+          .doesNotContain("\tat ");
+      awaitDeadLetters(38);
+      long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      while (client.call(receiver, Account::deposit, 0L) == 0
+          && System.nanoTime() - deadlineNs < 0) {
+        Thread.sleep(50);
+      }
+      assertThat(client.call(receiver, Account::deposit, 0L)).isEqualTo(1);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -96,6 +124,19 @@ class TenureCommandIT {
       throws Exception {
     assertThat(runCommand(exitCode, arguments)).contains(message).doesNotContain("\tat ");
     assertThat(workingDirectory.resolve("data")).doesNotExist();
+  }
+
+  private List<String> awaitDeadLetters(int expectedCount) throws Exception {
+    List<String> rows = List.of();
+    for (int attempt = 0; attempt < 60 && rows.size() != expectedCount; attempt++) {
+      rows =
+          runCommand(0, "dead-letters list --cluster data/cluster.json")
+              .lines()
+              .filter(row -> row.contains("Account/b"))
+              .toList();
+    }
+    assertThat(rows).hasSize(expectedCount);
+    return rows;
   }
 
   private Path getDescriptorFile() {

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OwnershipTest {
   private static final ApplicationCode CODE = ApplicationLoader.loadClasses(Node.class);
@@ -57,14 +59,15 @@ class OwnershipTest {
     assertThat(getCount("b")).isZero();
   }
 
-  @Test
-  void cachedPathIsRevalidated() {
+  @ParameterizedTest
+  @CsvSource({"a, b", "b, c"})
+  void everyEdgeOfACachedPathIsRevalidated(String owner, String member) {
     createChain("a", "b", "c");
     repeatOnEveryCoordinator(() -> incrementCounts("a", "c"));
-    client.call(getRef("a"), Node::removeChild, getNode("b"));
+    client.call(getRef(owner), Node::removeChild, getNode(member));
     repeatOnEveryCoordinator(() ->
         assertThatThrownBy(() -> incrementCounts("a", "c")).isInstanceOf(OwnershipException.class));
-    addEdge("a", "b");
+    addEdge(owner, member);
     repeatOnEveryCoordinator(() -> incrementCounts("a", "c"));
     assertThat(getCount("c")).isEqualTo(2 * SerialCluster.SHARD_COUNT);
   }
