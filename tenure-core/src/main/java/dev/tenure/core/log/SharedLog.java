@@ -58,6 +58,7 @@ public final class SharedLog {
   private final Counters.Counter syncedBytes;
   private final Counters.Counter syncTimeNs;
   private final SegmentPool segments;
+  private final SyncPacer pacer;
 
   private WriteState state = WriteState.IDLE;
   private Batch openBatch = new Batch();
@@ -72,7 +73,13 @@ public final class SharedLog {
   private long sealedAtNs;
 
   /** Continues the {@code recovered} log in a new segment, which leaves any torn tail untouched. */
-  public SharedLog(Environment environment, Disk disk, int segmentBytes, RecoveredLog recovered) {
+  public SharedLog(
+      Environment environment,
+      Disk disk,
+      int segmentBytes,
+      int syncPausePercent,
+      RecoveredLog recovered) {
+    pacer = new SyncPacer(syncPausePercent);
     this.scheduler = environment.scheduler();
     this.disk = disk;
     counters = environment.counters();
@@ -149,9 +156,18 @@ public final class SharedLog {
   private void scheduleWrite() {
     if (state == WriteState.IDLE) {
       state = WriteState.SCHEDULED;
-      // State machines close their batches before the flush too. Registering twice runs after them.
-      scheduler.runBeforeFlush(() -> scheduler.runBeforeFlush(this::sealBatch));
+      long pauseNs = pacer.getRemainingPauseNs(scheduler.getNowNs());
+      if (pauseNs > 0) {
+        scheduler.schedule(pauseNs, this::sealBeforeFlush);
+      } else {
+        sealBeforeFlush();
+      }
     }
+  }
+
+  private void sealBeforeFlush() {
+    // State machines close their batches before the flush too. Registering twice runs after them.
+    scheduler.runBeforeFlush(() -> scheduler.runBeforeFlush(this::sealBatch));
   }
 
   private void sealBatch() {
@@ -217,6 +233,7 @@ public final class SharedLog {
     syncCount.increment();
     syncedBytes.add(sealedBatch.bytes.getSize());
     syncTimeNs.add(getPendingNs());
+    pacer.recordSync(sealedAtNs, scheduler.getNowNs());
     if (lastFailure != null) {
       LOGGER.info("The log is writable again; this node resumes acknowledging");
       counters.increment("log.write_recoveries");

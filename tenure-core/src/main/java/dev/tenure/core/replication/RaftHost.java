@@ -56,7 +56,8 @@ final class RaftHost implements ReplicationHost {
           new HostServices(
               environment,
               disk,
-              new SharedLog(environment, disk, options.segmentBytes(), recovered),
+              new SharedLog(
+                  environment, disk, options.segmentBytes(), options.syncPausePercent(), recovered),
               peers);
       new ReplicaLoader(recovered, services).loadReplicas(this::addReplica);
     } catch (IOException failure) {

@@ -19,6 +19,7 @@ final class SharedLogTest {
   private final List<String> appended = new ArrayList<>();
   private final List<String> acknowledged = new ArrayList<>();
   private DiskFixture fixture = new DiskFixture(0);
+  private int syncPausePercent;
 
   @Test
   void recordsOfOneIterationShareOneSync() throws IOException {
@@ -30,6 +31,17 @@ final class SharedLogTest {
 
     assertThat(acknowledged).hasSize(100).isEqualTo(readRecords());
     assertThat(fixture.environment.counters().getValues()).containsEntry("log.syncs", 1L);
+  }
+
+  @Test
+  void pauseAfterEachSyncPutsMoreRecordsInTheNext() throws IOException {
+    writeRandomLog(0);
+    long unpacedSyncCount = fixture.environment.counters().getCounter("log.syncs").getValue();
+    syncPausePercent = 1_000;
+    writeRandomLog(0);
+
+    assertThat(fixture.environment.counters().getCounter("log.syncs").getValue())
+        .isLessThan(unpacedSyncCount / 2);
   }
 
   @Test
@@ -155,7 +167,11 @@ final class SharedLogTest {
 
   private SharedLog openLog() throws IOException {
     return new SharedLog(
-        fixture.environment, fixture.disk, SEGMENT_BYTES, RecoveredLog.readFrom(fixture.disk));
+        fixture.environment,
+        fixture.disk,
+        SEGMENT_BYTES,
+        syncPausePercent,
+        RecoveredLog.readFrom(fixture.disk));
   }
 
   private void appendRecord(SharedLog log, int paddingBytes) {

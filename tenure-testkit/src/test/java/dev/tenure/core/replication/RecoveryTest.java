@@ -233,6 +233,7 @@ final class RecoveryTest extends ThreeVoterScenario {
             cluster.network.attachProcess(process, spare.address),
             disk,
             1_024,
+            0,
             RecoveredLog.readFrom(disk));
     log.appendRecord(
         new LogRecord.State(
