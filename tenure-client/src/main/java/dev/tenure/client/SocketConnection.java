@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,6 +36,7 @@ final class SocketConnection implements Connection {
   private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
 
   // Guarded by this, so that no request is queued behind the task that closes the protocol.
+  private List<Runnable> queuedTasks = new ArrayList<>();
   private boolean isClosed;
   private @Nullable Throwable loopFailure;
 
@@ -72,7 +74,8 @@ final class SocketConnection implements Connection {
 
   @Override
   public void submit(Submission submission, Consumer<Completion> callback) {
-    executeIfOpen(() -> protocol.resultNow().submit(submission, callback));
+    long submittedNs = System.nanoTime();
+    executeIfOpen(() -> protocol.resultNow().submit(submission, submittedNs, callback));
   }
 
   @Override
@@ -138,7 +141,17 @@ final class SocketConnection implements Connection {
     if (isClosed) {
       throw new IllegalStateException("the client is closed", loopFailure);
     }
-    loop.execute(task);
+    // One loop task serves every queued request. With a task each, a backlog delays the timeouts.
+    if (queuedTasks.isEmpty()) {
+      loop.execute(() -> takeQueuedTasks().forEach(Runnable::run));
+    }
+    queuedTasks.add(task);
+  }
+
+  private synchronized List<Runnable> takeQueuedTasks() {
+    List<Runnable> tasks = queuedTasks;
+    queuedTasks = new ArrayList<>();
+    return tasks;
   }
 
   /** Returns whether the connection was open. */

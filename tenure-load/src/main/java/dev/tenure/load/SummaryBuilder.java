@@ -110,7 +110,8 @@ final class SummaryBuilder {
     lastScheduledUs = Math.max(lastScheduledUs, scheduledUs);
     lastCompletedUs = Math.max(lastCompletedUs, recording.getCompletedUs(index));
     if (recording.getResolvedKind(index) != OutcomeKind.COMMITTED) {
-      reasonCounts.merge(recording.getReason(index).split(":", 2)[0], 1L, Long::sum);
+      reasonCounts.merge(
+          recording.getReason(index).split(":", 2)[0].split(",", 2)[0], 1L, Long::sum);
     }
   }
 

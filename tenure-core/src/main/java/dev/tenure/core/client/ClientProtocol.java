@@ -89,6 +89,13 @@ public final class ClientProtocol {
   }
 
   public void submit(Submission submission, Consumer<Completion> callback) {
+    submit(submission, scheduler.getNowNs(), callback);
+  }
+
+  /**
+   * Submits an event whose timeouts run from {@code submittedNs}, when it was queued for the loop.
+   */
+  public void submit(Submission submission, long submittedNs, Consumer<Completion> callback) {
     long nowNs = scheduler.getNowNs();
     int payloadSize = submission.payload().length;
     Consumer<Completion> countedCallback = countUntilCompletion(payloadSize, callback);
@@ -97,7 +104,7 @@ public final class ClientProtocol {
       int shard = homeShards.getHomeShard(submission.routingContext());
       addRequest(
           shard,
-          PendingRequest.createEvent(submission, nowNs, countedCallback),
+          PendingRequest.createEvent(submission, submittedNs, countedCallback),
           payloadSize,
           nowNs);
     } else {
@@ -105,7 +112,7 @@ public final class ClientProtocol {
       int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
       addRequest(
           shard,
-          PendingRequest.createKeyedEvent(submission, shard, keyHash, nowNs, countedCallback),
+          PendingRequest.createKeyedEvent(submission, shard, keyHash, submittedNs, countedCallback),
           payloadSize,
           nowNs);
     }

@@ -32,7 +32,6 @@ final class PendingRequest {
 
   static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(500);
 
-  private static final long MAX_BACKOFF_NS = SECONDS.toNanos(2);
   private static final int MAX_COPY_COUNT = Long.SIZE;
 
   private final Request.Kind initialKind;
@@ -135,8 +134,15 @@ final class PendingRequest {
     backoffNs = 0;
   }
 
+  /**
+   * Restarts the current backoff, because the leader is slow and is still answering earlier copies.
+   */
+  void postponeResend(long nowNs) {
+    resendNs = nowNs + backoffNs;
+  }
+
   void increaseBackoff() {
-    backoffNs = Math.clamp(backoffNs * 2, MIN_BACKOFF_NS, MAX_BACKOFF_NS);
+    backoffNs = Math.max(backoffNs * 2, MIN_BACKOFF_NS);
   }
 
   @Nullable ContextKey getRoutingContext() {

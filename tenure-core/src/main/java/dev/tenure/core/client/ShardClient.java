@@ -82,9 +82,9 @@ final class ShardClient {
       case READY -> sendDueRequests(nowNs);
       case NOT_LEADER -> handleNotLeader(reply, nowNs);
       case EXPIRED -> handleExpired(reply);
-      case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED);
-      case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED);
-      case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED);
+      case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED, nowNs);
+      case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
+      case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED, nowNs);
     }
   }
 
@@ -160,7 +160,7 @@ final class ShardClient {
     }
   }
 
-  private void handleOutcome(Reply reply, Completion.Status status) {
+  private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
     RequestKey key = new RequestKey(reply.id());
     PendingRequest request = sent.get(key);
     if (request == null) {
@@ -171,6 +171,7 @@ final class ShardClient {
       if (request.hasLiveCopy()) {
         // Nothing durable stops the other copy from committing after this answer.
         counters.increment("client.unlogged_outcomes_ignored");
+        request.postponeResend(nowNs);
         return;
       }
     }

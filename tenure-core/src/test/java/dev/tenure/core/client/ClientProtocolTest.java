@@ -92,7 +92,29 @@ class ClientProtocolTest {
     cluster.advanceMs(9_000);
     assertThat(cluster.sent)
         .extracting(copy -> copy.request().timeoutMs())
-        .containsExactly(8_000, 7_500, 6_500, 4_500, 2_500, 500);
+        .containsExactly(8_000, 7_500, 6_500, 4_500, 500);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void slowRefusalsOfEveryCopyEndAsARefusal() {
+    submitEvent();
+    cluster.advanceMs(3_000);
+    cluster.replyUnlogged(0, Reply.Status.REFUSED);
+    cluster.advanceMs(500);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    cluster.advanceMs(1_000);
+    cluster.replyUnlogged(2, Reply.Status.REFUSED);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void timeInTheLoopsQueueCountsAgainstTheDeadline() {
+    long submittedNs = cluster.getNowNs();
+    cluster.advanceMs(3_000);
+    client.submit(new Submission(CONTEXT, new byte[0], false, null), submittedNs, completions::add);
+    cluster.advanceMs(6_500);
+    assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(5_000);
     assertStatuses(UNKNOWN);
   }
 
