@@ -1,5 +1,7 @@
 package dev.tenure.testkit;
 
+import dev.tenure.core.deployment.DeploymentService;
+import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
@@ -8,6 +10,7 @@ import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedProcess;
@@ -137,7 +140,11 @@ public final class SimulatedNode {
     Environment environment =
         new Environment(
             process, endpoint, process, cluster.getSimulation().splitRandom(), counters);
-    node = new Node(environment, disk.attachProcess(process), config, cluster.createRunner());
+    EventRunner runner = cluster.createRunner();
+    node = new Node(environment, disk.attachProcess(process), config, runner);
+    if (runner instanceof VersionedRunner versionedRunner) {
+      DeploymentService.start(environment, node, versionedRunner);
+    }
     process.execute(node::start);
   }
 }

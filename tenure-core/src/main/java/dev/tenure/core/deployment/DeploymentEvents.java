@@ -25,8 +25,8 @@ import java.util.function.Function;
  *   <li><em>Install</em> gives a shard of a new cluster its first version. The primary shard takes
  *       its leader's initial application, and every other shard copies the primary's.
  *   <li><em>Stage</em> stores a bundle on one shard, and loads it on that shard's leader.
- *   <li><em>Switch</em> makes the staged bundle current on all shards. It carries no code, so it
- *       holds the version units for only two replication rounds.
+ *   <li><em>Switch</em> makes the staged bundle current on all shards. Its prepares carry no code,
+ *       so it holds the version units for only two replication rounds.
  * </ul>
  */
 final class DeploymentEvents {

@@ -1,0 +1,121 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.client.TenureClient;
+import dev.tenure.system.deployment.first.Journal;
+import dev.tenure.system.deployment.incompatible.Scrapbook;
+import dev.tenure.system.deployment.second.Logbook;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deploys through {@code bin/tenure} to real node processes. */
+class DeploymentIT {
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    awaitExit(startTenure("cluster", "stop", "--data", directory.resolve("cluster")), true);
+  }
+
+  @Test
+  void deploymentUnderLoadSurvivesARestartWithTheOldJar() throws Exception {
+    startCluster(Journal.class, true);
+    JournalHistory history;
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      history = new JournalHistory(client, new SplittableRandom(1));
+      assertThat(history.sendEvent(client).join().getOrThrow()).isEqualTo(1);
+      Process deployment = startDeployment(Logbook.class);
+      while (!deployment.waitFor(2, TimeUnit.MILLISECONDS)) {
+        IntStream.range(0, 2)
+            .mapToObj(_ -> history.sendEvent(client))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+      assertThat(awaitExit(deployment, true)).contains("runs application version 2");
+      assertThat(awaitExit(startDeployment(Scrapbook.class), false))
+          .contains("the cluster keeps its version", "Scrapbook.sheets changed from List<");
+    }
+    stopCluster();
+    startCluster(Journal.class, true);
+    checkVersion(history, 2);
+  }
+
+  @Test
+  void restartWithAnotherJarDeploysItOnlyIfItIsCompatible() throws Exception {
+    startCluster(Journal.class, true);
+    JournalHistory history;
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      history = new JournalHistory(client, new SplittableRandom(1));
+    }
+    stopCluster();
+    assertThat(startCluster(Scrapbook.class, false))
+        .contains("Scrapbook.sheets changed from List<", "Sheet was removed");
+    checkVersion(history, 1);
+    assertThat(startCluster(Logbook.class, true)).contains("runs application version 2");
+    checkVersion(history, 2);
+  }
+
+  private void checkVersion(JournalHistory history, int expectedVersion) throws Exception {
+    try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
+      assertThat(history.sendEvent(client).join().getOrThrow()).isEqualTo(expectedVersion);
+      history.checkHistory(client, CompletableFuture::join);
+    }
+  }
+
+  private String startCluster(Class<?> application, boolean expectsSuccess) throws Exception {
+    return awaitExit(
+        startTenure(
+            "cluster",
+            "start",
+            "--nodes",
+            3,
+            "--placement",
+            "scatter",
+            "--data",
+            directory.resolve("cluster"),
+            "--app",
+            ApplicationJars.writeJar(application, directory)),
+        expectsSuccess);
+  }
+
+  private Process startDeployment(Class<?> application) throws IOException {
+    return startTenure(
+        "deploy",
+        "--cluster",
+        getDescriptorFile(),
+        "--app",
+        ApplicationJars.writeJar(application, directory));
+  }
+
+  private Path getDescriptorFile() {
+    return directory.resolve("cluster/cluster.json");
+  }
+
+  private static Process startTenure(Object... arguments) throws IOException {
+    Path launcher = Path.of(System.getProperty("tenure.home"), "bin", "tenure");
+    return new ProcessBuilder(
+            Stream.concat(Stream.of(launcher), Arrays.stream(arguments))
+                .map(Object::toString)
+                .toList())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  /** Returns the output of {@code process}. */
+  private static String awaitExit(Process process, boolean expectsSuccess) throws Exception {
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor() == 0).as(output).isEqualTo(expectsSuccess);
+    return output;
+  }
+}

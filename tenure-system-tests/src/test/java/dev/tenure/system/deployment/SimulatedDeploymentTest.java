@@ -1,0 +1,173 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.deployment.ApplicationVersion;
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Deployer;
+import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.system.deployment.first.Journal;
+import dev.tenure.system.deployment.second.Logbook;
+import dev.tenure.testkit.Fault;
+import dev.tenure.testkit.FaultInjector;
+import dev.tenure.testkit.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("FutureReturnValueIgnored") // JournalHistory keeps every outcome.
+class SimulatedDeploymentTest {
+  private static final int SEED_COUNT = Integer.getInteger("deployment.seeds", 60);
+  private static final CodeBundle FIRST =
+      CodeBundle.of(ApplicationJars.readClassFiles(Journal.class));
+  private static final CodeBundle SECOND =
+      CodeBundle.of(ApplicationJars.readClassFiles(Logbook.class));
+
+  /** Shared by all simulated nodes, so that a restart does not rewrite the classes again. */
+  private static final Map<Set<String>, ApplicationCode> LOADED_CODE = new ConcurrentHashMap<>();
+
+  @Test
+  void versionChangesAtomicallyUnderLoadAndFaults() {
+    LongStream.rangeClosed(1, SEED_COUNT)
+        .forEach(seed -> {
+          try {
+            runSeed(seed);
+          } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("seed " + seed + " failed", e);
+          }
+        });
+  }
+
+  @Test
+  void foundersWithDifferentJarsAgreeOnOneVersion() {
+    Iterator<CodeBundle> bundles = List.of(FIRST, SECOND, SECOND).iterator();
+    List<VersionedRunner> runners = new ArrayList<>();
+    SimulatedCluster.builder(
+            () -> {
+              runners.add(createRunner(bundles.next()));
+              return runners.getLast();
+            })
+        .start();
+    assertThat(
+            runners.stream().map(runner -> runner.getApplication().bundle().getDigest()).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void clientCannotRunADeploymentEvent() {
+    SimulatedCluster cluster = SimulatedCluster.builder(() -> createRunner(FIRST)).start();
+    CompletableFuture<Completion> completion = new CompletableFuture<>();
+    Deployer.CommandSender clientSender =
+        (_, _, arguments) -> {
+          ByteWriter writer = new ByteWriter();
+          arguments.writeTo(writer);
+          byte[] payload =
+              new ByteReader(writer.getBuffer(), Integer.BYTES, writer.getSize() - Integer.BYTES)
+                  .readBytes();
+          cluster
+              .getClients()
+              .getFirst()
+              .submit(
+                  new Submission(SystemContexts.APPLICATION, payload, false, null),
+                  completion::complete);
+          return new CompletableFuture<>();
+        };
+    new Deployer(clientSender, cluster.getShardCount()).deployBundle(SECOND, List.of());
+    assertThat(cluster.await(completion).status()).isEqualTo(Completion.Status.REJECTED);
+  }
+
+  private static void runSeed(long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(() -> createRunner(FIRST))
+            .setSeed(seed)
+            .setNodeCount(5)
+            .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
+            .start();
+    RandomGenerator random = new SplittableRandom(seed);
+    JournalHistory history = new JournalHistory(cluster.getClient(), random);
+    FaultInjector faults = new FaultInjector(cluster, Duration.ofSeconds(3));
+    List<Fault> allowedFaults = listRecoverableFaults(seed);
+    Runnable sendEvents =
+        () -> {
+          for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
+            history.sendEvent(
+                random.nextInt(8) == 0
+                    ? cluster.getClient().withExclusiveAdmission()
+                    : cluster.getClient());
+            cluster.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
+          }
+        };
+    sendEvents.run();
+    CompletableFuture<ApplicationVersion> deployment = startDeployment(cluster, history);
+    for (int round = 0; round < 6; round++) {
+      sendEvents.run();
+      if (random.nextInt(3) == 0) {
+        faults.injectFault(allowedFaults.get(random.nextInt(allowedFaults.size())));
+        cluster.runFor(Duration.ofMillis(random.nextInt(600)));
+      }
+    }
+    faults.healFaults();
+    cluster.runUntil(deployment::isDone, "the deployment has ended");
+    cluster.runUntilSettled();
+    assertThat(cluster.await(startDeployment(cluster, history)))
+        .isEqualTo(new ApplicationVersion(2, SECOND.getDigest()));
+    sendEvents.run();
+    history.checkHistory(cluster.getClient(), cluster::await);
+    cluster.checkInvariants();
+  }
+
+  private static CompletableFuture<ApplicationVersion> startDeployment(
+      SimulatedCluster cluster, JournalHistory history) {
+    Deployer deployer =
+        new Deployer(
+            (shard, command, arguments) -> {
+              CompletableFuture<AdminResult> result = new CompletableFuture<>();
+              cluster
+                  .getClients()
+                  .getFirst()
+                  .sendAdminCommand(shard, command, arguments, result::complete);
+              return result;
+            },
+            cluster.getShardCount());
+    CompletableFuture<ApplicationVersion> deployment = deployer.deployBundle(SECOND, List.of());
+    deployment.thenAccept(version -> history.recordVersion(version.number()));
+    return deployment;
+  }
+
+  /**
+   * A shard that loses one node for good and another node's data refuses by design, so a seed has
+   * only one of the two.
+   */
+  private static List<Fault> listRecoverableFaults(long seed) {
+    return Arrays.stream(Fault.values())
+        .filter(fault -> seed % 2 == 0 ? fault != Fault.NODE_LOSS : !fault.needsAllReplicas())
+        .toList();
+  }
+
+  private static VersionedRunner createRunner(CodeBundle bundle) {
+    return new VersionedRunner(
+        bundle,
+        classFiles ->
+            LOADED_CODE.computeIfAbsent(
+                classFiles.keySet(), _ -> ApplicationLoader.loadClassFiles(classFiles)));
+  }
+}
