@@ -146,12 +146,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts stopped nodes without waiting, for when they may be unable to serve yet. */
   public void launchNodes(List<LocalNode> stoppedNodes) throws IOException {
+    JvmSizing sizing = JvmSizing.chooseForThisMachine(nodes.size());
     try {
       for (LocalNode node : stoppedNodes) {
         if (node.isRunning()) {
           throw new IllegalStateException(node + " is already running");
         }
-        node.launchProcess(settings, createClusterArguments(node));
+        node.launchProcess(settings, sizing, createClusterArguments(node));
       }
     } finally {
       saveConfiguration();

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -121,7 +122,8 @@ public final class LocalNode {
   }
 
   /** Runs {@code tenure node} with this node's own arguments and {@code clusterArguments}. */
-  void launchProcess(LaunchSettings settings, List<String> clusterArguments) throws IOException {
+  void launchProcess(LaunchSettings settings, JvmSizing sizing, List<String> clusterArguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
     if (settings.isDetached()) {
       command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
@@ -139,11 +141,7 @@ public final class LocalNode {
             .directory(clusterDirectory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile));
-    String jvmOptions = String.join(" ", settings.jvmOptions());
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder
-        .environment()
-        .merge("TENURE_JAVA_OPTIONS", jvmOptions, (inherited, own) -> inherited + " " + own);
+    setJvmEnvironment(builder.environment(), sizing, settings.jvmOptions());
     logStartOffset = logFile.length();
     Process process = builder.start();
     child = process;
@@ -194,6 +192,22 @@ public final class LocalNode {
     if (!isRunning() || kill.start().onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG" + signal + " to " + this + ": it is not running");
     }
+  }
+
+  /** Later options override earlier ones: the sizing, the inherited environment, the settings. */
+  private static void setJvmEnvironment(
+      Map<String, String> environment, JvmSizing sizing, List<String> jvmOptions) {
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    environment.putIfAbsent("TENURE_JVM_PROFILE", sizing.profile());
+    String inheritedOptions = environment.getOrDefault("TENURE_JAVA_OPTIONS", "");
+    environment.put(
+        "TENURE_JAVA_OPTIONS",
+        "-Xmx"
+            + sizing.maxHeapMib()
+            + "m "
+            + inheritedOptions
+            + " "
+            + String.join(" ", jvmOptions));
   }
 
   private static Path getLauncher() {
