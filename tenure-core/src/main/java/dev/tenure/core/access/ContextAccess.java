@@ -61,7 +61,8 @@ final class ContextAccess {
     }
     request.isStalled = false;
     request.blocker = request.isRetained ? null : findBlockingWaiter(request);
-    request.contendedKey = request.blocker == null ? null : request.blocker.contendedKey;
+    byte[] inheritedKey = request.blocker == null ? null : request.blocker.contendedKey;
+    request.contendedKey = inheritedKey != null && request.claims.findClaim(inheritedKey) != null ? inheritedKey : null;
     if (request.blocker != null) {
       return Verdict.WAIT;
     }

@@ -1,5 +1,7 @@
 package dev.tenure.core.access;
 
+import java.util.Arrays;
+
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
@@ -66,25 +68,27 @@ final class ContextRequest {
     return other.ticket == 0 || ticket < other.ticket;
   }
 
-  /** Returns whether granting this request could make {@code other} wait longer. */
-  boolean conflictsWith(ContextRequest other) {
-    return hasWriteNeededBy(other) || other.hasWriteNeededBy(this);
+  /** Returns whether granting {@code later} could make this waiter wait longer. */
+  boolean conflictsWith(ContextRequest later) {
+    return hasWriteNeededBy(later, contendedKey) || later.hasWriteNeededBy(this, contendedKey);
   }
 
-  private boolean hasWriteNeededBy(ContextRequest other) {
+  /** Two escrow claims conflict only on {@code tightKey}, a counter that is near a guard's bound. */
+  private boolean hasWriteNeededBy(ContextRequest other, byte @Nullable [] tightKey) {
     List<Claim> otherClaims = other.claims.claims();
     int otherIndex = 0;
     byte[] rangeEnd = UnitKeys.MIN;
     for (Claim claim : claims.claims()) {
-      if (demand.getMode(claim) == AccessMode.SHARED) {
+      AccessMode mode = demand.getMode(claim);
+ if (mode == AccessMode.SHARED) {
         continue;
       }
       for (; otherIndex < otherClaims.size(); otherIndex++) {
         Claim otherClaim = otherClaims.get(otherIndex);
         int order = UnitKeys.compare(otherClaim.key(), claim.key());
         if (order == 0) {
-          return true;
-        } else if (order > 0) {
+ boolean areBothEscrow = mode == AccessMode.ESCROW && other.demand.getMode(otherClaim) == mode;
+ if (!areBothEscrow || Arrays.equals(claim.key(), tightKey)) { return true; } } else if (order > 0) {
           break;
         } else if (otherClaim.guard() instanceof Guard.Range range
             && UnitKeys.compare(range.end(), rangeEnd) > 0) {
