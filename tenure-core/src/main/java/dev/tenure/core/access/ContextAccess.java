@@ -62,7 +62,10 @@ final class ContextAccess {
     request.isStalled = false;
     request.blocker = request.isRetained ? null : findBlockingWaiter(request);
     byte[] inheritedKey = request.blocker == null ? null : request.blocker.contendedKey;
-    request.contendedKey = inheritedKey != null && request.claims.findClaim(inheritedKey) != null ? inheritedKey : null;
+    request.contendedKey =
+        inheritedKey != null && request.claims.findClaim(inheritedKey) != null
+            ? inheritedKey
+            : null;
     if (request.blocker != null) {
       return Verdict.WAIT;
     }

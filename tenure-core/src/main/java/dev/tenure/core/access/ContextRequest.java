@@ -1,13 +1,12 @@
 package dev.tenure.core.access;
 
-import java.util.Arrays;
-
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,22 +72,28 @@ final class ContextRequest {
     return hasWriteNeededBy(later, contendedKey) || later.hasWriteNeededBy(this, contendedKey);
   }
 
-  /** Two escrow claims conflict only on {@code tightKey}, a counter that is near a guard's bound. */
+  /**
+   * Two escrow claims conflict only on {@code tightKey}, a counter that is near a guard's bound.
+   */
   private boolean hasWriteNeededBy(ContextRequest other, byte @Nullable [] tightKey) {
     List<Claim> otherClaims = other.claims.claims();
     int otherIndex = 0;
     byte[] rangeEnd = UnitKeys.MIN;
     for (Claim claim : claims.claims()) {
       AccessMode mode = demand.getMode(claim);
- if (mode == AccessMode.SHARED) {
+      if (mode == AccessMode.SHARED) {
         continue;
       }
       for (; otherIndex < otherClaims.size(); otherIndex++) {
         Claim otherClaim = otherClaims.get(otherIndex);
         int order = UnitKeys.compare(otherClaim.key(), claim.key());
         if (order == 0) {
- boolean areBothEscrow = mode == AccessMode.ESCROW && other.demand.getMode(otherClaim) == mode;
- if (!areBothEscrow || Arrays.equals(claim.key(), tightKey)) { return true; } } else if (order > 0) {
+          boolean areBothEscrow =
+              mode == AccessMode.ESCROW && other.demand.getMode(otherClaim) == mode;
+          if (!areBothEscrow || Arrays.equals(claim.key(), tightKey)) {
+            return true;
+          }
+        } else if (order > 0) {
           break;
         } else if (otherClaim.guard() instanceof Guard.Range range
             && UnitKeys.compare(range.end(), rangeEnd) > 0) {

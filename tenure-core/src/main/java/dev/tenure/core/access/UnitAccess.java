@@ -63,6 +63,9 @@ final class UnitAccess {
     } else {
       hold.next.previous = hold.previous;
     }
+    // A dead hold in the old generation would otherwise keep every later one alive.
+    hold.previous = null;
+    hold.next = null;
     if (mode == AccessMode.ESCROW) {
       pendingDecrease -= getDecrease(hold.claim);
       pendingIncrease -= getIncrease(hold.claim);

@@ -3,6 +3,7 @@ package dev.tenure.core.admission;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -45,6 +46,8 @@ final class OutcomeTable {
   /** Always committed, so that no client learns an epoch that a later leader lacks. */
   private long epoch;
 
+  private Scheduler.@Nullable Cancellable epochTimer;
+
   OutcomeTable(LeaderTerm leader) {
     this.leader = leader;
     this.epoch = 1 + CounterCodec.decode(readUnit(EPOCH_KEY));
@@ -53,6 +56,13 @@ final class OutcomeTable {
 
   static byte[] createKey(RequestId id) {
     return createKey(id, id.sequence());
+  }
+
+  /** Cancels the timer, which would keep the whole ended term reachable for an epoch. */
+  void close() {
+    if (epochTimer != null) {
+      epochTimer.cancel();
+    }
   }
 
   long getEpoch() {
@@ -128,18 +138,19 @@ final class OutcomeTable {
   }
 
   private void scheduleEpoch() {
-    leader.scheduleTask(
-        leader.getOptions().outcomeEpochNs(),
-        () -> {
-          writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
-          leader
-              .getLog()
-              .runAfterCommit(() -> {
-                epoch++;
-                scheduleEpoch();
-                sweepExpired(SESSIONS);
-              });
-        });
+    epochTimer =
+        leader.scheduleTask(
+            leader.getOptions().outcomeEpochNs(),
+            () -> {
+              writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
+              leader
+                  .getLog()
+                  .runAfterCommit(() -> {
+                    epoch++;
+                    scheduleEpoch();
+                    sweepExpired(SESSIONS);
+                  });
+            });
   }
 
   private void sweepExpired(byte[] from) {

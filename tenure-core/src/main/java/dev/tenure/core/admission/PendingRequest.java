@@ -7,6 +7,7 @@ import dev.tenure.core.request.RequestId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A request that its shard has admitted and not yet answered. Later copies join it. */
 final class PendingRequest {
@@ -26,8 +27,8 @@ final class PendingRequest {
   /** Whether another copy may be alive, so that the outcome is final only once it is logged. */
   boolean needsLoggedOutcome;
 
-  /** Whether it counts toward the shard's load. */
-  boolean isCounted;
+  /** Set once its event has started. */
+  AdmissionQueue.@Nullable Ticket ticket;
 
   /** Whether another shard has ever been asked to coordinate it, and so may claim its outcome. */
   boolean wasHandedDown;

@@ -49,7 +49,7 @@ public final class RequestAdmission {
   private final Coordinator coordinator;
   private final EventCoordinator events;
   private final OutcomeTable outcomes;
-  private final LoadLimiter limiter;
+  private final AdmissionQueue queue;
   private final Map<ByteBuffer, PendingRequest> pendingRequests = new HashMap<>();
   private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
   private final List<Counters.Counter> replyCounters = new ArrayList<>();
@@ -59,7 +59,7 @@ public final class RequestAdmission {
     this.coordinator = coordinator;
     this.events = events;
     this.outcomes = new OutcomeTable(leader);
-    this.limiter = new LoadLimiter(leader, events);
+    this.queue = new AdmissionQueue(leader);
     for (Reply.Status status : Reply.Status.values()) {
       replyCounters.add(
           leader
@@ -100,21 +100,15 @@ public final class RequestAdmission {
                 fromShard,
                 new HandBack(message.outcomeKey(), outcome.encode()),
                 Urgency.IMMEDIATE);
-    if (!limiter.tryAdmit(message.payload())) {
-      handBack.accept(limiter.createRefusal());
-      return;
-    }
+
     ContextClaims outcomeClaim = Plan.createOutcomeClaim(fromShard, message.outcomeKey());
     long deadlineNs = PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs());
-    events.startEvent(
+    EventSpec spec =
         new EventSpec(
-            EventInput.Origin.CLIENT, message.payload(), outcomeClaim, deadlineNs, false, false),
-        end -> {
-          limiter.releaseEvent(message.payload());
-          if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
-            handBack.accept(completed.outcome());
-          }
-        });
+            EventInput.Origin.CLIENT, message.payload(), outcomeClaim, deadlineNs, false, false);
+    if (!queue.tryAdmit(message.payload(), ticket -> startHandedEvent(spec, ticket, handBack))) {
+      handBack.accept(queue.getRefusal());
+    }
   }
 
   public void handleHandBack(HandBack message) {
@@ -153,7 +147,7 @@ public final class RequestAdmission {
     }
   }
 
-  /** Takes back overdue handed-down requests, and returns whether any are still handed down. */
+  /** Takes back overdue handed-down requests, and returns whether any is handed down or queued. */
   public boolean checkTimeouts(long nowNs) {
     for (PendingRequest pending : new ArrayList<>(handedDown)) {
       leader.getLinks().checkSilence(pending.handedToShard, pending.handedDownNs, nowNs);
@@ -167,7 +161,36 @@ public final class RequestAdmission {
         takeBack(pending);
       }
     }
-    return !handedDown.isEmpty();
+    return !handedDown.isEmpty() || queue.hasQueuedEvents();
+  }
+
+  public void startQueuedEvents() {
+    queue.startQueuedEvents();
+  }
+
+  public void close() {
+    outcomes.close();
+  }
+
+  private void startHandedEvent(
+      EventSpec spec, AdmissionQueue.Ticket ticket, Consumer<EventOutcome> handBack) {
+    events.startEvent(
+        spec,
+        end -> {
+          ticket.releaseTicket();
+          if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
+            handBack.accept(completed.outcome());
+          }
+        });
+  }
+
+  private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {
+    if (pending.isAnswered) {
+      ticket.releaseTicket();
+    } else {
+      pending.ticket = ticket;
+      startEvent(pending, true);
+    }
   }
 
   private void admitRequest(PendingRequest pending) {
@@ -186,11 +209,8 @@ public final class RequestAdmission {
                   + " bytes; the limit is "
                   + Request.MAX_PAYLOAD_BYTES),
           -1);
-    } else if (limiter.tryAdmit(request.payload())) {
-      pending.isCounted = true;
-      startEvent(pending, true);
-    } else {
-      settleRequest(pending, limiter.createRefusal(), -1);
+    } else if (!queue.tryAdmit(request.payload(), ticket -> startRequest(pending, ticket))) {
+      settleRequest(pending, queue.getRefusal(), -1);
     }
   }
 
@@ -308,8 +328,8 @@ public final class RequestAdmission {
     if (pending.wasHandedDown) {
       handedDown.remove(pending);
     }
-    if (pending.isCounted) {
-      limiter.releaseEvent(pending.request.payload());
+    if (pending.ticket != null) {
+      pending.ticket.releaseTicket();
     }
   }
 

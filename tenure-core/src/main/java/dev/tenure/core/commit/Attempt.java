@@ -312,10 +312,8 @@ public final class Attempt {
     }
   }
 
-  /**
-   * Resends and refuses as time requires, and returns whether the attempt waits for a silent shard.
-   */
-  boolean checkTimeouts(long nowNs) {
+  /** Resends and refuses as time requires. */
+  void checkTimeouts(long nowNs) {
     RemotePart silent = findSilentPart(nowNs);
     boolean isExpired = nowNs - deadlineNs >= 0;
     if (silent != null
@@ -341,7 +339,6 @@ public final class Attempt {
         part.resendIfDue(nowNs);
       }
     }
-    return silent != null;
   }
 
   void failAttempt(Failure failure, String reason) {

@@ -18,7 +18,6 @@ public final class Coordinator {
   private final LeaderTerm leader;
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private long lastAttemptNumber;
-  private int blockedCount;
 
   public Coordinator(LeaderTerm leader) {
     this.leader = leader;
@@ -36,11 +35,6 @@ public final class Coordinator {
 
   public int getAttemptCount() {
     return attempts.size();
-  }
-
-  /** Returns how many attempts waited for a silent shard at the last tick. */
-  public int getBlockedCount() {
-    return blockedCount;
   }
 
   public void handleAnswer(int shard, Answer answer) {
@@ -78,9 +72,9 @@ public final class Coordinator {
 
   /** Resends and refuses as time requires, and returns whether anything is still pending. */
   public boolean checkTimeouts(long nowNs) {
-    blockedCount = 0;
+
     for (Attempt attempt : new ArrayList<>(attempts.values())) {
-      blockedCount += attempt.checkTimeouts(nowNs) ? 1 : 0;
+      attempt.checkTimeouts(nowNs);
     }
     return decisions.checkTimeouts(nowNs) || !attempts.isEmpty();
   }

@@ -35,7 +35,8 @@ final class DecisionLog {
     }
   }
 
-  private static final class Decision {
+  private final class Decision {
+    final long createdNs = leader.getNowNs();
     final AttemptId attempt;
     final List<Notice> unapplied;
 
@@ -135,7 +136,12 @@ final class DecisionLog {
   boolean checkTimeouts(long nowNs) {
     if (nowNs - lastCheckNs > ShardLinks.SILENCE_TIMEOUT_NS) {
       for (Decision decision : decisions.values()) {
-        if (decision.retryTimer != null && decision.retryTimer.pollDue(nowNs)) {
+        if (nowNs - decision.createdNs < APPLY_DELAY_NS + RetryTimer.INITIAL_INTERVAL_NS) {
+          break;
+        }
+        if (decision.retryTimer != null
+            && decision.retryTimer.pollDue(
+                leader.getLinks(), decision.unapplied.getFirst().shard(), nowNs)) {
           for (Notice notice : decision.unapplied) {
             leader.getLinks().checkSilence(notice.shard(), lastCheckNs, nowNs);
             sendCommit(decision, notice, Urgency.SOON);

@@ -52,7 +52,6 @@ public final class Fetcher {
   private final Map<Long, PendingFetch> fetches = new LinkedHashMap<>();
   private final Counters.Counter fetchCounter;
   private long lastFetchId;
-  private int blockedCount;
 
   public Fetcher(LeaderTerm leader, UnitCache cache) {
     this.leader = leader;
@@ -65,17 +64,13 @@ public final class Fetcher {
     sendFetches(new Round(listener), reads, true);
   }
 
-  /** Returns how many fetches waited for a silent shard at the last tick. */
-  public int getBlockedCount() {
-    return blockedCount;
-  }
-
   public void handleFetched(int shard, Fetched fetched) {
     PendingFetch pending = fetches.get(fetched.fetchId());
     if (pending == null || pending.shard() != shard) {
       return;
     }
     fetches.remove(fetched.fetchId());
+    pending.retryTimer().recordAnswer(leader.getLinks(), shard);
     cache.evictExcess();
     Map<Integer, List<RangeRead>> forwarded = new TreeMap<>();
     for (Slice slice : fetched.slices()) {
@@ -107,14 +102,14 @@ public final class Fetcher {
 
   /** Resends and fails fetches as time requires, and returns whether any are still pending. */
   public boolean checkTimeouts(long nowNs) {
-    blockedCount = 0;
+
     fetches.values().removeIf(pending -> pending.round().listener.isFinished());
     for (PendingFetch pending : new ArrayList<>(fetches.values())) {
-      if (pending.retryTimer().pollDue(nowNs)) {
+      if (pending.retryTimer().pollDue(leader.getLinks(), pending.shard(), nowNs)) {
         leader.sendMessage(pending.shard(), pending.fetch(), Urgency.IMMEDIATE);
       }
       if (leader.getLinks().checkSilence(pending.shard(), pending.sentNs(), nowNs)) {
-        blockedCount++;
+
         if (leader.getLinks().isUnreachable(pending.shard(), pending.sentNs(), nowNs)) {
           pending.round().listener.onFetchFailed(ShardLinks.describeUnreachable(pending.shard()));
         }

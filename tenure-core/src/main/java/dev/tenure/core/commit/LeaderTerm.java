@@ -109,15 +109,12 @@ public final class LeaderTerm {
 
   /** Runs {@code task} after {@code delayNs}, unless the term has ended by then. */
   public Scheduler.Cancellable scheduleTask(long delayNs, Runnable task) {
-    return environment
-        .scheduler()
-        .schedule(
-            delayNs,
-            () -> {
-              if (!isEnded) {
-                task.run();
-              }
-            });
+    return environment.scheduler().schedule(delayNs, limitToTerm(task));
+  }
+
+  /** Runs {@code task} at the end of this loop iteration, unless the term has ended by then. */
+  public void runBeforeFlush(Runnable task) {
+    environment.scheduler().runBeforeFlush(limitToTerm(task));
   }
 
   /** Starts ticking, which continues while timeouts are pending. An idle shard has no tick. */
@@ -137,6 +134,14 @@ public final class LeaderTerm {
 
   public void endTerm() {
     isEnded = true;
+  }
+
+  private Runnable limitToTerm(Runnable task) {
+    return () -> {
+      if (!isEnded) {
+        task.run();
+      }
+    };
   }
 
   Hooks getHooks() {

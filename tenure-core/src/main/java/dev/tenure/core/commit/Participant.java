@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
  * grows old. That also ends the grants that delayed or duplicated prepares create.
  */
 public final class Participant {
-  /**
-   * A grant is asked about once it is this old, and at once if its coordinator's leader changes.
-   */
-  private static final long INQUIRY_AGE_NS = 300_000_000;
 
   private static final long CONTENDED_INQUIRY_INTERVAL_NS = 25_000_000;
 
@@ -143,11 +139,11 @@ public final class Participant {
   /** Asks about old grants, and returns whether there are any grants. */
   public boolean checkTimeouts(long nowNs) {
     for (Grant grant : grants.values()) {
-      if (nowNs - grant.createdNs < ShardLinks.SILENCE_TIMEOUT_NS) {
+      if (nowNs - grant.createdNs < RetryTimer.INITIAL_INTERVAL_NS) {
         break;
       }
       leader.getLinks().checkSilence(grant.attempt.shard(), grant.createdNs, nowNs);
-      if (nowNs - grant.lastInquiryNs > INQUIRY_AGE_NS) {
+      if (grant.inquiryTimer.pollDue(leader.getLinks(), grant.attempt.shard(), nowNs)) {
         grant.sendInquiry(false);
       }
     }
@@ -203,6 +199,7 @@ public final class Participant {
     final AttemptId attempt;
     final Acquisition acquisition = new Acquisition(leader.getAccessTable(), this);
     final long createdNs = leader.getNowNs();
+    final RetryTimer inquiryTimer = new RetryTimer(createdNs);
     long lastInquiryNs = createdNs;
     Demand demand;
     int sequence;

@@ -13,7 +13,8 @@ import java.util.Set;
  * @param outcomeEpochNs the length of an outcome epoch
  * @param standingReadThreshold how often a shard reads an unchanged remote unit before it asks for
  *     standing access
- * @param maxEventsInFlight the most requests that one shard admits at once
+ * @param maxEventsInFlight the most events that one shard runs at once, however long they have
+ *     waited
  * @param cacheCapacityBytes the size of a node's cache of remote units
  */
 public record ProtocolOptions(
@@ -27,7 +28,7 @@ public record ProtocolOptions(
           Set.of(),
           60_000_000_000L,
           32,
-          4096,
+          2048,
           Math.min(Runtime.getRuntime().maxMemory() / 5, 1L << 30));
 
   /**

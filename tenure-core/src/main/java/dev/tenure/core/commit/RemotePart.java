@@ -80,6 +80,7 @@ final class RemotePart extends Part {
   }
 
   void recordGrant(GrantId granted) {
+    retryTimer.recordAnswer(leader.getLinks(), shard);
     grant = granted;
     state = State.GRANTED;
   }
@@ -103,7 +104,7 @@ final class RemotePart extends Part {
   }
 
   void resendIfDue(long nowNs) {
-    if (retryTimer.pollDue(nowNs)) {
+    if (retryTimer.pollDue(leader.getLinks(), shard, nowNs)) {
       leader.incrementCounter("coordinator.resent_requests");
       resendRequest();
     }

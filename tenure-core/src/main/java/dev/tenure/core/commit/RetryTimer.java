@@ -4,7 +4,7 @@ package dev.tenure.core.commit;
  * Says when to send a message again. A change of leader triggers a resend anyway, so it backs off.
  */
 final class RetryTimer {
-  private static final long INITIAL_INTERVAL_NS = 300_000_000;
+  static final long INITIAL_INTERVAL_NS = 300_000_000;
   static final long MAX_INTERVAL_NS = 1_200_000_000;
 
   private long intervalNs;
@@ -19,13 +19,23 @@ final class RetryTimer {
     dueNs = nowNs + intervalNs;
   }
 
-  /** Returns whether a resend is due, and if so schedules the next. */
-  boolean pollDue(long nowNs) {
-    if (nowNs - dueNs < 0) {
+  /** Returns whether a resend to {@code shard} is due and allowed, and if so schedules the next. */
+  boolean pollDue(ShardLinks links, int shard, long nowNs) {
+    if (nowNs - dueNs < 0 || !links.tryResend(shard, dueNs, nowNs)) {
       return false;
     }
     intervalNs = Math.min(2 * intervalNs, MAX_INTERVAL_NS);
     dueNs = nowNs + intervalNs;
     return true;
+  }
+
+  /**
+   * Reports an answer. One to a message that was resent may answer either copy, so it proves
+   * nothing.
+   */
+  void recordAnswer(ShardLinks links, int shard) {
+    if (intervalNs == INITIAL_INTERVAL_NS) {
+      links.recordAnswer(shard, dueNs - intervalNs);
+    }
   }
 }

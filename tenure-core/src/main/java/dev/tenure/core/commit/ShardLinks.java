@@ -21,7 +21,14 @@ public final class ShardLinks {
 
   private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
 
+  private static final long BLIND_RESEND_INTERVAL_NS = 20_000_000;
+  private static final int MAX_BLIND_RESEND_BURST = 16;
+
   private static final class Link {
+    /** When the latest request that has been answered was sent. */
+    long answeredUpToNs;
+
+    long nextBlindResendNs;
     long lastHeardNs;
     long lastReportNs;
     long silentSinceNs;
@@ -39,6 +46,8 @@ public final class ShardLinks {
     for (int shard = 0; shard < shardCount; shard++) {
       links[shard] = new Link();
       recordContact(shard);
+      links[shard].answeredUpToNs = links[shard].lastHeardNs;
+      links[shard].nextBlindResendNs = links[shard].lastHeardNs;
     }
   }
 
@@ -74,6 +83,29 @@ public final class ShardLinks {
   boolean isUnreachable(int shard, long sinceNs, long nowNs) {
     return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
         && nowNs - sinceNs > MIN_WAIT_NS;
+  }
+
+  void recordAnswer(int shard, long sentNs) {
+    links[shard].answeredUpToNs = Math.max(links[shard].answeredUpToNs, sentNs);
+  }
+
+  /**
+   * Returns whether to resend a request whose answer has been overdue since {@code dueNs}. It is
+   * lost if the shard has answered one that was sent after that. Otherwise the shard may just be
+   * slow, and resending everything would make it slower, so such resends are few.
+   */
+  boolean tryResend(int shard, long dueNs, long nowNs) {
+    Link link = links[shard];
+    if (link.answeredUpToNs >= dueNs) {
+      return true;
+    }
+    if (link.nextBlindResendNs > nowNs) {
+      return false;
+    }
+    link.nextBlindResendNs =
+        Math.max(link.nextBlindResendNs, nowNs - MAX_BLIND_RESEND_BURST * BLIND_RESEND_INTERVAL_NS)
+            + BLIND_RESEND_INTERVAL_NS;
+    return true;
   }
 
   static String describeUnreachable(int shard) {

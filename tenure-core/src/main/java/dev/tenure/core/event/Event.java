@@ -58,7 +58,9 @@ final class Event implements Attempt.Listener {
   }
 
   void start() {
-    if (isExclusive && admission == null) {
+    if (leader.getNowNs() - spec.deadlineNs() >= 0) {
+      refuseEvent("deadline exceeded before the event could start");
+    } else if (isExclusive && admission == null) {
       leader.incrementCounter("event.exclusive_admissions");
       admission =
           new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);

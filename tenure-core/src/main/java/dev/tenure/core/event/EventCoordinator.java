@@ -43,9 +43,4 @@ public final class EventCoordinator {
   public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
     new Event(this, spec, onEnd).start();
   }
-
-  /** Returns how many events wait for a silent shard, and so cause no load. */
-  public int getBlockedCount() {
-    return coordinator.getBlockedCount() + fetcher.getBlockedCount();
-  }
 }

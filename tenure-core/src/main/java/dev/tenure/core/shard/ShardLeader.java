@@ -36,6 +36,8 @@ import java.util.function.Consumer;
 
 /** Wires together the components that lead one shard for one term, and dispatches to them. */
 public final class ShardLeader implements LeaderTerm.Hooks {
+  private static final long TIMEOUT_CHECK_INTERVAL_NS = 40_000_000;
+
   final RequestAdmission admission;
 
   private final LeaderTerm leader;
@@ -45,6 +47,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final EventCoordinator events;
   private final Outbox outbox;
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
+  private long lastTimeoutCheckNs;
 
   ShardLeader(ShardHost host, int shard, long term, ShardLog log) {
     this.leader =
@@ -57,6 +60,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
             leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
     this.admission = new RequestAdmission(leader, coordinator, events);
     this.outbox = new Outbox(leader, events);
+    this.lastTimeoutCheckNs = leader.getNowNs();
   }
 
   public LeaderTerm getLeaderTerm() {
@@ -74,6 +78,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   @Override
   public boolean onTick(long nowNs) {
     leader.getAccessTable().reviewWaiters();
+    admission.startQueuedEvents();
+    if (nowNs - lastTimeoutCheckNs < TIMEOUT_CHECK_INTERVAL_NS) {
+      return true;
+    }
+    lastTimeoutCheckNs = nowNs;
     boolean isPending = participant.checkTimeouts(nowNs);
     isPending |= coordinator.checkTimeouts(nowNs);
     isPending |= fetcher.checkTimeouts(nowNs);
@@ -145,6 +154,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     leader.endTerm();
     coordinator.close();
     participant.close();
+    admission.close();
     // These events are decided, and only the next leader knows whether the decision survives.
     systemCallbacks.forEach(
         callback -> callback.accept(EventOutcome.ofStatus(Reply.Status.EXPIRED)));
