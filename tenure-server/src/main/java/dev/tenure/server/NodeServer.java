@@ -1,13 +1,17 @@
 package dev.tenure.server;
 
 import dev.tenure.client.Connection;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
@@ -65,6 +69,9 @@ public final class NodeServer {
             counters);
     node = loop.callAndWait(() -> new Node(environment, disk, settings.config(), runner));
     loop.execute(() -> DeploymentService.start(environment, node, runner));
+    loop.execute(() ->
+        node.getAdminRegistry()
+            .registerCommand(ContextMoveRequest.PARSE_COMMAND, this::parseContextName));
   }
 
   /** Binds the node's ports and recovers its data. The node becomes ready later. */
@@ -87,6 +94,11 @@ public final class NodeServer {
     loop.execute(() -> node.handOverLeadership(() -> completion.complete(true)));
     completion.completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     LOGGER.info("Node {} is stopping", settings.address());
+  }
+
+  private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {
+    ContextKey context = runner.getApplication().runner().parseContextKey(arguments.readString());
+    callback.accept(AdminResult.ofSuccess(context::writeTo));
   }
 
   private void startHttpEndpoint(Address httpAddress) throws IOException {

@@ -20,6 +20,11 @@ public record ContextMoveRequest(ContextKey context, int destinationShard, int m
    */
   public static final String COMMAND = "move-context";
 
+  /**
+   * The command that takes a string such as {@code Course/CS101} and returns that context's key.
+   */
+  public static final String PARSE_COMMAND = "parse-context";
+
   public ContextMoveRequest {
     if (destinationShard < 0 || maxDescendants < 0) {
       throw new IllegalArgumentException(

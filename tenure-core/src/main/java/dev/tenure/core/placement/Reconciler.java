@@ -135,6 +135,7 @@ final class Reconciler {
               shard,
               getRole(status),
               status.term(),
+              status.lastTerm(),
               status.lastIndex(),
               status.commitIndex(),
               assignment.version(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one replica, as its node reports it to the controller and to operators.
  *
+ * @param lastTerm the term of the log's entry at {@code lastIndex}
  * @param assignmentVersion the version of the shard's {@link Assignment} in the node's map
  * @param isSettled whether the committed Raft membership is exactly that assignment's replicas
  * @param sizeBytes the size of the shard's keys and values
@@ -23,6 +24,7 @@ public record ReplicaReport(
     int shard,
     Role role,
     long term,
+    long lastTerm,
     long lastIndex,
     long commitIndex,
     long assignmentVersion,
@@ -51,6 +53,7 @@ public record ReplicaReport(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readVarLong(),
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
@@ -71,6 +74,7 @@ public record ReplicaReport(
         .writeInt(shard)
         .writeEnum(role)
         .writeVarLong(term)
+        .writeVarLong(lastTerm)
         .writeVarLong(lastIndex)
         .writeVarLong(commitIndex)
         .writeVarLong(assignmentVersion)

@@ -23,6 +23,7 @@ public record GroupStatus(
     List<Address> voters,
     List<Address> learners,
     long membershipIndex,
+    long lastTerm,
     long lastIndex,
     long commitIndex,
     Map<Address, Long> lagByMember) {}

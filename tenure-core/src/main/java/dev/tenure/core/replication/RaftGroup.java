@@ -92,6 +92,7 @@ final class RaftGroup {
         membership.voters(),
         membership.learners(),
         log.getMembershipIndexAt(commitIndex),
+        log.getEntries().getLastPosition().term(),
         log.getLastIndex(),
         commitIndex,
         leader == null ? Map.of() : leader.getLagByMember());

@@ -153,6 +153,7 @@ final class ClusterModel {
             1,
             1,
             1,
+            1,
             assignment.version(),
             isSettled,
             sizesBytes.getOrDefault(shard, 0L),

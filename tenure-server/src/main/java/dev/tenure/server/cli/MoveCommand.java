@@ -12,13 +12,49 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code tenure move}. */
 @Command(
     name = "move",
     description = "Moves a context, a replica or a shard's leadership under load.",
-    subcommands = {MoveCommand.MoveReplica.class, MoveCommand.MoveLeader.class})
+    subcommands = {
+      MoveCommand.MoveContext.class,
+      MoveCommand.MoveReplica.class,
+      MoveCommand.MoveLeader.class
+    })
 final class MoveCommand {
+  @Command(name = "context", description = "Moves a context to another shard.")
+  static final class MoveContext implements Callable<Integer> {
+    @Mixin ClusterOption cluster;
+
+    @Parameters(paramLabel = "CLASS/ID", description = "The context, such as Course/CS101.")
+    String name;
+
+    @Option(
+        names = "--to-shard",
+        required = true,
+        paramLabel = "SHARD",
+        description = "The number of the shard that receives it.")
+    int shard;
+
+    @Option(
+        names = "--descendants",
+        paramLabel = "N",
+        description =
+            "The most contexts beneath it that move too, of those that live with their only owner (default: ${DEFAULT-VALUE}).")
+    int maxDescendants = 1000;
+
+    @Override
+    public Integer call() throws IOException {
+      try (AdminSession session = cluster.openAdminSession()) {
+        int movedCount = new ClusterOperator(session).moveContext(name, shard, maxDescendants);
+        System.out.printf("%s is on shard %d. Contexts moved: %d.%n", name, shard, movedCount);
+        return ExitCode.OK;
+      }
+    }
+  }
+
   @Command(name = "replica", description = "Moves one replica of a shard to another node.")
   static final class MoveReplica implements Callable<Integer> {
     @Mixin ClusterOption cluster;

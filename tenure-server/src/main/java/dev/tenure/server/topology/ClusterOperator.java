@@ -5,11 +5,14 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.ClusterCommands;
+import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.Member;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.AdminSession;
 import java.io.IOException;
 import java.time.Duration;
@@ -88,6 +91,27 @@ public final class ClusterOperator {
     awaitSuccess(
         session.sendToLeader(
             ClusterMap.METADATA_SHARD, MapEditRequest.COMMAND, edit, COMMAND_TIMEOUT));
+  }
+
+  /**
+   * Moves the context called {@code name}, and at most {@code maxDescendants} contexts beneath it,
+   * to {@code shard}. Returns how many contexts moved.
+   */
+  public int moveContext(String name, int shard, int maxDescendants) throws IOException {
+    AdminResult key =
+        awaitSuccess(
+            session.sendToLeader(
+                shard,
+                ContextMoveRequest.PARSE_COMMAND,
+                writer -> writer.writeString(name),
+                COMMAND_TIMEOUT));
+    ContextMoveRequest request =
+        new ContextMoveRequest(
+            ContextKey.readFrom(new ByteReader(key.body())), shard, maxDescendants);
+    return SystemEvents.decodeMovedCount(
+        awaitSuccess(
+                session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT))
+            .body());
   }
 
   /** Carries out {@code plan}, which can lose acknowledged events. */

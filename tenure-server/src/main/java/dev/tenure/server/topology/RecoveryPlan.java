@@ -43,7 +43,7 @@ public record RecoveryPlan(
               .formatted(name, voterCount, hosts.size()));
     }
     Comparator<ReplicaReport> recency =
-        Comparator.comparingLong(ReplicaReport::commitIndex)
+        Comparator.comparingLong(ReplicaReport::lastTerm)
             .thenComparingLong(ReplicaReport::lastIndex);
     ReplicaReport survivor = Collections.max(replicas, recency);
     List<Address> reachableNodes = replicas.stream().map(ReplicaReport::node).toList();

@@ -11,7 +11,6 @@ import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -152,20 +151,6 @@ class TenureCommandIT {
   }
 
   private String runCommand(int expectedExitCode, String arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
-    command.addFirst(Path.of(System.getProperty("tenure.home"), "bin/tenure").toString());
-    Path outputFile = temporaryDirectory.resolve("output.txt");
-    Process process =
-        new ProcessBuilder(command)
-            .directory(workingDirectory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    if (!process.waitFor(3, TimeUnit.MINUTES)) {
-      process.destroyForcibly();
-    }
-    String output = Files.readString(outputFile);
-    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
-    return output;
+    return Launcher.runCommand(workingDirectory, expectedExitCode, arguments);
   }
 }

@@ -72,7 +72,6 @@ final class IncrementLoad {
     assertThat(
             targets.stream().mapToInt(target -> client.call(target, TreeNode::getCount)).toArray())
         .isEqualTo(expectedCounts);
-    cluster.runFor(Duration.ofMillis(200));
     cluster.checkInvariants();
   }
 

@@ -129,7 +129,6 @@ class NodeLossTest {
                 cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList(), 12));
 
     assertThat(cluster.getClient().call(counter, TreeNode::getCount)).isEqualTo(1);
-    cluster.runFor(Duration.ofMillis(200));
     cluster.checkInvariants();
   }
 

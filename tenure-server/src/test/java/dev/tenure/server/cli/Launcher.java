@@ -1,0 +1,34 @@
+package dev.tenure.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs {@code bin/tenure} in a process of its own. */
+final class Launcher {
+  private Launcher() {}
+
+  /** Returns the output of the command with the space-separated {@code arguments}. */
+  static String runCommand(Path workingDirectory, int expectedExitCode, String arguments)
+      throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
+    command.addFirst(Path.of(System.getProperty("tenure.home"), "bin/tenure").toString());
+    Path outputFile = workingDirectory.resolve("output.txt");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    if (!process.waitFor(3, TimeUnit.MINUTES)) {
+      process.destroyForcibly();
+    }
+    String output = Files.readString(outputFile);
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    return output;
+  }
+}
