@@ -1,7 +1,7 @@
 # Which test notices each missing safety rule
 
 Each rule was removed alone, and the replication and log tests ran, with 150 random seeds. Eight of the first 37 removals passed
-every test; they are marked *, and each now has a scenario. Random runs noticed only 13 of the 37. Even a follower that acknowledges
+every test; they are marked *, and each now has a scenario. Random runs noticed only 15 of the 37. Even a follower that acknowledges
 before its sync passed 150 seeds, so scripted scenarios are not optional.
 
 | rule removed | failing scenario | random seeds fail |
