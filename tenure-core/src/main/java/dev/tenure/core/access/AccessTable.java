@@ -3,6 +3,7 @@ package dev.tenure.core.access;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Who holds and who awaits the units of one shard, for one term of its leader. Event loop only.
@@ -31,6 +33,7 @@ public final class AccessTable {
   private final LinkedHashSet<ContextAccess> changedContexts = new LinkedHashSet<>();
   private final LinkedHashSet<Acquisition> stalledHolders = new LinkedHashSet<>();
   private final Counters.Counter waitCounter;
+  private final List<Consumer<ContextClaims>> observers = new ArrayList<>();
   private long lastTicket;
   private boolean isWakeScheduled;
 
@@ -58,6 +61,24 @@ public final class AccessTable {
   /** Evaluates every queue again, since holders become stalled by the passing of time alone. */
   public void reviewWaiters() {
     queuedContexts.forEach(this::markChanged);
+  }
+
+  /** Passes the claims of every later request for access to {@code observer}. */
+  public void addObserver(Consumer<ContextClaims> observer) {
+    observers.add(observer);
+  }
+
+  public void removeObserver(Consumer<ContextClaims> observer) {
+    observers.remove(observer);
+  }
+
+  /**
+   * Tells the observers, of which there are normally none, that an attempt makes {@code claims}.
+   */
+  public void reportClaims(List<ContextClaims> claims) {
+    if (!observers.isEmpty()) {
+      observers.forEach(claims::forEach);
+    }
   }
 
   long getNowNs() {

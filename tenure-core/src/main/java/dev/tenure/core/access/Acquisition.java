@@ -23,7 +23,7 @@ public final class Acquisition {
   }
 
   private final AccessTable table;
-  private final Listener listener;
+  final Listener listener;
   private List<ContextRequest> requests = List.of();
 
   /** The index of the first request that is neither held nor turned back. */
@@ -41,6 +41,7 @@ public final class Acquisition {
    * it are free, and one that it awaits keeps its position in the queue.
    */
   public void requestAccess(Demand demand) {
+    table.reportClaims(demand.contexts());
     long nowNs = table.getNowNs();
     List<ContextRequest> next = new ArrayList<>(demand.contexts().size());
     for (ContextClaims claims : demand.contexts()) {

@@ -1,6 +1,7 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -17,11 +18,13 @@ final class PendingRequest {
 
   final Request request;
   final byte[] outcomeKey;
+  final long arrivalNs;
   final long deadlineNs;
 
   /** The copies to answer. Callers that share an idempotency key each send their own. */
   final List<Copy> copies = new ArrayList<>(1);
 
+  EventTrace trace = EventTrace.UNSAMPLED;
   boolean isAnswered;
 
   /** Whether another copy may be alive, so that the outcome is final only once it is logged. */
@@ -42,6 +45,7 @@ final class PendingRequest {
 
     this.request = request;
     this.outcomeKey = outcomeKey;
+    this.arrivalNs = nowNs;
     this.copies.add(new Copy(client, request.id(), request.copy()));
     this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
     this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());

@@ -11,6 +11,7 @@ import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
@@ -195,6 +196,10 @@ public final class RequestAdmission {
 
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
+    if (request.kind() != Request.Kind.LOOK_UP) {
+      pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
+      pending.trace.enterPhase(Phase.QUEUEING);
+    }
     if (request.kind() == Request.Kind.LOOK_UP) {
       settleRequest(
           pending,
@@ -225,6 +230,7 @@ public final class RequestAdmission {
             pending.deadlineNs,
             request.isExclusive(),
             canHandDown),
+        pending.trace,
         end -> handleEventEnd(pending, end));
   }
 
@@ -249,6 +255,7 @@ public final class RequestAdmission {
 
   private void handDown(PendingRequest pending, int shard) {
     leader.incrementCounter("admission.hand_downs");
+    pending.trace.enterPhase(Phase.HANDED_DOWN);
     pending.wasHandedDown = true;
     pending.handedToShard = shard;
     pending.handedDownNs = leader.getNowNs();
@@ -316,6 +323,12 @@ public final class RequestAdmission {
       return;
     }
     removeRequest(pending);
+    leader
+        .getEnvironment()
+        .counters()
+        .getRequestLatency()
+        .recordDuration(leader.getNowNs() - pending.arrivalNs);
+    pending.trace.endTrace(outcome.status().name());
     sendReply(pending, outcome, isLogged, routingShard == leader.getShard() ? -1 : routingShard);
     if (isLogged) {
       outcomes.compactSession(pending.request);

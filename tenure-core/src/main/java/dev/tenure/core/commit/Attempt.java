@@ -95,7 +95,7 @@ public final class Attempt {
 
   private final Coordinator coordinator;
   private final LeaderTerm leader;
-  private final Listener listener;
+  final Listener listener;
   private final boolean isExclusive;
   private final long deadlineNs;
   private final Parts parts;

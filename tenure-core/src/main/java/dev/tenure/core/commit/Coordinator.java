@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts that a shard's leader coordinates: creates them, and passes them messages and time.
@@ -31,6 +32,12 @@ public final class Coordinator {
     attempts.put(id, attempt);
     leader.requestTick();
     return attempt;
+  }
+
+  /** Returns the listener of the attempt {@code id}, or null if that attempt has ended. */
+  public Attempt.@Nullable Listener findListener(AttemptId id) {
+    Attempt attempt = attempts.get(id);
+    return attempt == null ? null : attempt.listener;
   }
 
   public int getAttemptCount() {

@@ -7,7 +7,7 @@ import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 
 /** The coordinator's own shard's part, which needs no message and no prepare record. */
-final class LocalPart extends Part implements Acquisition.Listener {
+final class LocalPart extends Part implements AttemptAccess {
   private final LeaderTerm leader;
   private final Attempt attempt;
   private final Acquisition acquisition;
@@ -44,6 +44,7 @@ final class LocalPart extends Part implements Acquisition.Listener {
     if (!ShardUnits.validateClaims(leader, planned, true).isEmpty()) {
       return false;
     }
+    leader.getAccessTable().reportClaims(planned);
     contexts = planned;
     state = State.GRANTED;
     return true;
@@ -53,6 +54,11 @@ final class LocalPart extends Part implements Acquisition.Listener {
   void releaseAccess() {
     super.releaseAccess();
     acquisition.releaseAccess();
+  }
+
+  @Override
+  public AttemptId getAttemptId() {
+    return attempt.id;
   }
 
   @Override

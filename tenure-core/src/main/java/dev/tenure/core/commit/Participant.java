@@ -195,7 +195,7 @@ public final class Participant {
     grants.remove(grant.attempt);
   }
 
-  private final class Grant implements Acquisition.Listener {
+  private final class Grant implements AttemptAccess {
     final AttemptId attempt;
     final Acquisition acquisition = new Acquisition(leader.getAccessTable(), this);
     final long createdNs = leader.getNowNs();
@@ -215,6 +215,11 @@ public final class Participant {
       this.attempt = attempt;
       this.demand = demand;
       leader.requestTick();
+    }
+
+    @Override
+    public AttemptId getAttemptId() {
+      return attempt;
     }
 
     @Override

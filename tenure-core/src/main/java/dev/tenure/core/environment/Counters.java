@@ -4,10 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
- * Named, monotonic counts of what one process did, used on the event loop only. The server exports
- * them as metrics, and tests use them to show that a recovery path ran.
+ * The monotonic counts, gauges and request latencies of one process, used on the event loop only.
+ * The server exports them as metrics, and tests use them to show that a recovery path ran.
  */
 public final class Counters {
   /** One count. Hot paths keep it in a field. */
@@ -28,6 +29,8 @@ public final class Counters {
   }
 
   private final Map<String, Counter> counters = new HashMap<>();
+  private final Map<String, LongSupplier> gauges = new HashMap<>();
+  private final LatencyHistogram requestLatency = new LatencyHistogram();
 
   /** Returns the counter with {@code name}, which has the form {@code area.snake_case}. */
   public Counter getCounter(String name) {
@@ -42,5 +45,21 @@ public final class Counters {
     SortedMap<String, Long> values = new TreeMap<>();
     counters.forEach((name, counter) -> values.put(name, counter.value));
     return values;
+  }
+
+  /** Registers a value that can also decrease. {@code gauge} runs only when metrics are read. */
+  public void registerGauge(String name, LongSupplier gauge) {
+    gauges.put(name, gauge);
+  }
+
+  public SortedMap<String, Long> readGauges() {
+    SortedMap<String, Long> values = new TreeMap<>();
+    gauges.forEach((name, gauge) -> values.put(name, gauge.getAsLong()));
+    return values;
+  }
+
+  /** Returns the times from a request's arrival at its shard's leader to its outcome. */
+  public LatencyHistogram getRequestLatency() {
+    return requestLatency;
   }
 }

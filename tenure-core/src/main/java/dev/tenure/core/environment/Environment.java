@@ -8,4 +8,15 @@ public record Environment(
     Network network,
     Workers workers,
     RandomGenerator random,
-    Counters counters) {}
+    Counters counters,
+    Tracer tracer) {
+  /** Creates an environment without tracing. */
+  public Environment(
+      Scheduler scheduler,
+      Network network,
+      Workers workers,
+      RandomGenerator random,
+      Counters counters) {
+    this(scheduler, network, workers, random, counters, Tracer.DISABLED);
+  }
+}

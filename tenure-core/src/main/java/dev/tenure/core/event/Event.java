@@ -8,6 +8,8 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
@@ -37,6 +39,7 @@ final class Event implements Attempt.Listener {
   private final EventSpec spec;
   private final Consumer<EventEnd> onEnd;
   private final Planner planner;
+  private final EventTrace trace;
   private boolean isExclusive;
   private Attempt attempt;
   private @Nullable ExclusiveAdmission admission;
@@ -46,10 +49,11 @@ final class Event implements Attempt.Listener {
   private int stalePlanCount;
   private boolean isSuperseded;
 
-  Event(EventCoordinator events, EventSpec spec, Consumer<EventEnd> onEnd) {
+  Event(EventCoordinator events, EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
     this.events = events;
     this.leader = events.leader;
     this.spec = spec;
+    this.trace = trace;
     this.onEnd = onEnd;
     this.planner = new Planner(events, spec, this::refuseEvent);
     this.isExclusive =
@@ -57,11 +61,16 @@ final class Event implements Attempt.Listener {
     this.attempt = startAttempt();
   }
 
+  EventSpec getSpec() {
+    return spec;
+  }
+
   void start() {
     if (leader.getNowNs() - spec.deadlineNs() >= 0) {
       refuseEvent("deadline exceeded before the event could start");
     } else if (isExclusive && admission == null) {
       leader.incrementCounter("event.exclusive_admissions");
+      trace.enterPhase(Phase.WAITING);
       admission =
           new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
       planner.findAdmissionClaim(admission::awaitTurn);
@@ -82,6 +91,7 @@ final class Event implements Attempt.Listener {
       if (validated.hasEffect()) {
         commitEvent(validated, outcome);
       } else {
+        trace.enterPhase(Phase.CONFIRMING);
         attempt.confirmPlan(
             () -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
       }
@@ -139,6 +149,7 @@ final class Event implements Attempt.Listener {
 
   @Override
   public void onWaiting(Wait wait) {
+    trace.enterPhase(Phase.WAITING);
     byte[] contendedKey = wait.contendedKey();
     if (contendedKey != null && !wait.position().context().isSystem()) {
       events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
@@ -176,6 +187,7 @@ final class Event implements Attempt.Listener {
     if (planner.isFinished()) {
       return;
     }
+    trace.enterPhase(Phase.PLANNING);
     planner.planEvent(this::prepareRun);
     if (planner.isFetching()) {
       attempt.releaseOwnUnits();
@@ -194,6 +206,7 @@ final class Event implements Attempt.Listener {
     if (contendedShard >= 0 && contendedShard != leader.getShard()) {
       endEvent(new EventEnd.HandedDown(contendedShard));
     } else {
+      trace.enterPhase(Phase.PREPARING);
       attempt.preparePlan(plan);
     }
   }
@@ -219,6 +232,7 @@ final class Event implements Attempt.Listener {
   private void commitEvent(Plan validated, EventOutcome outcome) {
     // From here on nothing may refuse the event, so everything that has a deadline ends first.
     releaseResources();
+    trace.enterPhase(Phase.REPLICATING);
     attempt.commitPlan(
         outcome.encode(),
         () -> onEnd.accept(new EventEnd.Completed(outcome, true, planner.getRoutingShard())));

@@ -1,12 +1,15 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.run.EventRunner;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the events that one shard's leader coordinates, and holds what they share. */
 public final class EventCoordinator {
@@ -41,6 +44,28 @@ public final class EventCoordinator {
    * does not run if leadership ends after the decision is appended and before it is committed.
    */
   public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
-    new Event(this, spec, onEnd).start();
+    EventTrace trace = leader.getEnvironment().tracer().startTrace(spec.getInvocation());
+    startEvent(
+        spec,
+        trace,
+        end -> {
+          trace.endTrace(
+              end instanceof EventEnd.Completed completed
+                  ? completed.outcome().status().name()
+                  : "ABORTED");
+          onEnd.accept(end);
+        });
+  }
+
+  /** Coordinates an event as a part of {@code trace}, which the caller ends. */
+  public void startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
+    new Event(this, spec, trace, onEnd).start();
+  }
+
+  /** Returns what {@code attempt} invokes: empty for a follow-up, and null if it is not running. */
+  public byte @Nullable [] findInvocation(AttemptId attempt) {
+    return coordinator.findListener(attempt) instanceof Event event
+        ? event.getSpec().getInvocation()
+        : null;
   }
 }

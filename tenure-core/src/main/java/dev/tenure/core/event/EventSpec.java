@@ -23,8 +23,17 @@ public record EventSpec(
    */
   public static final long MAX_TIMEOUT_NS = 9_000_000_000L;
 
+  private static final byte[] NO_INVOCATION = {};
+
   /** Describes an event that the runtime starts at {@code nowNs}. */
   public static EventSpec createInternal(EventInput.Origin origin, byte[] payload, long nowNs) {
     return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false);
+  }
+
+  /**
+   * Returns the encoded invocation. It is empty for a follow-up, whose payload is an outbox key.
+   */
+  byte[] getInvocation() {
+    return origin == EventInput.Origin.FOLLOW_UP ? NO_INVOCATION : payload;
   }
 }

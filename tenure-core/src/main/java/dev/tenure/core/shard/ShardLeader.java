@@ -67,6 +67,18 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     return leader;
   }
 
+  public EventCoordinator getEventCoordinator() {
+    return events;
+  }
+
+  public int getGrantCount() {
+    return participant.getGrantCount();
+  }
+
+  public int getPendingRequestCount() {
+    return admission.getPendingCount();
+  }
+
   /** Returns whether no request, attempt, grant or access remains on this shard. */
   public boolean isIdle() {
     return admission.getPendingCount() == 0
