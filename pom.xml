@@ -22,6 +22,7 @@
     <module>examples/registration</module>
     <module>examples/registration-cli</module>
     <module>tenure-system-tests</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

@@ -12,7 +12,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a recorded replay as JSON Lines, one line for each row of the trace. */
-final class HistoryWriter {
+public final class HistoryWriter {
   private final JsonGenerator json;
   private final Trace trace;
   private final Recording recording;
@@ -23,7 +23,7 @@ final class HistoryWriter {
     this.recording = recording;
   }
 
-  static void writeHistory(OutputStream stream, Trace trace, Recording recording) {
+  public static void writeHistory(OutputStream stream, Trace trace, Recording recording) {
     try (JsonGenerator json =
         JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(stream)) {
       HistoryWriter writer = new HistoryWriter(json, trace, recording);

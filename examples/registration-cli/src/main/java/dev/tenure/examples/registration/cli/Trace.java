@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * A trace file in memory. Rows are stored in primitive arrays, 21 bytes each, so that millions of
  * them cost the garbage collector nothing during a run.
  */
-final class Trace implements Workload {
+public final class Trace implements Workload {
   static final List<String> COLUMNS = List.of("time_us", "operation", "arg1", "arg2", "arg3");
 
   private static final List<String> ARGUMENT_COLUMNS = COLUMNS.subList(2, COLUMNS.size());
@@ -33,7 +33,7 @@ final class Trace implements Workload {
   private Trace() {}
 
   /** Reads all of {@code file}, or throws {@link InputException} with its malformed rows. */
-  static Trace readTrace(Path file) {
+  public static Trace readTrace(Path file) {
     Trace trace = new Trace();
     Map<String, Integer> indexesByArgument = new HashMap<>();
     CsvTable.readRows(file, COLUMNS, row -> trace.addRow(row, indexesByArgument));
@@ -68,7 +68,7 @@ final class Trace implements Workload {
     return OPERATIONS[operations[index]];
   }
 
-  String getArgument(int index, int position) {
+  public String getArgument(int index, int position) {
     return distinctArguments.get(argumentIndexes[index * Operation.MAX_ARGUMENT_COUNT + position]);
   }
 

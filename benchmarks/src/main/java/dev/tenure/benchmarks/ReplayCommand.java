@@ -1,0 +1,46 @@
+package dev.tenure.benchmarks;
+
+import dev.tenure.benchmarks.harness.ResultLog;
+import dev.tenure.benchmarks.harness.SystemOptions;
+import dev.tenure.benchmarks.registration.Pause;
+import dev.tenure.benchmarks.registration.RegistrationBenchmark;
+import dev.tenure.benchmarks.registration.ReplayOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code benchmark replay}. */
+@Command(name = "replay", description = "Replay a registration workload on a fresh cluster.")
+final class ReplayCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "WORKLOAD_DIRECTORY",
+      description = "Has catalog/ and trace.csv or trace.csv.gz.")
+  Path workloadDirectory;
+
+  @Mixin SystemOptions system = new SystemOptions();
+  @Mixin ReplayOptions replay = new ReplayOptions();
+  @Mixin ResultLog results = new ResultLog();
+
+  @Option(
+      names = "--pause-node",
+      paramLabel = "INDEX",
+      description = "Pause this node for 5 s with SIGSTOP.")
+  @Nullable Integer pausedNodeIndex;
+
+  @Option(names = "--pause-at", paramLabel = "SECOND", description = "When the pause begins.")
+  int pauseSecond = 10;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    Pause pause = pausedNodeIndex == null ? null : new Pause(pausedNodeIndex, pauseSecond);
+    results.appendResult(
+        system, new RegistrationBenchmark(system, replay).runWorkload(workloadDirectory, pause));
+    return results.getExitStatus();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tenure.benchmarks.harness;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options that select and configure the system under test. */
+public final class SystemOptions {
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of Tenure nodes.")
+  public int nodeCount = 40;
+
+  @Option(names = "--placement", paramLabel = "POLICY", description = "ownership or scatter.")
+  String placement = "ownership";
+
+  @Option(
+      names = {"-N", "--node-option"},
+      paramLabel = "OPTION",
+      description = "An option for 'tenure cluster start', as in -N=--disable=escrow. Repeatable.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Option(
+      names = "--home",
+      paramLabel = "DIRECTORY",
+      description = "The built checkout whose bin/ commands are measured.")
+  Path home = getOwnHome();
+
+  @Option(
+      names = "--postgres",
+      paramLabel = "VARIANT",
+      description = "Measure PostgreSQL instead: ${COMPLETION-CANDIDATES}.")
+  public @Nullable PostgresVariant postgresVariant;
+
+  @Option(
+      names = "--postgres-bin",
+      paramLabel = "DIRECTORY",
+      description =
+          "The directory of initdb and pg_ctl. By default, the output of 'pg_config --bindir'.")
+  public @Nullable Path postgresBinaries;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "COUNT",
+      description = "The size of the PostgreSQL connection pool.")
+  public int connectionCount = 2 * Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--postgres-setting",
+      paramLabel = "NAME=VALUE",
+      description = "A line for postgresql.conf. Repeatable.")
+  public List<String> postgresSettings = new ArrayList<>();
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIRECTORY",
+      description = "The parent of the temporary data directories. Its disk is the one measured.")
+  Path dataDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep", description = "Keep data directories, logs and histories.")
+  boolean keepsFiles;
+
+  /** Returns the checkout that this program runs from. */
+  public static Path getOwnHome() {
+    return Path.of(System.getProperty("tenure.home", "."));
+  }
+
+  public Path resolveInHome(String relativePath) {
+    return home.resolve(relativePath);
+  }
+
+  public TemporaryDirectory createTemporaryDirectory() throws IOException {
+    return new TemporaryDirectory(dataDirectory, keepsFiles);
+  }
+
+  String describeSystem() {
+    return postgresVariant == null
+        ? "Tenure " + placement + " on " + nodeCount + " nodes"
+        : "PostgreSQL " + postgresVariant;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tenure.benchmarks.harness;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A fresh local cluster. It is driven through {@code bin/tenure}, so any version can be measured.
+ */
+public final class TenureCluster implements Closeable {
+  private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+)");
+
+  private final Subprocess tenure;
+  private final TemporaryDirectory directory;
+  private final ShutdownAction shutdown;
+
+  private TenureCluster(SystemOptions options) throws IOException {
+    tenure = Subprocess.of(options.resolveInHome("bin/tenure"));
+    directory = options.createTemporaryDirectory();
+    shutdown = new ShutdownAction(this::stopNodes);
+  }
+
+  /** Starts a cluster. If that fails, its logs are kept, and its nodes stop when the JVM exits. */
+  public static TenureCluster start(SystemOptions options, Path applicationJar) throws IOException {
+    TenureCluster cluster = new TenureCluster(options);
+    try {
+      cluster
+          .tenure
+          .withArguments("cluster", "start", "--data", cluster.directory.getPath())
+          .withArguments("--app", applicationJar, "--nodes", options.nodeCount)
+          .withArguments("--placement", options.placement)
+          .withArguments(options.nodeOptions.toArray())
+          .run(System.err::println);
+      return cluster;
+    } catch (IOException e) {
+      cluster.directory.retainFiles();
+      throw e;
+    }
+  }
+
+  public Path getDescriptorFile() {
+    return directory.resolve("cluster.json");
+  }
+
+  /** Returns the counters and the CPU time of the nodes, summed over the cluster. */
+  public Map<String, Long> fetchCounters() throws IOException {
+    String status =
+        tenure.withArguments("status", "--json", "--cluster", getDescriptorFile()).run();
+    Map<String, Long> counters = new TreeMap<>();
+    // Warnings of the JVM may precede the document.
+    JsonMapper.shared()
+        .readTree(status.substring(status.indexOf('{')))
+        .required("counters")
+        .forEachEntry((name, value) -> counters.put(name, value.asLong()));
+    for (long pid : readProcessIds()) {
+      ProcessHandle.of(pid)
+          .flatMap(process -> process.info().totalCpuDuration())
+          .ifPresent(cpuTime -> counters.merge("process.cpu_ms", cpuTime.toMillis(), Long::sum));
+    }
+    return counters;
+  }
+
+  /** Returns the changes since {@code initialCounters}, and the peak memory of the largest node. */
+  public Map<String, Object> describeUsage(Map<String, Long> initialCounters) throws IOException {
+    long peakResidentKib = 0;
+    for (long pid : readProcessIds()) {
+      if (ProcessHandle.of(pid).isEmpty()) {
+        directory.retainFiles();
+        throw new IOException("the node with pid " + pid + " exited during the run");
+      }
+      Matcher matcher =
+          PEAK_RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + pid + "/status")));
+      if (matcher.find()) {
+        peakResidentKib = Math.max(peakResidentKib, Long.parseLong(matcher.group(1)));
+      }
+    }
+    Map<String, Long> changes = fetchCounters();
+    changes.replaceAll((name, value) -> value - initialCounters.getOrDefault(name, 0L));
+    changes.values().removeIf(change -> change == 0);
+    return Map.of("counters", changes, "max_node_resident_mib", peakResidentKib / 1024);
+  }
+
+  /** Stops a node with SIGSTOP, and resumes it after {@code duration}. Blocks until then. */
+  public void pauseNode(int nodeIndex, Duration duration) throws IOException, InterruptedException {
+    long pid = readProcessIds().get(nodeIndex);
+    try (ShutdownAction _ = new ShutdownAction(() -> sendSignal("CONT", pid))) {
+      sendSignal("STOP", pid);
+      Thread.sleep(duration);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    shutdown.close();
+  }
+
+  private static void sendSignal(String signal, long pid) throws IOException {
+    Subprocess.of("sh", "-c", "kill -" + signal + " " + pid).run();
+  }
+
+  private List<Long> readProcessIds() {
+    return JsonMapper.shared()
+        .readTree(getDescriptorFile())
+        .required("nodes")
+        .valueStream()
+        .map(node -> node.required("pid").asLong())
+        .toList();
+  }
+
+  private void stopNodes() throws IOException {
+    if (Files.exists(getDescriptorFile())) {
+      tenure.withArguments("cluster", "stop", "--data", directory.getPath()).run();
+    }
+    directory.close();
+  }
+}

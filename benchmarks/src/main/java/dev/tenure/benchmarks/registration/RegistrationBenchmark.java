@@ -1,0 +1,113 @@
+package dev.tenure.benchmarks.registration;
+
+import dev.tenure.benchmarks.harness.Measurement;
+import dev.tenure.benchmarks.harness.Result;
+import dev.tenure.benchmarks.harness.Subprocess;
+import dev.tenure.benchmarks.harness.SystemOptions;
+import dev.tenure.benchmarks.harness.TemporaryDirectory;
+import dev.tenure.benchmarks.harness.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a cluster, imports a catalog, replays traces, exports, stops the cluster and checks. */
+public final class RegistrationBenchmark {
+  private final SystemOptions system;
+  private final ReplayOptions options;
+
+  public RegistrationBenchmark(SystemOptions system, ReplayOptions options) {
+    this.system = system;
+    this.options = options;
+    if (options.checker != null) {
+      requireExists(options.checker);
+    }
+  }
+
+  public Result runWorkload(Path directory, @Nullable Pause pause)
+      throws IOException, InterruptedException, SQLException {
+    Path compressedTrace = directory.resolve("trace.csv.gz");
+    Path trace = Files.exists(compressedTrace) ? compressedTrace : directory.resolve("trace.csv");
+    requireExists(trace);
+    Phase phase = new Phase(String.valueOf(directory.toRealPath().getFileName()), trace, pause);
+    return runPhases(directory.resolve("catalog"), List.of(phase)).getFirst();
+  }
+
+  /** Runs {@code phases} on one cluster. They form one history, and so share one verdict. */
+  List<Result> runPhases(Path catalog, List<Phase> phases)
+      throws IOException, InterruptedException, SQLException {
+    requireExists(catalog);
+    phases.forEach(this::validatePause);
+    try (TemporaryDirectory output = system.createTemporaryDirectory()) {
+      List<Measurement> measurements = new ArrayList<>();
+      List<Path> histories = new ArrayList<>();
+      Path export = output.resolve("export");
+      try (RegistrationSystem registration = startSystem()) {
+        registration.importCatalog(catalog);
+        for (Phase phase : phases) {
+          histories.add(output.resolve("history-" + histories.size() + ".jsonl"));
+          measurements.add(registration.replayTrace(phase, histories.getLast()));
+        }
+        registration.exportState(export);
+      }
+      Verdict verdict = runChecker(createCheckCommand(catalog, phases, histories, export));
+      if (!verdict.passed()) {
+        output.retainFiles();
+      }
+      return measurements.stream().map(measurement -> new Result(measurement, verdict)).toList();
+    }
+  }
+
+  private RegistrationSystem startSystem() throws IOException {
+    return system.postgresVariant == null
+        ? new TenureRegistration(system, options.replayOptions)
+        : new PostgresRegistration(system);
+  }
+
+  private Subprocess createCheckCommand(
+      Path catalog, List<Phase> phases, List<Path> histories, Path export) throws IOException {
+    if (options.checker == null) {
+      return Subprocess.of(system.resolveInHome("bin/registration"), "check", catalog, export);
+    }
+    Subprocess checker = Subprocess.of("python3", options.checker, catalog);
+    if (phases.size() == 1) {
+      return checker.withArguments(
+          histories.getFirst(), export, "--trace", phases.getFirst().traceFile());
+    }
+    Path combinedHistory = export.resolveSibling("history.jsonl");
+    Histories.concatenateFiles(histories, combinedHistory);
+    return checker.withArguments(combinedHistory, export);
+  }
+
+  private static Verdict runChecker(Subprocess checker) throws IOException {
+    List<String> lines = new ArrayList<>();
+    int exitStatus = checker.runForStatus(lines::add);
+    lines.forEach(System.err::println);
+    return new Verdict(
+        exitStatus == 0, lines.isEmpty() ? "exit status " + exitStatus : lines.getLast());
+  }
+
+  private void validatePause(Phase phase) {
+    Pause pause = phase.pause();
+    if (pause != null && system.postgresVariant != null) {
+      throw new IllegalArgumentException(
+          phase.name() + " pauses a node, which --postgres does not support");
+    }
+    if (pause != null && (pause.nodeIndex() < 0 || pause.nodeIndex() >= system.nodeCount)) {
+      throw new IllegalArgumentException(
+          "--pause-node must be from 0 to "
+              + (system.nodeCount - 1)
+              + ", got "
+              + pause.nodeIndex());
+    }
+  }
+
+  private static void requireExists(Path path) {
+    if (!Files.exists(path)) {
+      throw new IllegalArgumentException(path + " does not exist");
+    }
+  }
+}
