@@ -15,7 +15,13 @@ import picocli.CommandLine.ScopeType;
         "Starts a cluster, measures it under open-loop load, checks the results and stops it.",
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {ReplayCommand.class, SustainedCommand.class, PlotCommand.class})
+    subcommands = {
+      ReplayCommand.class,
+      SustainedCommand.class,
+      HostileCommand.class,
+      ScenarioCommand.class,
+      PlotCommand.class
+    })
 public final class BenchmarkCommand {
   @Option(
       names = {"-h", "--help"},

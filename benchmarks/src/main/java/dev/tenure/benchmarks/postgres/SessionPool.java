@@ -117,6 +117,7 @@ final class SessionPool implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("NullAway") // It ignores nullable type arguments.
   private static Outcome<?> executeWithRetries(SqlSession session, Request request)
       throws SQLException {
     while (System.nanoTime() - request.submittedNs() < START_TIMEOUT_NS) {

@@ -74,6 +74,7 @@ final class PostgresRegistration implements RegistrationSystem {
     cluster.close();
   }
 
+  @SuppressWarnings("NullAway") // It ignores nullable type arguments.
   private static SqlCall createCall(Trace trace, int index) {
     String first = trace.getArgument(index, 0);
     String second = trace.getArgument(index, 1);

@@ -1,5 +1,6 @@
 package dev.tenure.benchmarks.registration;
 
+import dev.tenure.benchmarks.harness.LoadOptions;
 import dev.tenure.benchmarks.harness.Measurement;
 import dev.tenure.benchmarks.harness.Result;
 import dev.tenure.benchmarks.harness.Subprocess;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a cluster, imports a catalog, replays traces, exports, stops the cluster and checks. */
@@ -36,8 +39,30 @@ public final class RegistrationBenchmark {
     return runPhases(directory.resolve("catalog"), List.of(phase)).getFirst();
   }
 
+  /** Generates a catalog and a trace for each case, and runs them on one cluster. */
+  public List<Result> runHostileCases(List<HostileCase> cases, LoadOptions load)
+      throws IOException, InterruptedException, SQLException {
+    RandomGenerator random = new SplittableRandom(load.seed);
+    HostileCatalog catalog = new HostileCatalog(load, random);
+    RequestSampler sampler = new RequestSampler(catalog, random);
+    try (TemporaryDirectory workload = system.createTemporaryDirectory()) {
+      catalog.writeFiles(workload.resolve("catalog"));
+      List<Phase> phases = new ArrayList<>();
+      for (HostileCase hostileCase : cases) {
+        Path trace = workload.resolve("trace-" + phases.size() + ".csv");
+        hostileCase.writeTrace(trace, load.sampleArrivalsUs(random), sampler);
+        Pause pause =
+            hostileCase.pausesNode()
+                ? new Pause(system.nodeCount - 1, Math.ceilDiv(load.seconds, 3))
+                : null;
+        phases.add(new Phase(hostileCase.toString(), trace, pause));
+      }
+      return runPhases(workload.resolve("catalog"), phases);
+    }
+  }
+
   /** Runs {@code phases} on one cluster. They form one history, and so share one verdict. */
-  List<Result> runPhases(Path catalog, List<Phase> phases)
+  private List<Result> runPhases(Path catalog, List<Phase> phases)
       throws IOException, InterruptedException, SQLException {
     requireExists(catalog);
     phases.forEach(this::validatePause);
@@ -48,6 +73,7 @@ public final class RegistrationBenchmark {
       try (RegistrationSystem registration = startSystem()) {
         registration.importCatalog(catalog);
         for (Phase phase : phases) {
+          System.err.println("Replaying " + phase.name() + ".");
           histories.add(output.resolve("history-" + histories.size() + ".jsonl"));
           measurements.add(registration.replayTrace(phase, histories.getLast()));
         }
