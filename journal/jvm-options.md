@@ -1,0 +1,43 @@
+# JVM options of a node
+
+## Problem
+The main job's figure is p99 latency in the worst second, so one long collection decides it. But 400 nodes
+must also start on one machine within a minute, and fit in its memory.
+
+All figures below come from 32 shared cores with a load average of 40 to 90 from other work. They rank the
+options and overstate every duration.
+
+## The collector
+Four nodes, a tenth of the catalog, 2,000 requests/s for 25 s: the main job's load per node. Three alternating
+runs from one imported state, heap limit 768 MiB. Pauses are safepoints, summed over the nodes.
+
+| collector | pauses over 5 ms | longest, ms | peak resident, MiB | CPU, s |
+| --- | --- | --- | --- | --- |
+| Serial, growing from 64 MiB | 152, 148, 145 | 74, 66, 52 | 268, 280, 260 | 117, 118, 128 |
+| Serial, 16 MiB young, tenuring after 1 | 99, 122, 72 | 32, 46, 22 | 305, 286, 288 | 125, 125, 129 |
+| G1, 5 ms goal, 2 threads | 91, 95, 95 | 69, 36, 48 | 560, 501, 595 | 116, 123, 119 |
+| ZGC, 1 thread | 0, 1, 1 | 5, 9, 10 | 744, 807, 827 | 119, 128, 137 |
+
+Request latency could not separate them: p99 ranged from 21 to 377 ms for one configuration. G1 was expected to
+approach its pause goal and missed it at nearly every pause. Only ZGC leaves room for a 10 ms target, so it is
+the `latency` profile, at 6% more CPU. It fills whatever heap it has: with the import, the peak was 898 MiB
+for about 120 MiB of live data. The profile gives it two threads, which was not compared with one.
+
+The `compact` profile (Serial, C1, 160 MiB) ran the same import and load in 234 MiB, with 58 MiB live. Its
+four nodes had 12 full collections; one took 259 ms, long enough to risk an election. So it is not the default.
+
+## Start-up
+CPU seconds per node until a cluster of four is ready, three alternating runs:
+
+| profile | no AOT cache | with the cache | resident, MiB |
+| --- | --- | --- | --- |
+| `latency` | 4.3, 4.5, 4.1 | 3.9, 3.8, 3.3 | 167 |
+| `compact` | 2.2, 2.6, 2.5 | 1.8, 1.8, 1.7 | 93 |
+
+The cache gains less than expected. picocli and ASM are compiled for old Java versions whose classes it
+cannot hold, and the compiler threads take more than half of a start. With method profiles in the cache, C2 used
+0.85 s of a 2.7 s start, so the caches are now recorded without profiles. Recording under a real workload was
+tried once and gave an empty file; three nodes shared its name. Profiles of a real workload remain untested,
+and may shorten the warm-up: in one import and replay, C2 used 24 s of a node's 51 s.
+
+One run of 400 `compact` nodes: ready after 42 s, 112 MiB each, and 0.85% of a core each when idle.
