@@ -38,6 +38,10 @@ Idle traffic in the simulator, over 12 simulated seconds, Raft heartbeats includ
 | 12 | 1,221 | 1,576 |
 | 120 | 1,213 | 1,594 |
 
+In 1,080 simulated drains of a six-node cluster under load, one node lost power during the move and then
+restarted, came back wiped, or stayed down. Every drain finished, and every request committed once,
+within 1 s.
+
 On real processes, `opening` at scale 0.05 ran at 500 requests/s for 110 s under `ownership`, while 4
 nodes grew to 8, restarted in turn and drained to 6. The 32 cores were shared with other work, and all
 traffic was on loopback; sync time was not recorded.
