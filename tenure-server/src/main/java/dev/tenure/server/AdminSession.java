@@ -35,9 +35,12 @@ public final class AdminSession implements AutoCloseable {
 
   /** Starts to connect, without waiting. */
   public AdminSession(ClusterDescriptor descriptor) {
-    Credentials credentials = descriptor.loadCredentials(Role.ADMIN);
+    this(descriptor.getAddresses(), descriptor.loadCredentials(Role.ADMIN));
+  }
+
+  AdminSession(List<Address> seeds, Credentials credentials) {
     SecureRandom random = new SecureRandom();
-    seeds = descriptor.getAddresses();
+    this.seeds = seeds;
     loop = new EventLoop("tenure-admin", loopFailure::completeExceptionally);
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, new Counters());
     network.setRejectionListener((node, reason) ->

@@ -9,12 +9,18 @@ import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Tracer;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
+import dev.tenure.server.monitor.InspectionCommands;
+import dev.tenure.server.monitor.MetricRoutes;
+import dev.tenure.server.monitor.OtlpTracer;
+import dev.tenure.server.monitor.StatusPageRoutes;
+import dev.tenure.server.monitor.TracingSettings;
 import dev.tenure.server.storage.FileDisk;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
@@ -22,6 +28,7 @@ import dev.tenure.transport.Role;
 import dev.tenure.transport.TcpNetwork;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +65,7 @@ public final class NodeServer {
             ApplicationLoader::loadClassFiles);
     loop = new EventLoop("tenure-loop", settings.batchingDelay().toNanos(), failureHandler);
     Counters counters = new Counters();
+    MetricRoutes.registerHeapGauges(counters);
     FileDisk disk = new FileDisk(settings.dataDirectory(), settings.address(), loop, counters);
     network = TcpNetwork.createForNode(loop, settings.address(), credentials, counters);
     Environment environment =
@@ -66,8 +74,10 @@ public final class NodeServer {
             network,
             new WorkerPool(loop, Runtime.getRuntime().availableProcessors()),
             new SplittableRandom(new SecureRandom().nextLong()),
-            counters);
+            counters,
+            createTracer());
     node = loop.callAndWait(() -> new Node(environment, disk, settings.config(), runner));
+    loop.execute(() -> InspectionCommands.registerCommands(loop, node, runner));
     loop.execute(() -> DeploymentService.start(environment, node, runner));
     loop.execute(() ->
         node.getAdminRegistry()
@@ -108,6 +118,20 @@ public final class NodeServer {
         endpoint,
         () -> runner.getApplication().code().getSchema(),
         () -> Connection.open(settings.address(), clientCredentials));
+    MetricRoutes.addRoutes(endpoint, loop, node);
+    StatusPageRoutes.addRoutes(endpoint, runner, this::openAdminSession);
     endpoint.start();
+  }
+
+  private AdminSession openAdminSession() {
+    return new AdminSession(
+        List.of(settings.address()), Credentials.load(settings.credentialsDirectory(), Role.ADMIN));
+  }
+
+  private Tracer createTracer() {
+    TracingSettings tracing = settings.tracing();
+    return tracing == null
+        ? Tracer.DISABLED
+        : OtlpTracer.create(tracing, settings.address(), runner);
   }
 }

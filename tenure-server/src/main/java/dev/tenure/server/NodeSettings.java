@@ -2,6 +2,7 @@ package dev.tenure.server;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
+import dev.tenure.server.monitor.TracingSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the address to bind, which differs from {@code address} behind a proxy
  * @param httpAddress null for no HTTP endpoint
  * @param batchingDelay the minimum duration of a loop iteration under load
+ * @param tracing null for no tracing
  */
 public record NodeSettings(
     Address address,
@@ -22,4 +24,5 @@ public record NodeSettings(
     Path applicationJar,
     Path credentialsDirectory,
     Duration batchingDelay,
+    @Nullable TracingSettings tracing,
     NodeConfig config) {}

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
@@ -13,12 +14,20 @@ public final class TestApplication {
 
   /** Writes the application's jar into {@code directory}, and returns its path. */
   public static Path writeJar(Path directory) throws IOException {
+    return writeJar(directory, List.of(Account.class));
+  }
+
+  /** Writes a jar of {@code classes} into {@code directory}, and returns its path. */
+  public static Path writeJar(Path directory, List<Class<?>> classes) throws IOException {
     Path jar = directory.resolve("application.jar");
-    String entryName = Account.class.getName().replace('.', '/') + ".class";
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar));
-        InputStream input = Account.class.getResourceAsStream("/" + entryName)) {
-      output.putNextEntry(new JarEntry(entryName));
-      input.transferTo(output);
+    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Class<?> type : classes) {
+        String entryName = type.getName().replace('.', '/') + ".class";
+        try (InputStream input = type.getResourceAsStream("/" + entryName)) {
+          output.putNextEntry(new JarEntry(entryName));
+          input.transferTo(output);
+        }
+      }
     }
     return jar;
   }

@@ -28,8 +28,8 @@ public final class AccessTable {
   final UnitStore store;
 
   private final Scheduler scheduler;
-  private final Map<ContextKey, ContextAccess> contexts = new HashMap<>();
-  private final Set<ContextAccess> queuedContexts = new LinkedHashSet<>();
+  final Map<ContextKey, ContextAccess> contexts = new HashMap<>();
+  final Set<ContextAccess> queuedContexts = new LinkedHashSet<>();
   private final LinkedHashSet<ContextAccess> changedContexts = new LinkedHashSet<>();
   private final LinkedHashSet<Acquisition> stalledHolders = new LinkedHashSet<>();
   private final Counters.Counter waitCounter;

@@ -50,6 +50,17 @@ final class ContextAccess {
     return units.containsKey(key);
   }
 
+  /** Returns the holders of the unit {@code key}, and of each range that starts there. */
+  List<UnitAccess> findUnitsAt(byte[] key) {
+    List<UnitAccess> found = new ArrayList<>(units.subMap(key, true, key, true).values());
+    ranges.forEach((range, holders) -> {
+      if (UnitKeys.compare(range.key(), key) == 0) {
+        found.add(holders);
+      }
+    });
+    return found;
+  }
+
   /** Decides whether {@code request} can be granted, and records in it why it has to wait. */
   Verdict evaluateRequest(ContextRequest request, long nowNs) {
     if (request.blocker != null && request.blocker.isBlockingQueue()) {
@@ -67,6 +78,7 @@ final class ContextAccess {
             ? inheritedKey
             : null;
     if (request.blocker != null) {
+      request.awaitedKey = request.blocker.awaitedKey;
       return Verdict.WAIT;
     }
     Verdict verdict = Verdict.GRANT;
@@ -76,6 +88,9 @@ final class ContextAccess {
             claim.guard() instanceof Guard.Range range
                 ? evaluateRange(request, claim.key(), range.end(), nowNs)
                 : evaluateUnit(request, claim, nowNs);
+        if (next == Verdict.WAIT) {
+          request.awaitedKey = claim.key();
+        }
         verdict = next.compareTo(verdict) > 0 ? next : verdict;
       }
     }

@@ -46,6 +46,9 @@ final class ContextRequest {
 
   boolean isOutranked;
 
+  /** The unit or range for which it, or its blocker, last had to wait. Only operators use it. */
+  byte[] awaitedKey = UnitKeys.MIN;
+
   /** The unit on which the head of this request's queue waits to write after another writer. */
   byte @Nullable [] contendedKey;
 

@@ -48,6 +48,11 @@ public record Demand(List<ContextClaims> contexts, long rank, boolean isEscrowAl
   }
 
   AccessMode getMode(Claim claim) {
+    return getMode(claim, isEscrowAllowed);
+  }
+
+  /** Returns the mode in which {@code claim} is granted. */
+  public static AccessMode getMode(Claim claim, boolean isEscrowAllowed) {
     AccessMode mode = claim.getMode();
     if (mode != AccessMode.ESCROW || isEscrowAllowed) {
       return mode;

@@ -65,6 +65,9 @@ public final class Attempt {
 
     /** A remote part is queued. The listener may abort the attempt. */
     default void onWaiting(Wait wait) {}
+
+    /** The part on this shard is queued. Must not call the attempt. */
+    default void onWaitingLocally() {}
   }
 
   /** Why an attempt failed. */

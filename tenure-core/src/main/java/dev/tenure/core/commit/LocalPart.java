@@ -77,6 +77,7 @@ final class LocalPart extends Part implements AttemptAccess {
   private void updateState() {
     queuedAt = acquisition.getWait();
     if (queuedAt != null) {
+      attempt.listener.onWaitingLocally();
       state = State.PENDING;
       return;
     }

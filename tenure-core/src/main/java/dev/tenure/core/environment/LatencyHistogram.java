@@ -31,10 +31,13 @@ public final class LatencyHistogram {
     10_000_000
   };
 
-  /** The last bucket has no upper bound. */
-  public static final int BUCKET_COUNT = UPPER_BOUNDS_US.length + 1;
+  /**
+   * The count of each bucket, not cumulated, and the sum of all durations. The last bucket has no
+   * upper bound.
+   */
+  public record Snapshot(List<Long> bucketCounts, long sumUs) {}
 
-  private final long[] bucketCounts = new long[BUCKET_COUNT];
+  private final long[] bucketCounts = new long[UPPER_BOUNDS_US.length + 1];
   private long sumUs;
 
   /** Returns the inclusive upper bound of each bucket but the last. */
@@ -49,12 +52,7 @@ public final class LatencyHistogram {
     sumUs += durationUs;
   }
 
-  /** Returns the count of each bucket, not cumulated. */
-  public List<Long> getBucketCounts() {
-    return Arrays.stream(bucketCounts).boxed().toList();
-  }
-
-  public double getSumSeconds() {
-    return sumUs / 1e6;
+  public Snapshot takeSnapshot() {
+    return new Snapshot(Arrays.stream(bucketCounts).boxed().toList(), sumUs);
   }
 }

@@ -160,6 +160,11 @@ final class Event implements Attempt.Listener {
   }
 
   @Override
+  public void onWaitingLocally() {
+    trace.enterPhase(Phase.WAITING);
+  }
+
+  @Override
   public void onFailed(Attempt.Failure failure, String reason) {
     switch (failure) {
       case REFUSED ->

@@ -41,6 +41,7 @@ final class SegmentPool {
     this.disk = disk;
     this.maxSegmentBytes = maxSegmentBytes;
     this.counters = counters;
+    counters.registerGauge("log.size_bytes", this::sumLiveBytes);
     this.onPreparation = onPreparation;
     liveSegments = new ArrayDeque<>(recovered.getLiveSegments());
     unsyncedSegments = new ArrayDeque<>(recovered.getAllSegments());
@@ -139,5 +140,9 @@ final class SegmentPool {
         onPreparation.onComplete(failure);
       }
     };
+  }
+
+  private long sumLiveBytes() {
+    return liveSegments.stream().mapToLong(segment -> segment.usedBytes).sum();
   }
 }

@@ -113,7 +113,9 @@ public final class Node {
         map == null ? 0 : map.clusterId(),
         map == null ? 0 : map.version(),
         services == null ? List.of() : services.getPlacement().createReports(),
-        environment.counters().getValues());
+        environment.counters().getValues(),
+        environment.counters().readGauges(),
+        environment.counters().getRequestLatency().takeSnapshot());
   }
 
   /** Returns the node's durable map, or null until it has joined. */

@@ -56,7 +56,8 @@ final class NodeServices implements ReplicationHost.Listener {
         network,
         environment.workers(),
         environment.random(),
-        environment.counters());
+        environment.counters(),
+        environment.tracer());
   }
 
   void start() {

@@ -3,6 +3,7 @@ package dev.tenure.core.node;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.LatencyHistogram;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.placement.ReplicaReport;
 import java.util.List;
@@ -22,7 +23,9 @@ public record NodeStatus(
     long clusterId,
     long mapVersion,
     List<ReplicaReport> replicas,
-    SortedMap<String, Long> counters)
+    SortedMap<String, Long> counters,
+    SortedMap<String, Long> gauges,
+    LatencyHistogram.Snapshot requestLatency)
     implements Message {
   /** The name of the admin command that returns a node's status. It takes no arguments. */
   public static final String COMMAND = "status";
@@ -46,7 +49,10 @@ public record NodeStatus(
         reader.readLong(),
         reader.readVarLong(),
         reader.readList(ReplicaReport::readFrom),
-        readCounters(reader));
+        readCounters(reader),
+        readCounters(reader),
+        new LatencyHistogram.Snapshot(
+            reader.readList(ByteReader::readVarLong), reader.readVarLong()));
   }
 
   @Override
@@ -56,8 +62,16 @@ public record NodeStatus(
         .writeString(problem)
         .writeLong(clusterId)
         .writeVarLong(mapVersion)
-        .writeList(replicas, ReplicaReport::writeTo)
-        .writeVarInt(counters.size());
+        .writeList(replicas, ReplicaReport::writeTo);
+    writeCounters(writer, counters);
+    writeCounters(writer, gauges);
+    writer
+        .writeList(requestLatency.bucketCounts(), (count, _) -> writer.writeVarLong(count))
+        .writeVarLong(requestLatency.sumUs());
+  }
+
+  private static void writeCounters(ByteWriter writer, SortedMap<String, Long> counters) {
+    writer.writeVarInt(counters.size());
     counters.forEach((name, value) -> writer.writeString(name).writeVarLong(value));
   }
 

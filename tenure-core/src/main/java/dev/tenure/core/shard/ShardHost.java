@@ -21,8 +21,10 @@ import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -61,6 +63,7 @@ public final class ShardHost {
     this.nodeState = new NodeState(shardCount, isPlacedByOwnership, options.cacheCapacityBytes());
     this.leaders = new ShardLeader[shardCount];
     this.messageCounts = new long[shardCount];
+    ShardGauges.registerGauges(this, environment.counters());
     environment.network().registerHandler(Channel.COMMIT, this::handleEnvelope);
     environment.network().registerHandler(Channel.CLIENT, this::handleRequest);
     // The router may report a change from within suspectLeader, while a shard iterates over its
@@ -90,6 +93,11 @@ public final class ShardHost {
   /** Returns the stores of this node's replicas, by shard. */
   public Map<Integer, UnitStore> getStores() {
     return Collections.unmodifiableMap(stores);
+  }
+
+  /** Returns the leaders that are on this node. */
+  public List<ShardLeader> getLeaders() {
+    return Arrays.stream(leaders).filter(Objects::nonNull).toList();
   }
 
   /** Returns the leader of {@code shard} if it is on this node, else null. */

@@ -22,6 +22,7 @@ public final class UnitMap {
 
   private byte @Nullable [] firstPageEnd;
   private long byteCount;
+  private int unitCount;
 
   public synchronized byte @Nullable [] getValue(byte[] key) {
     return findPage(key).getValue(key);
@@ -33,6 +34,7 @@ public final class UnitMap {
     int previousSize = page.getSize();
     byte[] previous = page.putValue(key, value);
     byteCount += page.getSize() - previousSize;
+    unitCount += (value == null ? 0 : 1) - (previous == null ? 0 : 1);
     if (page.getSize() > MAX_PAGE_BYTES) {
       splitPage(page);
     } else if (page.getSize() == 0 && page != firstPage && pages != null) {
@@ -63,6 +65,10 @@ public final class UnitMap {
       }
     }
     return units;
+  }
+
+  synchronized int getUnitCount() {
+    return unitCount;
   }
 
   /** Returns the packed size of the keys and values. */

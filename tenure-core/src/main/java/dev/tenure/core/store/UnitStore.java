@@ -53,6 +53,11 @@ public final class UnitStore {
     return byteCount;
   }
 
+  public int getUnitCount(ContextKey context) {
+    UnitMap units = contexts.get(context);
+    return units == null ? 0 : units.getUnitCount();
+  }
+
   public long getByteCount(ContextKey context) {
     UnitMap units = contexts.get(context);
     return units == null ? 0 : units.getByteCount();

@@ -62,6 +62,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // Invalid input is reported once, and before any file or process exists.
     options.checkBatchingDelay();
+    options.parseTracingSettings();
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Files.createDirectories(directory);

@@ -111,6 +111,7 @@ final class NodeCommand implements Callable<Integer> {
         options.applicationJar,
         credentialsDirectory,
         options.getBatchingDelay(),
+        options.parseTracingSettings(),
         options
             .createConfigBuilder(
                 isFounder ? List.of(address) : seeds,

@@ -3,10 +3,13 @@ package dev.tenure.server.cli;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.server.monitor.TracingSettings;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -79,6 +82,18 @@ final class NodeOptions {
               + " latency. Default: ${DEFAULT-VALUE}.")
   long batchingDelayUs;
 
+  @Option(
+      names = "--otlp-endpoint",
+      paramLabel = "URL",
+      description = "The OTLP/HTTP traces URL to export spans to. Default: empty, for no tracing.")
+  String otlpEndpoint = "";
+
+  @Option(
+      names = "--trace-sample-ratio",
+      paramLabel = "RATIO",
+      description = "The fraction of events that are traced. Default: ${DEFAULT-VALUE}.")
+  double traceSampleRatio = 0.001;
+
   @Spec CommandSpec mixin;
 
   /** Returns those of these options that appear on the command line. */
@@ -111,5 +126,12 @@ final class NodeOptions {
   Duration getBatchingDelay() {
     checkBatchingDelay();
     return Duration.ofNanos(batchingDelayUs * 1_000);
+  }
+
+  /** Returns null if tracing is off. */
+  @Nullable TracingSettings parseTracingSettings() {
+    return otlpEndpoint.isEmpty()
+        ? null
+        : new TracingSettings(URI.create(otlpEndpoint), traceSampleRatio);
   }
 }

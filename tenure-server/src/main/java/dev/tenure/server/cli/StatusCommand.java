@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
 
-  @Option(names = "--json", description = "Print JSON, which includes every node's counters.")
+  @Option(names = "--json", description = "Print JSON, which includes every node's metrics.")
   boolean isJson;
 
   @Option(

@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       DeployCommand.class,
       DeadLettersCommand.class,
       StatusCommand.class,
+      HotCommand.class,
       DrainCommand.class,
       MoveCommand.class,
       RecoverCommand.class,

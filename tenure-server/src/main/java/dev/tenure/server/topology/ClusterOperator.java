@@ -60,7 +60,9 @@ public final class ClusterOperator {
                 node.clusterId(),
                 0,
                 List.of(),
-                node.counters()));
+                node.counters(),
+                node.gauges(),
+                node.requestLatency()));
     return new ClusterStatus(map, nodes);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,11 +80,20 @@ public record ClusterStatus(ClusterMap map, Map<Address, NodeStatus> nodes) {
 
   /** Returns the sum of each counter over the reachable nodes. */
   public SortedMap<String, Long> sumCounters() {
+    return sumValues(NodeStatus::counters);
+  }
+
+  /** Returns the sum of each gauge over the reachable nodes. */
+  public SortedMap<String, Long> sumGauges() {
+    return sumValues(NodeStatus::gauges);
+  }
+
+  private SortedMap<String, Long> sumValues(Function<NodeStatus, Map<String, Long>> selector) {
     SortedMap<String, Long> sums = new TreeMap<>();
     nodes
         .values()
-        .forEach(
-            node -> node.counters().forEach((name, value) -> sums.merge(name, value, Long::sum)));
+        .forEach(node ->
+            selector.apply(node).forEach((name, value) -> sums.merge(name, value, Long::sum)));
     return sums;
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.server.topology;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.LatencyHistogram;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.Assignment;
 import dev.tenure.core.placement.ClusterMap;
@@ -27,7 +28,9 @@ public record StatusDocument(
     List<String> problems,
     List<NodeRow> nodes,
     List<ShardRow> shards,
-    SortedMap<String, Long> counters) {
+    SortedMap<String, Long> counters,
+    SortedMap<String, Long> gauges,
+    List<Double> latencyBoundsSeconds) {
   /** One member. Its counts leave out the metadata group. */
   public record NodeRow(
       String address,
@@ -38,7 +41,9 @@ public record StatusDocument(
       long leaderCount,
       int replicaCount,
       long sizeBytes,
-      SortedMap<String, Long> counters) {}
+      SortedMap<String, Long> counters,
+      SortedMap<String, Long> gauges,
+      List<Long> latencyCounts) {}
 
   /**
    * One shard, or the metadata group with id -1. The figures are its leader's, or 0 without one.
@@ -69,7 +74,9 @@ public record StatusDocument(
             .map(member -> createNodeRow(status, member))
             .toList(),
         map.getShardIds().stream().map(shard -> createShardRow(status, shard)).toList(),
-        status.sumCounters());
+        status.sumCounters(),
+        status.sumGauges(),
+        LatencyHistogram.getUpperBoundsSeconds());
   }
 
   public String toJson() {
@@ -95,7 +102,9 @@ public record StatusDocument(
         replicas.stream().filter(ReplicaReport::isLeader).count(),
         replicas.size(),
         replicas.stream().mapToLong(ReplicaReport::sizeBytes).sum(),
-        node == null ? new TreeMap<>() : node.counters());
+        node == null ? new TreeMap<>() : node.counters(),
+        node == null ? new TreeMap<>() : node.gauges(),
+        node == null ? List.of() : node.requestLatency().bucketCounts());
   }
 
   private static ShardRow createShardRow(ClusterStatus status, int shard) {

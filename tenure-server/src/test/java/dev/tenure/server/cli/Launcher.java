@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code bin/tenure} in a process of its own. */
-final class Launcher {
+public final class Launcher {
   private Launcher() {}
 
   /** Returns the output of the command with the space-separated {@code arguments}. */
-  static String runCommand(Path workingDirectory, int expectedExitCode, String arguments)
+  public static String runCommand(Path workingDirectory, int expectedExitCode, String arguments)
       throws Exception {
     List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
     command.addFirst(Path.of(System.getProperty("tenure.home"), "bin/tenure").toString());

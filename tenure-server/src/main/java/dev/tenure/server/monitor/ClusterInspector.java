@@ -1,0 +1,169 @@
+package dev.tenure.server.monitor;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.ownership.Neighborhood;
+import dev.tenure.core.placement.Member;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.server.AdminSession;
+import dev.tenure.server.monitor.HotReport.Claimant;
+import dev.tenure.server.monitor.HotReport.ClaimantGroup;
+import dev.tenure.server.monitor.HotReport.HotContext;
+import dev.tenure.server.monitor.HotReport.HotUnit;
+import dev.tenure.server.monitor.InspectionCommands.NameQuery;
+import dev.tenure.server.monitor.InspectionCommands.Names;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Blocking, read-only queries about contention and ownership in a running cluster. */
+public final class ClusterInspector {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final AdminSession session;
+
+  /** Creates an inspector that uses {@code session}, which the caller closes. */
+  public ClusterInspector(AdminSession session) {
+    this.session = session;
+  }
+
+  /** Profiles all nodes at once. A node that fails to answer is listed as a problem. */
+  public HotReport profileAccess(ProfileRequest request) throws IOException {
+    List<String> problems = new ArrayList<>();
+    List<Address> nodes = session.awaitMap().members().stream().map(Member::address).toList();
+    Map<Address, HotReport> reports =
+        awaitResults(
+            sendToNodes(
+                nodes,
+                InspectionCommands.PROFILE,
+                request,
+                TIMEOUT.plusMillis(request.durationMs())),
+            HotReport.class,
+            problems);
+    List<HotContext> contexts =
+        reports.values().stream()
+            .flatMap(report -> report.contexts().stream())
+            .sorted(HotReport.CONTEXT_ORDER)
+            .limit(request.limit())
+            .toList();
+    List<HotUnit> units =
+        reports.values().stream()
+            .flatMap(report -> report.units().stream())
+            .sorted(HotReport.UNIT_ORDER)
+            .limit(request.limit())
+            .toList();
+
+    NameQuery query = createNameQuery(units);
+    Collection<Names> names =
+        awaitResults(
+                sendToNodes(reports.keySet(), InspectionCommands.RESOLVE_NAMES, query, TIMEOUT),
+                Names.class,
+                problems)
+            .values();
+    return new HotReport(
+        request.durationMs(),
+        contexts,
+        units.stream().map(unit -> addNames(unit, query, names)).toList(),
+        problems);
+  }
+
+  /** Returns the graph around {@code context}, or throws if it does not exist or is unavailable. */
+  Neighborhood fetchNeighborhood(ContextKey context) throws IOException {
+    int shard = context.getHashShard(session.awaitMap().getShardCount());
+    AdminResult result =
+        session
+            .sendToLeader(shard, InspectionCommands.DESCRIBE_CONTEXT, context::writeTo, TIMEOUT)
+            .join();
+    if (!result.isSuccess()) {
+      throw new IOException(result.getText());
+    }
+    return Neighborhood.decode(result.body());
+  }
+
+  private Map<Address, CompletableFuture<AdminResult>> sendToNodes(
+      Collection<Address> nodes, String command, Object argument, Duration timeout) {
+    byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
+    Map<Address, CompletableFuture<AdminResult>> calls = new LinkedHashMap<>();
+    for (Address node : nodes) {
+      calls.put(
+          node, session.sendToNode(node, command, writer -> writer.writeBytes(json), timeout));
+    }
+    return calls;
+  }
+
+  private static <T> Map<Address, T> awaitResults(
+      Map<Address, CompletableFuture<AdminResult>> calls,
+      Class<T> resultType,
+      List<String> problems) {
+    Map<Address, T> results = new LinkedHashMap<>();
+    calls.forEach((node, call) -> {
+      AdminResult result = call.join();
+      if (result.isSuccess()) {
+        results.put(node, JsonCodec.MAPPER.readValue(result.body(), resultType));
+      } else {
+        problems.add("node " + node + ": " + result.getText());
+      }
+    });
+    return results;
+  }
+
+  private static NameQuery createNameQuery(List<HotUnit> units) {
+    return new NameQuery(
+        units.stream().map(HotUnit::id).toList(),
+        units.stream()
+            .flatMap(unit -> Stream.of(unit.holders(), unit.waiters()))
+            .flatMap(group -> group.first().stream())
+            .map(Claimant::attempt)
+            .distinct()
+            .toList());
+  }
+
+  private static HotUnit addNames(HotUnit unit, NameQuery query, Collection<Names> names) {
+    List<String> sites =
+        unit.claims().hasConflictingModes()
+            ? selectNames(names, Names::exactReadSites, query.units().indexOf(unit.id()))
+            : List.of();
+    return new HotUnit(
+        unit.id(),
+        unit.context(),
+        unit.name(),
+        unit.claims(),
+        unit.waitNs(),
+        addEventNames(unit.holders(), query, names),
+        addEventNames(unit.waiters(), query, names),
+        sites);
+  }
+
+  private static ClaimantGroup addEventNames(
+      ClaimantGroup group, NameQuery query, Collection<Names> names) {
+    List<Claimant> claimants = new ArrayList<>();
+    for (Claimant claimant : group.first()) {
+      List<String> events =
+          selectNames(names, Names::events, query.attempts().indexOf(claimant.attempt()));
+      claimants.add(
+          events.isEmpty()
+              ? claimant
+              : new Claimant(
+                  claimant.attempt(), events.getFirst(), claimant.mode(), claimant.durationNs()));
+    }
+    return new ClaimantGroup(group.count(), claimants);
+  }
+
+  /** Returns the distinct answers of all nodes at {@code index}. */
+  private static List<String> selectNames(
+      Collection<Names> names, Function<Names, List<String>> selector, int index) {
+    return names.stream()
+        .map(answer -> selector.apply(answer).get(index))
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tenure.server.monitor;
+
+import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.server.http.HttpStatus;
+import dev.tenure.server.http.RouteResponse;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes one node's status in the Prometheus text format. Loaded by the first scrape. */
+final class PrometheusEncoder {
+  private PrometheusEncoder() {}
+
+  static RouteResponse encodeStatus(NodeStatus status) throws IOException {
+    MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+    status.counters().forEach((name, value) -> metrics.metricSnapshot(createCounter(name, value)));
+    status.gauges().forEach((name, value) -> metrics.metricSnapshot(createGauge(name, value)));
+    long maxLagEntries =
+        status.replicas().stream()
+            .flatMap(replica -> replica.lagByFollower().values().stream())
+            .reduce(0L, Math::max);
+    metrics.metricSnapshot(createGauge("replication.max_lag_entries", maxLagEntries));
+    metrics.metricSnapshot(createGauge("node.ready", status.isReady() ? 1 : 0));
+    metrics.metricSnapshot(createHistogram(status.requestLatency()));
+
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writer.write(output, metrics.build());
+    return new RouteResponse(HttpStatus.OK, writer.getContentType(), output.toByteArray());
+  }
+
+  private static CounterSnapshot createCounter(String name, long value) {
+    return CounterSnapshot.builder()
+        .name(formatName(name))
+        .help("The counter " + name + ".")
+        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+        .build();
+  }
+
+  private static GaugeSnapshot createGauge(String name, long value) {
+    return GaugeSnapshot.builder()
+        .name(formatName(name))
+        .help("The gauge " + name + ".")
+        .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
+        .build();
+  }
+
+  private static HistogramSnapshot createHistogram(LatencyHistogram.Snapshot latency) {
+    List<Double> upperBounds = new ArrayList<>(LatencyHistogram.getUpperBoundsSeconds());
+    upperBounds.add(Double.POSITIVE_INFINITY);
+    return HistogramSnapshot.builder()
+        .name(formatName("request.duration_seconds"))
+        .help("Time from a request's arrival at its shard's leader to its outcome.")
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(upperBounds, latency.bucketCounts()))
+                .sum(latency.sumUs() / 1e6)
+                .build())
+        .build();
+  }
+
+  private static String formatName(String name) {
+    return "tenure_" + name.replaceAll("\\W", "_");
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tenure.server.monitor;
+
+import dev.tenure.server.AdminSession;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admin session of a node's status page. The first query opens it, and it is closed after a
+ * period without queries, so that an unobserved node has no extra thread or connection.
+ * Thread-safe.
+ */
+final class SharedSession {
+  private static final long IDLE_TIMEOUT_SECONDS = 30;
+
+  /** A blocking use of the session. */
+  @FunctionalInterface
+  interface Query<T> {
+    T executeQuery(AdminSession session) throws IOException;
+  }
+
+  private final Supplier<AdminSession> opener;
+  private @Nullable AdminSession session;
+
+  /** The queries that are running, or ended less than the idle timeout ago. */
+  private int referenceCount;
+
+  SharedSession(Supplier<AdminSession> opener) {
+    this.opener = opener;
+  }
+
+  <T> T executeQuery(Query<T> query) throws IOException {
+    AdminSession acquired = acquireSession();
+    try {
+      return query.executeQuery(acquired);
+    } finally {
+      CompletableFuture.delayedExecutor(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .execute(this::releaseSession);
+    }
+  }
+
+  private synchronized AdminSession acquireSession() {
+    if (session == null) {
+      session = opener.get();
+    }
+    referenceCount++;
+    return session;
+  }
+
+  private synchronized void releaseSession() {
+    if (--referenceCount == 0) {
+      Objects.requireNonNull(session).close();
+      session = null;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+// @ts-check
+// Rates and quantiles from the cumulative counts of two consecutive summaries.
+
+/**
+ * @typedef {{committed: number, rejected: number, refused: number}} Outcomes
+ * @typedef {{address: string, problem: string, gauges: Record<string, number>,
+ *   outcomes: Outcomes, latency_counts: number[]}} NodeSummary
+ * @typedef {{time_ms: number, cluster_id: string, shard_count: number, replication_factor: number,
+ *   placement: string, problems: string[], latency_bounds_seconds: number[],
+ *   nodes: NodeSummary[]}} Summary
+ * @typedef {keyof Outcomes | "total" | "p50" | "p99"} Metric
+ * @typedef {{timeMs: number, values: Record<Metric, number>, nodeRates: Map<string, number>}} Sample
+ */
+
+/**
+ * Computes the sample of one interval, leaving out nodes that restarted or were unreachable.
+ * @param {Summary} previous
+ * @param {Summary} current
+ * @returns {Sample}
+ */
+export function computeSample(previous, current) {
+  const seconds = (current.time_ms - previous.time_ms) / 1000;
+  const bounds = current.latency_bounds_seconds;
+  const previousNodes = new Map(previous.nodes.map((node) => [node.address, node]));
+  const bucketCounts = new Array(bounds.length + 1).fill(0);
+  const rates = { committed: 0, rejected: 0, refused: 0 };
+  const nodeRates = new Map();
+  for (const node of current.nodes) {
+    const before = previousNodes.get(node.address);
+    if (!before?.latency_counts.length || !node.latency_counts.length) {
+      continue;
+    }
+    const deltas = node.latency_counts.map((count, index) => count - before.latency_counts[index]);
+    if (deltas.some((delta) => delta < 0)) {
+      continue;
+    }
+    deltas.forEach((delta, index) => (bucketCounts[index] += delta));
+    nodeRates.set(node.address, sumValues(deltas) / seconds);
+    for (const outcome of /** @type {(keyof Outcomes)[]} */ (Object.keys(rates))) {
+      rates[outcome] += (node.outcomes[outcome] - before.outcomes[outcome]) / seconds;
+    }
+  }
+  const values = {
+    ...rates,
+    total: sumValues(bucketCounts) / seconds,
+    p50: 1000 * estimateQuantile(0.5, bounds, bucketCounts),
+    p99: 1000 * estimateQuantile(0.99, bounds, bucketCounts),
+  };
+  return { timeMs: performance.now(), values, nodeRates };
+}
+
+/**
+ * Interpolates within a bucket. The unbounded last bucket yields its lower bound.
+ * @param {number} quantile
+ * @param {number[]} upperBounds
+ * @param {number[]} bucketCounts
+ * @returns {number} NaN if all buckets are empty
+ */
+function estimateQuantile(quantile, upperBounds, bucketCounts) {
+  let rank = quantile * sumValues(bucketCounts);
+  for (const [index, count] of bucketCounts.entries()) {
+    if (count > 0 && rank <= count) {
+      const lower = upperBounds[index - 1] ?? 0;
+      return lower + ((upperBounds[index] ?? lower) - lower) * (rank / count);
+    }
+    rank -= count;
+  }
+  return NaN;
+}
+
+/**
+ * @param {number[]} values
+ * @returns {number}
+ */
+function sumValues(values) {
+  return values.reduce((sum, value) => sum + value, 0);
+}

@@ -1,0 +1,295 @@
+package dev.tenure.server.monitor;
+
+import static dev.tenure.server.monitor.BackgroundLoad.runUnderLoad;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.server.TestApplication;
+import dev.tenure.server.cli.Launcher;
+import dev.tenure.server.local.LaunchSettings;
+import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.local.LocalNode;
+import dev.tenure.transport.Role;
+import io.opentelemetry.proto.trace.v1.Span;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Every monitoring interface, on three real nodes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MonitoringIT {
+  private static final String MARKUP_ID = "<img src=x> & 100%/#";
+  private static final List<String> SHELF_IDS =
+      List.of("007", "9007199254740993", MARKUP_ID, "a", "b");
+  private static final String POSITIVE_NUMBER = "[0-9,.]*[1-9][0-9,.]*";
+
+  @TempDir static Path directory;
+  @AutoClose private static final HttpClient HTTP = HttpClient.newHttpClient();
+  @AutoClose private static SpanCollector collector;
+  @AutoClose private static LocalCluster cluster;
+  @AutoClose private static TenureClient client;
+  private static Ref<Warehouse> warehouse;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    collector = new SpanCollector();
+    LaunchSettings settings =
+        LaunchSettings.of(
+            3, TestApplication.writeJar(directory, List.of(Warehouse.class, Shelf.class)));
+    // Without these features an event holds the warehouse's counter while its shelves prepare.
+    cluster =
+        LocalCluster.start(
+            directory,
+            settings
+                .withNodeOption("--placement", "scatter")
+                .withNodeOption("--disable", "hand-down,own-units-last")
+                .withNodeOption("--balancer", "false")
+                .withNodeOption("--otlp-endpoint", collector.getEndpoint())
+                .withNodeOption("--trace-sample-ratio", "0.2"));
+    client = TenureClient.connect(cluster.getDescriptorFile());
+    warehouse = client.create(Warehouse::new, "north");
+    SHELF_IDS.forEach(id -> client.call(warehouse, Warehouse::addShelf, id));
+  }
+
+  @Test
+  void hotCommandNamesHolderWaiterAndSourceLine() throws IOException {
+    Path source = Path.of("src/test/java", Warehouse.class.getName().replace('.', '/') + ".java");
+    int expectedLine = Files.readAllLines(source).indexOf("    return deliveryCount;") + 1;
+    runUnderLoad(
+        MonitoringIT::restockShelves,
+        () ->
+            waitUntil(() ->
+                assertThat(runCommand(0, "hot --seconds 1 --limit 1"))
+                    .contains("Warehouse/north deliveryCount")
+                    .containsPattern("exact read at .*Warehouse.java:" + expectedLine + "\\b")
+                    .containsPattern(
+                        "holder 1 of 1: exclusive, .* Warehouse.restockShelves on Warehouse/north")
+                    .containsPattern("waiter 1 of [1-7]: exclusive, .* Warehouse.restockShelves")));
+  }
+
+  @Test
+  void hotCommandReportsNoExactReadForEscrowCounter() {
+    restockShelves();
+    runUnderLoad(
+        () -> client.call(warehouse, Warehouse::recordDeliveries, 1),
+        () ->
+            waitUntil(() -> {
+              HotReport report =
+                  JsonCodec.MAPPER.readValue(
+                      runCommand(0, "hot --seconds 0.3 --json"), HotReport.class);
+              assertThat(report.units())
+                  .singleElement()
+                  .satisfies(unit -> {
+                    assertThat(unit.name()).isEqualTo("deliveryCount");
+                    assertThat(unit.claims().escrow()).isPositive();
+                    assertThat(unit.waitNs()).isZero();
+                    assertThat(unit.exactReadSites()).isEmpty();
+                  });
+            }));
+  }
+
+  @Test
+  void rejectsInvalidOptions() throws Exception {
+    assertThat(runCommand(1, "hot --seconds 0")).contains("the duration must be from 100");
+    assertThat(
+            Launcher.runCommand(
+                directory,
+                1,
+                "cluster start --nodes 1 --app application.jar --data unused --otlp-endpoint invalid"))
+        .contains("--otlp-endpoint must be an http or https URL");
+  }
+
+  @Test
+  void spansSeparatePlanningWaitingAndReplicating() {
+    runUnderLoad(
+        MonitoringIT::restockShelves,
+        () ->
+            waitUntil(() ->
+                assertThat(collector.getTraces())
+                    .filteredOn(
+                        trace -> trace.getLast().getName().equals("Warehouse.restockShelves"))
+                    .anySatisfy(trace -> {
+                      assertThat(trace)
+                          .extracting(Span::getName)
+                          .containsSubsequence("planning", "waiting", "replicating");
+                      assertThat(trace.subList(0, trace.size() - 1))
+                          .extracting(Span::getParentSpanId)
+                          .containsOnly(trace.getLast().getSpanId());
+                      assertThat(trace.getLast().getAttributesList())
+                          .extracting(attribute -> attribute.getValue().getStringValue())
+                          .containsExactlyInAnyOrder("Warehouse/north", "committed");
+                    })));
+  }
+
+  @Test
+  void metricsCountRequestsAndReportGauges() throws Exception {
+    double initialCommitCount = sumMetric("tenure_reply_committed_total");
+    double initialDurationCount = sumMetric("tenure_request_duration_seconds_bucket{le=\"+Inf\"}");
+    for (int index = 0; index < 5; index++) {
+      restockShelves();
+    }
+
+    assertThat(sumMetric("tenure_reply_committed_total"))
+        .isGreaterThanOrEqualTo(initialCommitCount + 5);
+    assertThat(sumMetric("tenure_request_duration_seconds_count"))
+        .isGreaterThanOrEqualTo(initialDurationCount + 5);
+    JsonNode gauges = JsonCodec.MAPPER.readTree(runCommand(0, "status --json")).get("gauges");
+    for (String name : List.of("heap.used_bytes", "log.size_bytes", "store.outcome_records")) {
+      assertThat(gauges.get(name).asLong()).as(name).isPositive();
+      assertThat(sumMetric("tenure_" + name.replace('.', '_'))).as(name).isPositive();
+    }
+  }
+
+  @Test
+  void grantAndDecisionGaugesReturnToZero() {
+    for (String name : List.of("tenure_participant_grants", "tenure_store_decision_records")) {
+      runUnderLoad(
+          MonitoringIT::restockShelves,
+          () -> waitUntil(() -> assertThat(sumMetric(name)).as(name).isPositive()));
+      waitUntil(() -> assertThat(sumMetric(name)).as(name).isZero());
+    }
+  }
+
+  @Test
+  void routesRequireTheirTokens() throws Exception {
+    LocalNode node = cluster.getNode(0);
+    assertThat(sendRequest(node, "/metrics", "").statusCode()).isEqualTo(401);
+    for (String path : List.of("/status", "/status/main.js", "/status/api/summary")) {
+      assertThat(sendRequest(node, path, "").statusCode()).as(path).isEqualTo(401);
+      assertThat(sendRequest(node, path, readToken(Role.CLIENT)).statusCode())
+          .as(path)
+          .isEqualTo(403);
+      assertThat(sendRequest(node, path, readToken(Role.ADMIN)).statusCode())
+          .as(path)
+          .isEqualTo(200);
+    }
+    assertThat(sendRequest(node, "/status/..%2Fpage%2Fmain.js", readToken(Role.ADMIN)).statusCode())
+        .isEqualTo(404);
+    assertThat(sendRequest(node, "/status/api/graph", readToken(Role.ADMIN)).statusCode())
+        .isEqualTo(400);
+  }
+
+  /** Runs last, because it stops the cluster. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void nodeRestartedWithoutMajorityIsHealthyButNotReady() throws Exception {
+    LocalNode node = cluster.getNode(0);
+    waitUntil(() -> assertThat(sendRequest(node, "/ready", "").statusCode()).isEqualTo(200));
+    cluster.killAllNodes();
+    cluster.launchNodes(List.of(node));
+    waitUntil(() -> assertThat(sendRequest(node, "/ready", "").statusCode()).isEqualTo(503));
+    assertThat(sendRequest(node, "/health", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void statusPagePlotsLoadAndDrawsGraph() throws IOException {
+    try (HeadlessBrowser browser = new HeadlessBrowser()) {
+      browser.driver.get(
+          "http://admin:%s@%s/status"
+              .formatted(readToken(Role.ADMIN), cluster.getNode(1).getHttpAddress()));
+      waitUntil(
+          () -> assertThat(browser.readTexts("#health")).containsExactly("3 of 3 nodes ready"));
+      checkCharts(browser);
+      checkGraph(browser);
+    }
+  }
+
+  private static void checkCharts(HeadlessBrowser browser) {
+    runUnderLoad(
+        () -> {
+          restockShelves();
+          client.submit(warehouse, Warehouse::recordDeliveries, -1).join();
+        },
+        () ->
+            waitUntil(() ->
+                assertThat(browser.readTexts("#total, #p50, #p99, #committed, #rejected"))
+                    .hasSize(5)
+                    .allMatch(text -> text.matches(POSITIVE_NUMBER))));
+    assertThat(browser.readTexts("#outcomes polyline")).hasSize(3);
+    waitUntil(() -> assertThat(browser.readTexts("#total")).containsExactly("0"));
+  }
+
+  private static void checkGraph(HeadlessBrowser browser) {
+    waitUntil(() -> assertThat(browser.readTexts("#hot button:enabled")).hasSize(1));
+    browser.enterText("#graph input", "Shelf/" + MARKUP_ID + "\n");
+    waitUntil(() ->
+        assertThat(browser.readTexts(".owner title, .center title"))
+            .containsExactly("Warehouse/north", "Shelf/" + MARKUP_ID));
+    browser.clickElement(".owner .name");
+    waitUntil(() ->
+        assertThat(browser.readTexts(".member title"))
+            .containsExactlyInAnyOrderElementsOf(
+                SHELF_IDS.stream().map(id -> "Shelf/" + id).toList()));
+    // The console would report a script error, or an external asset that the page's policy blocked.
+    assertThat(browser.driver.manage().logs().get("browser")).isEmpty();
+
+    browser.enterText("#graph input", "Shelf/missing\n");
+    waitUntil(() ->
+        assertThat(browser.readTexts("#graph .caption").getFirst())
+            .contains("Shelf/missing does not exist"));
+  }
+
+  private static void restockShelves() {
+    client.call(warehouse, Warehouse::restockShelves);
+  }
+
+  private static void waitUntil(ThrowingRunnable assertion) {
+    Awaitility.await()
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(assertion);
+  }
+
+  private static String runCommand(int expectedExitCode, String arguments) throws Exception {
+    return Launcher.runCommand(directory, expectedExitCode, arguments + " --cluster cluster.json");
+  }
+
+  private static String readToken(Role role) throws IOException {
+    return Files.readString(cluster.getCredentialsDirectory().resolve(role.getTokenFileName()))
+        .strip();
+  }
+
+  private static double sumMetric(String name) throws Exception {
+    double sum = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      String metrics = sendRequest(node, "/metrics", readToken(Role.CLIENT)).body();
+      String sample =
+          metrics
+              .lines()
+              .filter(line -> line.startsWith(name + " "))
+              .findFirst()
+              .orElseThrow(() -> new AssertionError("no " + name + " in " + metrics));
+      sum += Double.parseDouble(sample.substring(name.length()));
+    }
+    return sum;
+  }
+
+  private static HttpResponse<String> sendRequest(LocalNode node, String path, String token)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + path));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
