@@ -1,11 +1,7 @@
 package dev.tenure.load;
 
-import dev.tenure.client.Connection;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
-import dev.tenure.core.client.Completion;
-import dev.tenure.core.client.Submission;
-import dev.tenure.core.request.RequestId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -13,13 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The clients that run a {@link Workload} against a Tenure cluster. */
 public final class ClusterLoad implements AutoCloseable {
-  /** Enough invocations for the JIT compiler to optimize the encoding of requests. */
-  private static final int DRY_RUN_REQUEST_COUNT = 200_000;
-
   /** Submits the event that a request of the workload stands for. Thread-safe and repeatable. */
   @FunctionalInterface
   public interface EventSubmitter {
@@ -51,7 +43,7 @@ public final class ClusterLoad implements AutoCloseable {
       Duration resolveTimeout,
       PrintWriter progressOutput)
       throws InterruptedException {
-    encodeWithoutSending(workload, submitter);
+    DryRun.warmUp(workload, submitter);
     List<RequestSender> senders =
         clients.stream()
             .<RequestSender>map(client -> index -> submitter.submitEvent(client, index))
@@ -67,29 +59,5 @@ public final class ClusterLoad implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(TenureClient::close);
-  }
-
-  /** Warms up this process alone, so that a run's first second measures the cluster. */
-  private static void encodeWithoutSending(Workload workload, EventSubmitter submitter) {
-    TenureClient client = new TenureClient(new RefusingConnection());
-    int stride = Math.max(1, workload.getRequestCount() / DRY_RUN_REQUEST_COUNT);
-    for (int index = 0; index < workload.getRequestCount(); index += stride) {
-      submitter.submitEvent(client, index).join();
-    }
-  }
-
-  private static final class RefusingConnection implements Connection {
-    @Override
-    public void submit(Submission submission, Consumer<Completion> callback) {
-      callback.accept(Completion.createRefusal(null, "dry run"));
-    }
-
-    @Override
-    public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
-      callback.accept(Completion.createRefusal(id, "dry run"));
-    }
-
-    @Override
-    public void close() {}
   }
 }

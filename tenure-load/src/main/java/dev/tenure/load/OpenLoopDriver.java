@@ -22,7 +22,7 @@ public final class OpenLoopDriver {
   static final long SECOND_US = 1_000_000;
 
   private static final long START_DELAY_US = 50_000;
-  private static final int REQUESTS_PER_SECOND_PER_SENDER = 100_000;
+  private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
   private static final long MAX_SEND_INTERVAL_US = 1_000;
 
   /**

@@ -52,7 +52,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--clients",
       paramLabel = "N",
-      description = "The number of clients. By default, one for each 100,000 requests/s.")
+      description = "The number of clients. By default, one for each 150,000 requests/s.")
   @Nullable Integer requestedClientCount;
 
   @Option(

@@ -7,16 +7,13 @@ import dev.tenure.examples.registration.Reason;
 import dev.tenure.examples.registration.RegistrationException;
 import dev.tenure.load.Workload;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A trace file in memory. Rows are stored in primitive arrays, 21 bytes each, so that millions of
- * them cost the garbage collector nothing during a run.
+ * A trace file in memory. Rows are stored in order in primitive arrays, so that a run reads memory
+ * sequentially and millions of rows cost the garbage collector nothing.
  */
 public final class Trace implements Workload {
   static final List<String> COLUMNS = List.of("time_us", "operation", "arg1", "arg2", "arg3");
@@ -24,10 +21,12 @@ public final class Trace implements Workload {
   private static final List<String> ARGUMENT_COLUMNS = COLUMNS.subList(2, COLUMNS.size());
   private static final Operation[] OPERATIONS = Operation.values();
 
-  private final List<String> distinctArguments = new ArrayList<>();
+  /** Every argument, concatenated. {@link #argumentOffsets} delimits them. */
+  private final StringBuilder arguments = new StringBuilder();
+
   private long[] scheduledUs = new long[0];
   private byte[] operations = new byte[0];
-  private int[] argumentIndexes = new int[0];
+  private int[] argumentOffsets = new int[1];
   private int rowCount;
 
   private Trace() {}
@@ -35,8 +34,7 @@ public final class Trace implements Workload {
   /** Reads all of {@code file}, or throws {@link InputException} with its malformed rows. */
   public static Trace readTrace(Path file) {
     Trace trace = new Trace();
-    Map<String, Integer> indexesByArgument = new HashMap<>();
-    CsvTable.readRows(file, COLUMNS, row -> trace.addRow(row, indexesByArgument));
+    CsvTable.readRows(file, COLUMNS, trace::addRow);
     return trace;
   }
 
@@ -69,7 +67,8 @@ public final class Trace implements Workload {
   }
 
   public String getArgument(int index, int position) {
-    return distinctArguments.get(argumentIndexes[index * Operation.MAX_ARGUMENT_COUNT + position]);
+    int slot = index * Operation.MAX_ARGUMENT_COUNT + position;
+    return arguments.substring(argumentOffsets[slot], argumentOffsets[slot + 1]);
   }
 
   CompletableFuture<? extends Outcome<?>> submitRequest(TenureClient client, int index) {
@@ -77,7 +76,7 @@ public final class Trace implements Workload {
         .submitEvent(client, getArgument(index, 0), getArgument(index, 1), getArgument(index, 2));
   }
 
-  private void addRow(CsvRow row, Map<String, Integer> indexesByArgument) {
+  private void addRow(CsvRow row) {
     long timeUs = row.getInteger("time_us");
     if (rowCount > 0 && timeUs < scheduledUs[rowCount - 1]) {
       throw new InputException(
@@ -86,9 +85,8 @@ public final class Trace implements Workload {
     Operation operation = Operation.parse(row.getText("operation"));
     ensureCapacity();
     for (int position = 0; position < Operation.MAX_ARGUMENT_COUNT; position++) {
-      argumentIndexes[rowCount * Operation.MAX_ARGUMENT_COUNT + position] =
-          indexesByArgument.computeIfAbsent(
-              readArgument(row, operation, position), this::addDistinctArgument);
+      arguments.append(readArgument(row, operation, position));
+      argumentOffsets[rowCount * Operation.MAX_ARGUMENT_COUNT + position + 1] = arguments.length();
     }
     scheduledUs[rowCount] = timeUs;
     operations[rowCount] = (byte) operation.ordinal();
@@ -109,17 +107,12 @@ public final class Trace implements Workload {
     return "";
   }
 
-  private int addDistinctArgument(String argument) {
-    distinctArguments.add(argument);
-    return distinctArguments.size() - 1;
-  }
-
   private void ensureCapacity() {
     if (rowCount == scheduledUs.length) {
       int capacity = Math.max(1024, rowCount * 2);
       scheduledUs = Arrays.copyOf(scheduledUs, capacity);
       operations = Arrays.copyOf(operations, capacity);
-      argumentIndexes = Arrays.copyOf(argumentIndexes, capacity * Operation.MAX_ARGUMENT_COUNT);
+      argumentOffsets = Arrays.copyOf(argumentOffsets, capacity * Operation.MAX_ARGUMENT_COUNT + 1);
     }
   }
 }
