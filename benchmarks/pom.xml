@@ -42,6 +42,11 @@
       <version>4.3.1</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- The smoke tests run bin/tenure, so the server must be built first. -->
     <dependency>
       <groupId>dev.tenure</groupId>

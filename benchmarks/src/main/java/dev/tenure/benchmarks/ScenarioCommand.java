@@ -62,7 +62,7 @@ final class ScenarioCommand implements Callable<Integer> {
     return results.getExitStatus();
   }
 
-  private Scenario createScenario(ScenarioName name) {
+  Scenario createScenario(ScenarioName name) {
     return switch (name) {
       case ASSIGNED_FIELD -> new AssignedFieldScenario(load);
       case CONVOY -> new ConvoyScenario(load);

@@ -37,6 +37,7 @@ final class HostileCatalog {
 
   private final int openCount;
   private final int limitedCount;
+  private final int turnoverQuota;
   private final int[] timeSlots;
   private final List<List<Integer>> departmentsByStudent = new ArrayList<>();
   private final List<List<Integer>> studentsByDepartment = new ArrayList<>();
@@ -44,6 +45,8 @@ final class HostileCatalog {
   HostileCatalog(LoadOptions load, RandomGenerator random) {
     openCount = load.scaleCount(60, 4);
     limitedCount = load.scaleCount(10, 1);
+    // A seat is then held for about 2 s at any rate.
+    turnoverQuota = Math.ceilDiv(load.rate, 4);
     while (studentsByDepartment.size() <= getQuotaDepartment()) {
       studentsByDepartment.add(new ArrayList<>());
     }
@@ -65,6 +68,10 @@ final class HostileCatalog {
 
   int getQuotaDepartment() {
     return openCount + limitedCount;
+  }
+
+  int getTurnoverQuota() {
+    return turnoverQuota;
   }
 
   int sampleLimitedDepartment(RandomGenerator random) {
@@ -141,7 +148,8 @@ final class HostileCatalog {
   }
 
   private String formatDepartment(int department) {
-    return "d" + department + ",Department," + (isOpen(department) ? LARGE_LIMIT : SMALL_QUOTA);
+    int bindingQuota = isLimited(department) ? SMALL_QUOTA : turnoverQuota;
+    return "d" + department + ",Department," + (isOpen(department) ? LARGE_LIMIT : bindingQuota);
   }
 
   private String formatCourse(int course) {

@@ -44,7 +44,7 @@ public final class RegistrationBenchmark {
       throws IOException, InterruptedException, SQLException {
     RandomGenerator random = new SplittableRandom(load.seed);
     HostileCatalog catalog = new HostileCatalog(load, random);
-    RequestSampler sampler = new RequestSampler(catalog, random);
+    RequestSampler sampler = new RequestSampler(catalog, load.rate, random);
     try (TemporaryDirectory workload = system.createTemporaryDirectory()) {
       catalog.writeFiles(workload.resolve("catalog"));
       List<Phase> phases = new ArrayList<>();

@@ -1,10 +1,12 @@
 package dev.tenure.benchmarks.registration;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +25,10 @@ final class RequestSampler {
   private static final int MAX_GUEST_COUNT = 100;
 
   private record Enrollment(int student, int section) {
+    int getDepartment() {
+      return section / HostileCatalog.SECTIONS_PER_DEPARTMENT;
+    }
+
     String formatArguments() {
       return "s" + student + ",x" + section + ",";
     }
@@ -35,7 +41,16 @@ final class RequestSampler {
   private final List<Enrollment> hotSectionEnrollments = new ArrayList<>();
   private final List<String> guestMemberships = new ArrayList<>();
 
-  RequestSampler(HostileCatalog catalog, RandomGenerator random) {
+  /**
+   * The latest enrollments in open departments, which are not swapped or dropped yet. A swap that
+   * overtook its enroll would be rejected, and so would every later swap of that seat.
+   */
+  private final Queue<Enrollment> recentEnrollments = new ArrayDeque<>();
+
+  private final int maxRecentCount;
+
+  RequestSampler(HostileCatalog catalog, int requestsPerSecond, RandomGenerator random) {
+    this.maxRecentCount = requestsPerSecond;
     this.catalog = catalog;
     this.random = random;
   }
@@ -82,7 +97,7 @@ final class RequestSampler {
 
   /** Returns a request to the quota department, whose demand is 125% of its quota. */
   String sampleQuotaTurnover() {
-    return sampleTurnover(catalog.getQuotaDepartment(), HostileCatalog.SMALL_QUOTA * 5 / 4);
+    return sampleTurnover(catalog.getQuotaDepartment(), catalog.getTurnoverQuota() * 5 / 4);
   }
 
   /** Returns a request to a limited department, whose demand is twice its quota. */
@@ -174,7 +189,12 @@ final class RequestSampler {
       section = sampleSection(department);
     }
     Enrollment enrollment = new Enrollment(student, section);
-    addEnrollment(getEnrollments(department), enrollment);
+    getSchedule(student).add(enrollment);
+    (catalog.isOpen(department) ? recentEnrollments : getEnrollments(department)).add(enrollment);
+    if (recentEnrollments.size() > maxRecentCount) {
+      Enrollment oldest = recentEnrollments.remove();
+      getEnrollments(oldest.getDepartment()).add(oldest);
+    }
     return enrollment;
   }
 
@@ -189,8 +209,14 @@ final class RequestSampler {
   }
 
   private Enrollment removeEnrollment(List<Enrollment> enrollments) {
-    Collections.swap(enrollments, random.nextInt(enrollments.size()), enrollments.size() - 1);
-    Enrollment enrollment = enrollments.removeLast();
+    Enrollment enrollment;
+    if (catalog.isOpen(enrollments.getFirst().getDepartment())) {
+      Collections.swap(enrollments, random.nextInt(enrollments.size()), enrollments.size() - 1);
+      enrollment = enrollments.removeLast();
+    } else {
+      // Oldest first: a drop that overtook its enroll would leave a scarce seat taken for good.
+      enrollment = enrollments.removeFirst();
+    }
     getSchedule(enrollment.student()).remove(enrollment);
     return enrollment;
   }

@@ -1,0 +1,52 @@
+package dev.tenure.benchmarks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.benchmarks.harness.Subprocess;
+import dev.tenure.benchmarks.harness.SystemOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Document;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BenchmarkCommandIT {
+  private static final Subprocess BENCHMARK =
+      Subprocess.of(SystemOptions.getOwnHome().resolve("scripts/benchmark"));
+
+  @Test
+  void recordsAndPlotsARunOnRealProcesses(@TempDir Path directory) throws Exception {
+    Path results = directory.resolve("results.jsonl");
+    Path plot = directory.resolve("plot.svg");
+    Path data = directory.resolve("data");
+
+    BENCHMARK
+        .withArguments("hostile", "binding-limits", "--nodes=3", "--scale=0.001", "--rate=100")
+        .withArguments("--seconds=1", "--warmup-seconds=0", "--label=<a&b>")
+        .withArguments("--results", results, "--data", data)
+        .run();
+    BENCHMARK.withArguments("plot", "time", results, plot).run();
+
+    JsonNode result = JsonMapper.shared().readTree(Files.readString(results));
+    assertThat(result.requiredAt("/check/passed").asBoolean()).isTrue();
+    assertThat(result.requiredAt("/summary/request_count").asInt()).isBetween(50, 150);
+    assertThat(data).isEmptyDirectory();
+    Document svg = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plot.toFile());
+    assertThat(svg.getDocumentElement().getTextContent()).contains("binding-limits", "<a&b>");
+  }
+
+  @Test
+  void namesAnInvalidOption() throws Exception {
+    List<String> output = new ArrayList<>();
+
+    int exitStatus = BENCHMARK.withArguments("scenario", "--rate=0").runForStatus(output::add);
+
+    assertThat(exitStatus).isEqualTo(2);
+    assertThat(output.getLast()).startsWith("error: --rate (0)");
+  }
+}
