@@ -21,6 +21,7 @@
     <module>tenure-testkit</module>
     <module>examples/registration</module>
     <module>examples/registration-cli</module>
+    <module>tenure-chaos</module>
     <module>tenure-system-tests</module>
     <module>benchmarks</module>
   </modules>
@@ -74,6 +75,11 @@
       <dependency>
         <groupId>dev.tenure</groupId>
         <artifactId>tenure-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -150,6 +156,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>de.siegmar</groupId>
+        <artifactId>fastcsv</artifactId>
+        <version>4.1.0</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -39,5 +39,10 @@
       <artifactId>registration-cli</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-chaos</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

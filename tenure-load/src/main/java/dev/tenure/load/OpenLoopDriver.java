@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tenure.client.Outcome;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class OpenLoopDriver {
   static final long SECOND_US = 1_000_000;
 
-  private static final long START_DELAY_US = 50_000;
+  private static final long START_DELAY_US = 200_000;
   private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
   private static final long MAX_SEND_INTERVAL_US = 1_000;
 
@@ -42,7 +43,6 @@ public final class OpenLoopDriver {
   private OpenLoopDriver(Workload workload, PrintWriter progressOutput) {
     this.workload = workload;
     this.recording = new Recording(workload);
-    this.progress = new ProgressDisplay(progressOutput, workload.getRequestCount());
     this.pendingRequests = new CountDownLatch(workload.getRequestCount());
     this.sendIntervalUs =
         (long)
@@ -52,6 +52,8 @@ public final class OpenLoopDriver {
     System.gc();
     long startUs = workload.getRequestCount() == 0 ? 0 : Math.min(0, workload.getScheduledUs(0));
     this.zeroNs = System.nanoTime() + MICROSECONDS.toNanos(START_DELAY_US - startUs);
+    printSchedule(progressOutput);
+    this.progress = new ProgressDisplay(progressOutput, workload.getRequestCount());
   }
 
   /**
@@ -86,6 +88,16 @@ public final class OpenLoopDriver {
             ? 0
             : workload.getScheduledUs(requestCount - 1) - workload.getScheduledUs(0);
     return (double) requestCount * SECOND_US / Math.max(SECOND_US, durationUs);
+  }
+
+  /** Lets another process, such as a fault injector, align its actions with this run. */
+  private void printSchedule(PrintWriter output) {
+    Instant zero = Instant.now().plusNanos(zeroNs - System.nanoTime());
+    int requestCount = workload.getRequestCount();
+    long endUs = requestCount == 0 ? 0 : workload.getScheduledUs(requestCount - 1);
+    output.printf(
+        "Time zero is %s, and the last request is due at %s.%n",
+        zero, zero.plusNanos(MICROSECONDS.toNanos(endUs)));
   }
 
   private void startSender(RequestSender sender, int firstIndex, int stride) {

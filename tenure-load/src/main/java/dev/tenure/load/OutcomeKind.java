@@ -12,7 +12,7 @@ public enum OutcomeKind {
 
   private final String label = name().toLowerCase(Locale.ROOT);
 
-  static OutcomeKind of(Outcome<?> outcome) {
+  public static OutcomeKind of(Outcome<?> outcome) {
     return switch (outcome) {
       case Outcome.Committed<?> _ -> COMMITTED;
       case Outcome.Rejected<?> _ -> REJECTED;

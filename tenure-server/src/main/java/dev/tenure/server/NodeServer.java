@@ -14,6 +14,7 @@ import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.monitor.InspectionCommands;
@@ -76,7 +77,7 @@ public final class NodeServer {
             new SplittableRandom(new SecureRandom().nextLong()),
             counters,
             createTracer());
-    node = loop.callAndWait(() -> new Node(environment, disk, settings.config(), runner));
+    node = loop.callAndWait(() -> createNode(environment, disk));
     loop.execute(() -> InspectionCommands.registerCommands(loop, node, runner));
     loop.execute(() -> DeploymentService.start(environment, node, runner));
     loop.execute(() ->
@@ -109,6 +110,18 @@ public final class NodeServer {
   private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {
     ContextKey context = runner.getApplication().runner().parseContextKey(arguments.readString());
     callback.accept(AdminResult.ofSuccess(context::writeTo));
+  }
+
+  private Node createNode(Environment environment, FileDisk disk) {
+    if (!settings.isFaultInjectionEnabled()) {
+      return new Node(environment, disk, settings.config(), runner);
+    }
+    LOGGER.warn("Node {} accepts commands that inject faults", settings.address());
+    FaultInjection faults = new FaultInjection(environment, disk);
+    Node faultyNode =
+        new Node(faults.getEnvironment(), faults.getDisk(), settings.config(), runner);
+    faults.registerCommands(faultyNode);
+    return faultyNode;
   }
 
   private void startHttpEndpoint(Address httpAddress) throws IOException {

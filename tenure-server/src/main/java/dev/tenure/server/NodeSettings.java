@@ -25,4 +25,5 @@ public record NodeSettings(
     Path credentialsDirectory,
     Duration batchingDelay,
     @Nullable TracingSettings tracing,
+    boolean isFaultInjectionEnabled,
     NodeConfig config) {}

@@ -112,6 +112,7 @@ final class NodeCommand implements Callable<Integer> {
         credentialsDirectory,
         options.getBatchingDelay(),
         options.parseTracingSettings(),
+        options.isFaultInjectionEnabled,
         options
             .createConfigBuilder(
                 isFounder ? List.of(address) : seeds,

@@ -94,6 +94,13 @@ final class NodeOptions {
       description = "The fraction of events that are traced. Default: ${DEFAULT-VALUE}.")
   double traceSampleRatio = 0.001;
 
+  @Option(
+      names = "--fault-injection",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether administrators can inject faults. For tests only. Default: false.")
+  boolean isFaultInjectionEnabled;
+
   @Spec CommandSpec mixin;
 
   /** Returns those of these options that appear on the command line. */

@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tenure",
     description = "Runs and administers Tenure clusters.",
+    footer = "%n'tenure chaos' tests a new cluster under faults; see 'tenure chaos --help'.",
     subcommands = {
       NodeCommand.class,
       ClusterCommand.class,
@@ -47,7 +48,7 @@ public final class TenureCommand {
   }
 
   /** Bad input and I/O failures get their message alone. Anything else is a bug. */
-  private static int reportFailure(Exception failure, CommandLine command) {
+  public static int reportFailure(Exception failure, CommandLine command) {
     switch (failure) {
       case FileSystemException _ -> command.getErr().println("tenure: " + failure);
       case IOException _, UncheckedIOException _, IllegalArgumentException _ ->

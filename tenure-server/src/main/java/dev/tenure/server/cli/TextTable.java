@@ -7,19 +7,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Rows of text in left-aligned columns. */
-final class TextTable {
+public final class TextTable {
   private static final int COLUMN_GAP = 2;
 
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] widths;
 
-  TextTable(String... headings) {
+  public TextTable(String... headings) {
     widths = new int[headings.length];
     addRow((Object[]) headings);
   }
 
   /** Adds a row with one value for each heading. */
-  void addRow(Object... values) {
+  public void addRow(Object... values) {
     List<String> row = Stream.of(values).map(String::valueOf).toList();
     Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
     rows.add(row);

@@ -1,0 +1,58 @@
+# Fault injection on real processes
+
+**Problem.** The simulator shares no sockets, files, threads or JVM pauses with a real node, so the
+guarantees also have to be shown from outside. The tests must give the same verdict on 2 cores as on 32.
+
+## Where a fault is injected
+
+| option | verdict |
+| --- | --- |
+| Packet filters, device mapper, a preloaded clock library | Not tried: they need privileges or native code |
+| A proxy in front of each node | Not tried: an extra hop and extra CPU in every measured run |
+| Decorators of `Network`, `Disk`, `Scheduler` and `Workers` behind a flag | Chosen. They are absent without the flag. They do not exercise TCP's behaviour in a partition, or the kernel's after a failed sync |
+
+Signals and damage to files come from outside. The log is damaged by comparing it with an earlier copy:
+segments are preallocated and reused, so a random offset or the end of a file is usually not live data.
+
+The first network decorator decoded commit messages without their cluster tag, and stopped a node.
+
+## Causality instead of timing
+
+Application code can neither sleep nor read a clock, and a threshold would be flaky. The tests suspend
+events instead:
+
+- **Overlap.** Worker threads block inside their runs. Each event then either runs or is queued, and the
+  number that run is the overlap.
+- **Rounds.** With grants held at the coordinator, all five participants log theirs: one parallel round.
+  With prepares and decisions held at the participants, the client is still answered: one more round.
+- **Hops.** Fetch results are released one at a time, and every access table is empty in between.
+- **The paused holder.** A coordinator decides in the task in which its last grant arrives, so no signal
+  can be timed to precede that. The grants of the one large event are held until participants report
+  10,000 contexts, and then the process is stopped.
+
+A failover repeats steps, so a failed trial during which a term changed is replaced.
+
+Confining the suite to two cores of a busy machine exposed two faults of the tests. Changing the faults
+node by node released decisions that the coordinator had sent meanwhile. And a fixed burst did not fill a
+shard before its first events expired, so that test now sends until it is refused.
+
+## First results
+
+Six nodes, C1 only, `scatter`, list appends at 100/s, faults of 1 s, one run, on 32 cores with a load
+average near 70 from other work. Round-trip and sync times were not recorded. No violation.
+
+| faults | refused | slowest request |
+| --- | --- | --- |
+| pause, kill, partitions, flapping, empty, old, corrupt and torn disks | 0 | 294 to 582 ms |
+| stalled disk, full disk, failed sync | 0 | 16 to 118 ms |
+| paused holder | 0 | 735 ms; 557 ms among the writers of its contexts |
+| lost majority of a shard | 410, and 4 unknown | 9.0 s |
+| 10,000/s of additional load | 528 | 8.5 s |
+
+- A client that sends its first request to a shard without a majority waits almost its whole deadline
+  before it refuses. That is within the guarantee, but slow.
+- The overload run, which predates the admission window, collapsed: 509 commits/s, 10 shards changed their
+  term, and only 2,044 of 8,546 refusals said `overloaded`.
+- When the six nodes together got about 0.4 of a core, restarting one node already caused refusals, and
+  the slowest answer took 9.6 s. No history was wrong. The tests' rate was halved to keep a margin to the
+  10 s deadline, which no run had missed.

@@ -1,0 +1,93 @@
+package dev.tenure.server.fault;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.node.Node;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The faults in effect on a node, and the decorators of its environment that produce them. It
+ * exists only on a node that was started with {@code --fault-injection=true}. Once the node runs,
+ * it is used on the event loop only.
+ */
+public final class FaultInjection {
+  /**
+   * Replaces the node's faults with those in the arguments; see {@link #encodeFaults}. Unless it
+   * adds a fault, it also delivers the messages held so far, so repeating it advances a suspended
+   * event by one step.
+   */
+  public static final String COMMAND = "set-faults";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjection.class);
+
+  private final Set<NodeFault> faults = EnumSet.noneOf(NodeFault.class);
+  private final FaultyNetwork network;
+  private final FaultyWorkers workers;
+  private final FaultyDisk disk;
+  private final Environment environment;
+
+  public FaultInjection(Environment realEnvironment, Disk realDisk) {
+    Scheduler scheduler = realEnvironment.scheduler();
+    network = new FaultyNetwork(realEnvironment.network(), this);
+    workers = new FaultyWorkers(realEnvironment.workers(), scheduler, this);
+    disk = new FaultyDisk(realDisk, scheduler, this);
+    environment =
+        new Environment(
+            new FaultyScheduler(scheduler, this),
+            network,
+            workers,
+            realEnvironment.random(),
+            realEnvironment.counters(), realEnvironment.tracer());
+  }
+
+  public static Message encodeFaults(Collection<NodeFault> faults) {
+    return writer -> writer.writeList(faults, (fault, _) -> writer.writeString(fault.name()));
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Registers {@link #COMMAND} and the commands of {@link NodeInspection}. */
+  public void registerCommands(Node node) {
+    node.getAdminRegistry().registerCommand(COMMAND, this::setFaults);
+    NodeInspection.registerCommands(node);
+  }
+
+  boolean isActive(NodeFault fault) {
+    return faults.contains(fault);
+  }
+
+  void incrementCounter(String name) {
+    environment.counters().increment(name);
+  }
+
+  private void setFaults(ByteReader arguments, Consumer<AdminResult> callback) {
+    List<NodeFault> newFaults =
+        arguments.readList(reader -> NodeFault.valueOf(reader.readString()));
+    LOGGER.warn("The injected faults are now {}", newFaults);
+    boolean addsFault = !faults.containsAll(newFaults);
+    faults.clear();
+    faults.addAll(newFaults);
+    disk.resumeOperations();
+    workers.unblockThreads();
+    if (!addsFault) {
+      network.deliverHeldMessages();
+    }
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tenure.server.fault;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.AttemptId;
+import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Drops and holds messages as the node's {@link NodeFault}s require. */
+final class FaultyNetwork implements Network {
+  /** The size from which a prepare counts as large. */
+  static final int LARGE_DEMAND_BYTES = 8 << 10;
+
+  /** Further messages are lost, as on any network. */
+  private static final int MAX_HELD_MESSAGES = 65_536;
+
+  private final Network delegate;
+  private final FaultInjection faults;
+  private final Queue<Runnable> heldDeliveries = new ArrayDeque<>();
+  private @Nullable AttemptId largeAttempt;
+
+  FaultyNetwork(Network delegate, FaultInjection faults) {
+    this.delegate = delegate;
+    this.faults = faults;
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return delegate.getLocalAddress();
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    delegate.registerHandler(
+        channel,
+        (sender, reader) -> {
+          if (isDropped(sender, channel, NodeFault.DROP_FROM_NODES, NodeFault.DROP_FROM_CLIENTS)) {
+            faults.incrementCounter("fault.dropped_messages");
+            reader.skipBytes(reader.getRemaining());
+          } else if (channel == Channel.COMMIT && isHoldingMessages()) {
+            deliverOrHold(handler, sender, reader.readRaw(reader.getRemaining()));
+          } else {
+            handler.handleMessage(sender, reader);
+          }
+        });
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    if (isDropped(destination, channel, NodeFault.DROP_TO_NODES, NodeFault.DROP_TO_CLIENTS)) {
+      faults.incrementCounter("fault.dropped_messages");
+      return;
+    }
+    if (channel == Channel.COMMIT && faults.isActive(NodeFault.HOLD_LARGE_GRANTS)) {
+      detectLargeAttempt(message);
+    }
+    delegate.send(destination, channel, message, urgency);
+  }
+
+  void deliverHeldMessages() {
+    while (!heldDeliveries.isEmpty()) {
+      heldDeliveries.remove().run();
+      faults.incrementCounter("fault.released_messages");
+    }
+  }
+
+  private void detectLargeAttempt(Message message) {
+    ByteWriter writer = new ByteWriter();
+    message.writeTo(writer);
+    if (writer.getSize() >= LARGE_DEMAND_BYTES
+        && decodeMessage(writer.toByteArray()) instanceof ShardMessage.Prepare prepare) {
+      largeAttempt = prepare.attempt();
+    }
+  }
+
+  /**
+   * Decodes a message of the commit channel, which starts with the four bytes of the cluster's tag.
+   */
+  private static ShardMessage decodeMessage(byte[] envelope) {
+    ByteReader reader = new ByteReader(envelope);
+    reader.skipBytes(Integer.BYTES);
+    return Envelope.readFrom(reader).message();
+  }
+
+  private boolean isDropped(
+      Address peer, Channel channel, NodeFault nodeFault, NodeFault clientFault) {
+    boolean isClient = peer.port() == 0;
+    return faults.isActive(isClient ? clientFault : nodeFault)
+        && channel != Channel.ADMIN
+        && !peer.equals(getLocalAddress());
+  }
+
+  private boolean isHoldingMessages() {
+    return faults.isActive(NodeFault.HOLD_FETCH_RESULTS)
+        || faults.isActive(NodeFault.HOLD_GRANTS)
+        || faults.isActive(NodeFault.HOLD_LARGE_GRANTS)
+        || faults.isActive(NodeFault.HOLD_PREPARES_AND_COMMITS);
+  }
+
+  private void deliverOrHold(Handler handler, Address sender, byte[] envelope) {
+    Runnable delivery = () -> handler.handleMessage(sender, new ByteReader(envelope));
+    if (!isHeld(decodeMessage(envelope))) {
+      delivery.run();
+    } else if (heldDeliveries.size() < MAX_HELD_MESSAGES) {
+      faults.incrementCounter("fault.held_messages");
+      heldDeliveries.add(delivery);
+    }
+  }
+
+  private boolean isHeld(ShardMessage message) {
+    return switch (message) {
+      case ShardMessage.Fetched _ -> faults.isActive(NodeFault.HOLD_FETCH_RESULTS);
+      case ShardMessage.Granted granted ->
+          faults.isActive(NodeFault.HOLD_GRANTS)
+              || (faults.isActive(NodeFault.HOLD_LARGE_GRANTS)
+                  && granted.attempt().equals(largeAttempt));
+      case ShardMessage.Prepare _, ShardMessage.Commit _ ->
+          faults.isActive(NodeFault.HOLD_PREPARES_AND_COMMITS);
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tenure.system;
+
+import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Ref;
+import dev.tenure.chaos.ChaosCluster;
+import dev.tenure.chaos.Polling;
+import dev.tenure.core.environment.Address;
+import dev.tenure.server.fault.Gauge;
+import dev.tenure.server.local.LocalNode;
+import dev.tenure.server.topology.ClusterStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+
+/** Places vertices on chosen nodes, and observes the events that run on them. */
+record VertexFixture(ChaosCluster cluster) {
+  private static final int MAX_TRIAL_COUNT = 20;
+
+  /** A scenario with its assertions. */
+  interface Trial {
+    void run() throws IOException;
+  }
+
+  /** Creates {@code count} vertices, each on a shard that a different node leads. */
+  List<Ref<Vertex>> createVertices(int count) throws IOException {
+    ClusterStatus status =
+        cluster.awaitStatus(
+            "every shard has its preferred leader",
+            current -> current.map().getShardIds().stream().allMatch(current::hasPreferredLeader));
+    Map<Address, Integer> shardsByLeader = new TreeMap<>();
+    for (int shard = 0; shard < status.map().getShardCount(); shard++) {
+      shardsByLeader.putIfAbsent(status.findLeader(shard).node(), shard);
+    }
+    assertThat(shardsByLeader).hasSizeGreaterThanOrEqualTo(count);
+    List<String> ids =
+        shardsByLeader.values().stream()
+            .limit(count)
+            .map(shard -> cluster.getLocator().generateId(Vertex.class, shard))
+            .toList();
+    return cluster
+        .getRequests()
+        .callForEach(ids, id -> cluster.getClient().submitCreate(Vertex::new, id));
+  }
+
+  /** The members coordinate these events, so the head's node caches nothing of the chain. */
+  List<Ref<Vertex>> createChain(int length) throws IOException {
+    List<Ref<Vertex>> chain = createVertices(length);
+    for (List<Ref<Vertex>> edge : chain.stream().gather(Gatherers.windowSliding(2)).toList()) {
+      cluster
+          .getRequests()
+          .callWithRetries(() ->
+              cluster
+                  .getClient()
+                  .submit(edge.getFirst(), Vertex::setNext, asContext(edge.getLast())));
+    }
+    awaitQuiescence();
+    return chain;
+  }
+
+  LocalNode findLeader(Ref<Vertex> vertex) throws IOException {
+    int shard = cluster.getLocator().locateContext("Vertex/" + vertex.getId());
+    return cluster.getProcesses().getNode(cluster.awaitHealth().findLeader(shard).node());
+  }
+
+  void addMember(Ref<Vertex> owner, Ref<Vertex> member) {
+    cluster
+        .getRequests()
+        .callWithRetries(
+            () -> cluster.getClient().submit(owner, Vertex::addMember, asContext(member)));
+  }
+
+  List<Long> readValues(List<Ref<Vertex>> vertices) {
+    return cluster
+        .getRequests()
+        .callForEach(vertices, vertex -> cluster.getClient().submit(vertex, Vertex::getValue));
+  }
+
+  /** Waits until the dominators are up to date and no event holds access. */
+  void awaitQuiescence() throws IOException {
+    for (Gauge gauge :
+        List.of(Gauge.OUTBOX_BYTES, Gauge.DECISION_RECORDS, Gauge.ACCESSED_CONTEXTS)) {
+      Polling.waitUntil(gauge + " is 0", () -> cluster.sumGauge(gauge) == 0);
+    }
+  }
+
+  long sumCounter(String name) throws IOException {
+    ClusterStatus status =
+        cluster.awaitStatus(
+            "every node answers", current -> current.nodes().size() == TestCluster.NODE_COUNT);
+    return status.sumCounters().getOrDefault(name, 0L);
+  }
+
+  /**
+   * Runs a trial that counts the steps of single events. A failover repeats steps, so a trial
+   * during which a shard changed its term shows nothing, and is replaced. Any other failure is
+   * final.
+   */
+  void runWithoutFailover(Trial trial) throws IOException {
+    for (int trialCount = 1; ; trialCount++) {
+      List<Long> terms = fetchTerms();
+      try {
+        trial.run();
+        return;
+      } catch (AssertionError | RuntimeException failure) {
+        if (trialCount == MAX_TRIAL_COUNT || fetchTerms().equals(terms)) {
+          throw failure;
+        }
+      } finally {
+        cluster.setFaultsOnAllNodes();
+      }
+    }
+  }
+
+  private List<Long> fetchTerms() throws IOException {
+    ClusterStatus status = cluster.awaitHealth();
+    return status.map().getShardIds().stream()
+        .map(shard -> status.findLeader(shard).term())
+        .toList();
+  }
+}
