@@ -47,7 +47,8 @@ public final class FaultInjection {
             network,
             workers,
             realEnvironment.random(),
-            realEnvironment.counters(), realEnvironment.tracer());
+            realEnvironment.counters(),
+            realEnvironment.tracer());
   }
 
   public static Message encodeFaults(Collection<NodeFault> faults) {
