@@ -56,3 +56,8 @@ average near 70 from other work. Round-trip and sync times were not recorded. No
 - When the six nodes together got about 0.4 of a core, restarting one node already caused refusals, and
   the slowest answer took 9.6 s. No history was wrong. The tests' rate was halved to keep a margin to the
   10 s deadline, which no run had missed.
+
+Registration on four nodes at 500/s, `ownership`, with faults of 5 s, on the same machine: three pauses,
+a kill and a partition refused nothing, and their slowest requests took 358 to 583 ms. A lost majority
+left 56 outcomes unknown, the last of them sent 0.8 s into the fault. The cluster was healthy 3.8 s after
+the last node was launched from a power loss. An independent checker accepted the history.
