@@ -1,10 +1,10 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.commit.Backlog;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.request.Request;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -14,9 +14,6 @@ import java.util.function.Consumer;
  * request. So a small <em>window</em> of events runs, which also bounds what all coordinators
  * together can send to one slow shard. An event leaves the window once it is old, so that those
  * that wait for a lock, a worker or a failover do not hold up the others.
- *
- * <p>A burst may fill the whole queue, because it drains. A queue that does not drain is overload,
- * and then only requests that will start soon are accepted.
  */
 final class AdmissionQueue {
   private static final int WINDOW_EVENTS = 128;
@@ -27,25 +24,15 @@ final class AdmissionQueue {
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_PAYLOAD_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
 
-  /** How long the queue must stay non-empty to count as overload. */
-  private static final long OVERLOAD_DELAY_NS = 3_000_000_000L;
-
-  /** Under overload, requests are refused while the oldest queued one has waited this long. */
-  private static final long OVERLOAD_WAIT_NS = 100_000_000;
-
-  /** Overload ends after this long without a refusal. */
-  private static final long RECOVERY_DELAY_NS = 500_000_000;
-
   /** One accepted event. */
   final class Ticket {
     private final int payloadLength;
     private final Consumer<Ticket> starter;
     private long sinceNs;
 
-    private Ticket(int payloadLength, Consumer<Ticket> starter, long nowNs) {
+    private Ticket(int payloadLength, Consumer<Ticket> starter) {
       this.payloadLength = payloadLength;
       this.starter = starter;
-      this.sinceNs = nowNs;
     }
 
     /** Reports, once, that the started event has ended. */
@@ -66,7 +53,7 @@ final class AdmissionQueue {
   }
 
   private final LeaderTerm leader;
-  private final ArrayDeque<Ticket> queue = new ArrayDeque<>();
+  private final Backlog<Ticket> queue = new Backlog<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
   private final EventOutcome refusal;
@@ -75,8 +62,7 @@ final class AdmissionQueue {
   private long period;
   private int currentPeriodCount;
   private int previousPeriodCount;
-  private long lastEmptyNs;
-  private long lastRefusalNs;
+
   private boolean isStartScheduled;
 
   AdmissionQueue(LeaderTerm leader) {
@@ -87,7 +73,6 @@ final class AdmissionQueue {
     this.refusal =
         EventOutcome.createRefusal(
             "overloaded: shard " + leader.getShard() + " receives more events than it can finish");
-    this.lastRefusalNs = leader.getNowNs() - RECOVERY_DELAY_NS;
   }
 
   /**
@@ -96,21 +81,19 @@ final class AdmissionQueue {
    */
   boolean tryAdmit(byte[] payload, Consumer<Ticket> starter) {
     long nowNs = leader.getNowNs();
-    if (isOverloaded(nowNs)) {
-      lastRefusalNs = nowNs;
+    Ticket ticket = new Ticket(payload.length, starter);
+    boolean isWithinLimits =
+        payloadBytes <= MAX_PAYLOAD_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
+    boolean canStart = queue.isEmpty() && hasCapacity(nowNs);
+    if (!isWithinLimits || !(canStart || queue.tryAdd(ticket, nowNs))) {
       refusalCounter.increment();
       return false;
     }
     payloadBytes += payload.length;
-    Ticket ticket = new Ticket(payload.length, starter, nowNs);
-    if (queue.isEmpty()) {
-      lastEmptyNs = nowNs;
-      if (hasCapacity(nowNs)) {
-        startEvent(ticket, nowNs);
-        return true;
-      }
+    if (canStart) {
+      startEvent(ticket, nowNs);
+      return true;
     }
-    queue.add(ticket);
     queuedCounter.increment();
     leader.requestTick();
     return true;
@@ -128,17 +111,8 @@ final class AdmissionQueue {
     isStartScheduled = false;
     long nowNs = leader.getNowNs();
     while (!queue.isEmpty() && hasCapacity(nowNs)) {
-      startEvent(queue.remove(), nowNs);
+      startEvent(queue.removeFirst(), nowNs);
     }
-  }
-
-  private boolean isOverloaded(long nowNs) {
-    if (payloadBytes > MAX_PAYLOAD_BYTES || queue.size() >= MAX_QUEUED_EVENTS) {
-      return true;
-    }
-    return !queue.isEmpty()
-        && nowNs - queue.getFirst().sinceNs > OVERLOAD_WAIT_NS
-        && (nowNs - lastEmptyNs > OVERLOAD_DELAY_NS || nowNs - lastRefusalNs < RECOVERY_DELAY_NS);
   }
 
   private boolean hasCapacity(long nowNs) {

@@ -236,6 +236,7 @@ public final class Attempt {
         || answer.sequence() != part.sequence) {
       return;
     }
+    part.leaveWindow();
     switch (answer) {
       case Granted granted -> part.recordGrant(granted.grant());
       case Stale stale -> {

@@ -31,6 +31,7 @@ final class RemotePart extends Part {
   private final RetryTimer retryTimer = new RetryTimer(0);
   private @Nullable ShardMessage request;
   private @Nullable GrantId grant;
+  private boolean isInWindow;
 
   RemotePart(LeaderTerm leader, AttemptId attempt, int shard) {
     super(shard);
@@ -60,6 +61,10 @@ final class RemotePart extends Part {
     }
     isOversized = encoded.length > MAX_DEMAND_BYTES;
     sequence++;
+    if (!isInWindow) {
+      isInWindow = true;
+      leader.getLinks().getPrepareWindow(shard).addPrepare();
+    }
     sendRequest(
         isOversized
             ? new Release(attempt, sequence)
@@ -72,7 +77,15 @@ final class RemotePart extends Part {
       request = new Release(attempt, ++sequence);
       resendRequest();
     }
+    leaveWindow();
     super.releaseAccess();
+  }
+
+  void leaveWindow() {
+    if (isInWindow) {
+      isInWindow = false;
+      leader.getLinks().getPrepareWindow(shard).removePrepare();
+    }
   }
 
   void requestConfirmation() {

@@ -25,6 +25,8 @@ public final class ShardLinks {
   private static final int MAX_BLIND_RESEND_BURST = 16;
 
   private static final class Link {
+    final PrepareWindow prepareWindow;
+
     /** When the latest request that has been answered was sent. */
     long answeredUpToNs;
 
@@ -33,6 +35,10 @@ public final class ShardLinks {
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
+
+    Link(PrepareWindow prepareWindow) {
+      this.prepareWindow = prepareWindow;
+    }
   }
 
   private final Environment environment;
@@ -44,11 +50,23 @@ public final class ShardLinks {
     this.router = router;
     this.links = new Link[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
-      links[shard] = new Link();
+      links[shard] = new Link(new PrepareWindow(environment.scheduler(), shardCount));
       recordContact(shard);
       links[shard].answeredUpToNs = links[shard].lastHeardNs;
       links[shard].nextBlindResendNs = links[shard].lastHeardNs;
     }
+  }
+
+  public PrepareWindow getPrepareWindow(int shard) {
+    return links[shard].prepareWindow;
+  }
+
+  /** Returns the reason for refusing an event because too many others wait for {@code shard}. */
+  public String describeBacklog(int shard) {
+    Link link = links[shard];
+    return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
+        ? describeUnreachable(shard)
+        : "overloaded: shard " + shard + " receives more prepares than it can answer";
   }
 
   /** Notes a message from the leader of {@code shard}. */

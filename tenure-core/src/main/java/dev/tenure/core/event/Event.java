@@ -210,10 +210,39 @@ final class Event implements Attempt.Listener {
         canHandDown() ? events.contendedUnits.findContendedShard(plan, leader) : -1;
     if (contendedShard >= 0 && contendedShard != leader.getShard()) {
       endEvent(new EventEnd.HandedDown(contendedShard));
+
     } else {
       trace.enterPhase(Phase.PREPARING);
-      attempt.preparePlan(plan);
+      prepareWithinWindows(plan);
     }
+  }
+
+  private void prepareWithinWindows(Plan next) {
+    if (planner.isFinished()) {
+      return;
+    }
+    // A later plan already holds access, and must not make others wait for a window too.
+    int shard = stalePlanCount == 0 ? findShardWithFullWindow(next) : -1;
+    if (shard < 0) {
+      attempt.preparePlan(next);
+    } else if (leader
+        .getLinks()
+        .getPrepareWindow(shard)
+        .tryDefer(() -> prepareWithinWindows(next))) {
+      leader.incrementCounter("event.deferred_prepares");
+    } else {
+      refuseEvent(leader.getLinks().describeBacklog(shard));
+    }
+  }
+
+  private int findShardWithFullWindow(Plan next) {
+    for (ContextClaims claims : next.contexts()) {
+      if (claims.shard() != leader.getShard()
+          && leader.getLinks().getPrepareWindow(claims.shard()).isFull()) {
+        return claims.shard();
+      }
+    }
+    return -1;
   }
 
   private Plan buildPlan(Footprint footprint) {
