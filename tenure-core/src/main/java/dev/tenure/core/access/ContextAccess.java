@@ -37,16 +37,20 @@ final class ContextAccess {
 
   private final List<ContextRequest> rankedHolders = new ArrayList<>();
 
+  /** The only user of this context, whose holds are not entered in the maps until another comes. */
+  private @Nullable ContextRequest soleHolder;
+
   ContextAccess(AccessTable table, ContextKey context) {
     this.table = table;
     this.context = context;
   }
 
   boolean isUnused() {
-    return units.isEmpty() && ranges.isEmpty() && waiters.isEmpty();
+    return soleHolder == null && units.isEmpty() && ranges.isEmpty() && waiters.isEmpty();
   }
 
   boolean isHeld(byte[] key) {
+    indexSoleHolder();
     return units.containsKey(key);
   }
 
@@ -63,6 +67,7 @@ final class ContextAccess {
 
   /** Decides whether {@code request} can be granted, and records in it why it has to wait. */
   Verdict evaluateRequest(ContextRequest request, long nowNs) {
+    indexSoleHolder();
     if (request.blocker != null && request.blocker.isBlockingQueue()) {
       return Verdict.WAIT;
     }
@@ -120,6 +125,21 @@ final class ContextAccess {
   }
 
   void addHolds(ContextRequest request) {
+    if (isUnused()) {
+      soleHolder = request;
+    } else {
+      indexHolds(request);
+    }
+  }
+
+  private void indexSoleHolder() {
+    if (soleHolder != null) {
+      indexHolds(soleHolder);
+      soleHolder = null;
+    }
+  }
+
+  private void indexHolds(ContextRequest request) {
     for (Claim claim : request.claims.claims()) {
       UnitAccess unit =
           claim.guard() instanceof Guard.Range
@@ -137,6 +157,7 @@ final class ContextAccess {
   }
 
   void removeHolds(ContextRequest request) {
+    soleHolder = null;
     for (Hold hold : request.holds) {
       hold.unit.removeHold(hold);
       if (hold.unit.getOldestHold() != null) {

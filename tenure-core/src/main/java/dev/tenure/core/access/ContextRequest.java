@@ -22,7 +22,7 @@ final class ContextRequest {
   final Acquisition acquisition;
   final Demand demand;
   final ContextClaims claims;
-  final List<Hold> holds;
+  final List<Hold> holds = new ArrayList<>();
 
   State state = State.IDLE;
 
@@ -56,7 +56,6 @@ final class ContextRequest {
     this.acquisition = acquisition;
     this.demand = demand;
     this.claims = claims;
-    this.holds = new ArrayList<>(claims.claims().size());
   }
 
   boolean isBlockingQueue() {

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +34,8 @@ final class PendingRequest {
   /** Set once its event has started. */
   AdmissionQueue.@Nullable Ticket ticket;
 
-  /** Whether another shard has ever been asked to coordinate it, and so may claim its outcome. */
-  boolean wasHandedDown;
+  /** The contended context for which it was last handed down. */
+  @Nullable ContextKey handedFor;
 
   /** The shard whose answer it awaits, or -1. */
   int handedToShard = -1;
@@ -49,6 +50,13 @@ final class PendingRequest {
     this.copies.add(new Copy(client, request.id(), request.copy()));
     this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
     this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
+  }
+
+  /**
+   * Returns whether another shard was ever asked to coordinate it, and so may claim its outcome.
+   */
+  boolean wasHandedDown() {
+    return handedFor != null;
   }
 
   void addCopy(PendingRequest other) {

@@ -21,6 +21,7 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -106,7 +107,13 @@ public final class RequestAdmission {
     long deadlineNs = PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs());
     EventSpec spec =
         new EventSpec(
-            EventInput.Origin.CLIENT, message.payload(), outcomeClaim, deadlineNs, false, false);
+            EventInput.Origin.CLIENT,
+            message.payload(),
+            outcomeClaim,
+            deadlineNs,
+            false,
+            false,
+            message.contended());
     if (!queue.tryAdmit(message.payload(), ticket -> startHandedEvent(spec, ticket, handBack))) {
       handBack.accept(queue.getRefusal());
     }
@@ -115,7 +122,13 @@ public final class RequestAdmission {
   public void handleHandBack(HandBack message) {
     PendingRequest pending = pendingRequests.get(ByteBuffer.wrap(message.outcomeKey()));
     EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
-    if (pending != null && handedDown.remove(pending)) {
+    if (pending == null || pending.handedFor == null) {
+      return;
+    }
+    if (outcome.status() == Reply.Status.NOT_LEADER) {
+      events.forgetContext(pending.handedToShard, pending.handedFor);
+      takeBack(pending);
+    } else if (handedDown.remove(pending)) {
       settleRequest(pending, outcome, -1);
     }
   }
@@ -125,7 +138,7 @@ public final class RequestAdmission {
     // An earlier leader's attempt may have committed, and been compacted, since this copy was
     // admitted.
     return pending != null
-        && (isCoordinatedHere || pending.wasHandedDown)
+        && (isCoordinatedHere || pending.wasHandedDown())
         && !outcomes.isExpired(pending.request.id(), outcomeKey);
   }
 
@@ -181,6 +194,8 @@ public final class RequestAdmission {
           ticket.releaseTicket();
           if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
             handBack.accept(completed.outcome());
+          } else if (end instanceof EventEnd.HandedDown) {
+            handBack.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
           }
         });
   }
@@ -229,7 +244,8 @@ public final class RequestAdmission {
             outcomeClaim,
             pending.deadlineNs,
             request.isExclusive(),
-            canHandDown),
+            canHandDown,
+            null),
         pending.trace,
         end -> handleEventEnd(pending, end));
   }
@@ -245,18 +261,18 @@ public final class RequestAdmission {
         settleRequest(pending, completed.outcome(), completed.routingShard());
       }
     } else if (end instanceof EventEnd.HandedDown target) {
-      handDown(pending, target.shard());
+      handDown(pending, target.shard(), target.context());
     } else if (end == EventEnd.Aborted.SUPERSEDED) {
       answerSuperseded(pending);
-    } else if (!pending.wasHandedDown) {
+    } else if (!pending.wasHandedDown()) {
       sendStatus(pending, Reply.Status.NOT_LEADER);
     }
   }
 
-  private void handDown(PendingRequest pending, int shard) {
+  private void handDown(PendingRequest pending, int shard, ContextKey contended) {
     leader.incrementCounter("admission.hand_downs");
     pending.trace.enterPhase(Phase.HANDED_DOWN);
-    pending.wasHandedDown = true;
+    pending.handedFor = contended;
     pending.handedToShard = shard;
     pending.handedDownNs = leader.getNowNs();
     handedDown.add(pending);
@@ -264,7 +280,7 @@ public final class RequestAdmission {
         (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - pending.handedDownNs));
     leader.sendMessage(
         shard,
-        new HandDown(pending.outcomeKey, timeoutMs, pending.request.payload()),
+        new HandDown(contended, pending.outcomeKey, timeoutMs, pending.request.payload()),
         Urgency.IMMEDIATE);
     leader.requestTick();
   }
@@ -338,7 +354,7 @@ public final class RequestAdmission {
   private void removeRequest(PendingRequest pending) {
     pending.isAnswered = true;
     pendingRequests.remove(ByteBuffer.wrap(pending.outcomeKey));
-    if (pending.wasHandedDown) {
+    if (pending.wasHandedDown()) {
       handedDown.remove(pending);
     }
     if (pending.ticket != null) {

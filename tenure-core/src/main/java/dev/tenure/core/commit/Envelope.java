@@ -22,6 +22,7 @@ import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.unit.ContextKey;
 
 /** The wire format of the commit channel: the two shards, a type tag and the message's fields. */
 public record Envelope(int fromShard, int toShard, ShardMessage message) implements Message {
@@ -81,7 +82,12 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           new Inquire(AttemptId.readFrom(reader), reader.readVarInt(), reader.readBoolean());
       case FETCH -> new Fetch(reader.readVarLong(), reader.readList(RangeRead::readFrom));
       case FETCHED -> new Fetched(reader.readVarLong(), reader.readList(Slice::readFrom));
-      case HAND_DOWN -> new HandDown(reader.readBytes(), reader.readVarInt(), reader.readBytes());
+      case HAND_DOWN ->
+          new HandDown(
+              ContextKey.readFrom(reader),
+              reader.readBytes(),
+              reader.readVarInt(),
+              reader.readBytes());
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
       case NOT_LEADER -> new NotLeader();
     };
@@ -138,12 +144,13 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeEnum(Type.FETCHED)
               .writeVarLong(fetched.fetchId())
               .writeList(fetched.slices(), Slice::writeTo);
-      case HandDown handDown ->
-          writer
-              .writeEnum(Type.HAND_DOWN)
-              .writeBytes(handDown.outcomeKey())
-              .writeVarInt(handDown.timeoutMs())
-              .writeBytes(handDown.payload());
+      case HandDown handDown -> {
+        handDown.contended().writeTo(writer.writeEnum(Type.HAND_DOWN));
+        writer
+            .writeBytes(handDown.outcomeKey())
+            .writeVarInt(handDown.timeoutMs())
+            .writeBytes(handDown.payload());
+      }
       case HandBack handBack ->
           writer
               .writeEnum(Type.HAND_BACK)

@@ -4,6 +4,7 @@ import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
+import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +67,13 @@ public sealed interface ShardMessage {
   record Fetched(long fetchId, List<Slice> slices) implements ShardMessage {}
 
   /** Asks the shard of a contended unit to coordinate a request that the sender admitted. */
-  record HandDown(byte[] outcomeKey, int timeoutMs, byte[] payload) implements ShardMessage {}
+  record HandDown(ContextKey contended, byte[] outcomeKey, int timeoutMs, byte[] payload)
+      implements ShardMessage {}
 
-  /** Returns the outcome of a handed-down event that wrote nothing. */
+  /**
+   * Returns the outcome of a handed-down event that wrote nothing; NOT_LEADER if its context has
+   * moved.
+   */
   record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
 
   /** The node does not lead the shard to which a message was addressed. */

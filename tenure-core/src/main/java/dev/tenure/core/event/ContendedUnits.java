@@ -5,6 +5,7 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The remote units on which this node's events have lately queued behind other writers. */
 public final class ContendedUnits {
@@ -36,9 +37,9 @@ public final class ContendedUnits {
     }
   }
 
-  /** Returns the shard of the most persistently contended unit that {@code plan} claims, or -1. */
-  int findContendedShard(Plan plan, LeaderTerm leader) {
-    int shard = -1;
+  /** Returns the context of the most persistently contended unit that {@code plan} claims. */
+  @Nullable ContextClaims findContendedContext(Plan plan, LeaderTerm leader) {
+    ContextClaims contended = null;
     long longestLifetimeNs = 0;
     for (ContextClaims claims : plan.contexts()) {
       Mark mark = marks.get(claims.context());
@@ -46,10 +47,10 @@ public final class ContendedUnits {
           && mark.lifetimeNs() > longestLifetimeNs
           && leader.getNowNs() - mark.expiryNs() < 0
           && claims.findClaim(mark.key()) != null) {
-        shard = claims.shard();
+        contended = claims;
         longestLifetimeNs = mark.lifetimeNs();
       }
     }
-    return shard;
+    return contended;
   }
 }

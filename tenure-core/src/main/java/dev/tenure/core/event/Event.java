@@ -154,7 +154,9 @@ final class Event implements Attempt.Listener {
     if (contendedKey != null && !wait.position().context().isSystem()) {
       events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
       if (canHandDown()) {
-        endEvent(new EventEnd.HandedDown(wait.position().shard()));
+        endEvent(new EventEnd.HandedDown(wait.position().shard(), wait.position().context()));
+      } else if (spec.handedDownFor() != null) {
+        events.colocation.recordWait(spec.handedDownFor(), wait.position());
       }
     }
   }
@@ -206,15 +208,25 @@ final class Event implements Attempt.Listener {
             result instanceof RunResult.Planned planned
                 ? planned.footprint()
                 : ((RunResult.LimitExceeded) result).footprint());
-    int contendedShard =
-        canHandDown() ? events.contendedUnits.findContendedShard(plan, leader) : -1;
-    if (contendedShard >= 0 && contendedShard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(contendedShard));
+    ContextClaims contended = findContendedContext(plan);
+    if (contended != null && contended.shard() != leader.getShard()) {
+      endEvent(new EventEnd.HandedDown(contended.shard(), contended.context()));
 
     } else {
       trace.enterPhase(Phase.PREPARING);
       prepareWithinWindows(plan);
     }
+  }
+
+  private @Nullable ContextClaims findContendedContext(Plan next) {
+    if (spec.handedDownFor() != null) {
+      for (ContextClaims claims : next.contexts()) {
+        if (claims.level() > 0 && claims.context().equals(spec.handedDownFor())) {
+          return claims;
+        }
+      }
+    }
+    return canHandDown() ? events.contendedUnits.findContendedContext(next, leader) : null;
   }
 
   private void prepareWithinWindows(Plan next) {

@@ -8,6 +8,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.unit.ContextKey;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class EventCoordinator {
   final EventRunner runner;
   final ContendedUnits contendedUnits;
   final StandingAccess standingAccess;
+  final Colocation colocation = new Colocation(this);
   final Counters.Counter runCounter;
 
   public EventCoordinator(
@@ -60,6 +62,11 @@ public final class EventCoordinator {
   /** Coordinates an event as a part of {@code trace}, which the caller ends. */
   public void startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
     new Event(this, spec, trace, onEnd).start();
+  }
+
+  /** Forgets what is cached about a context that no longer lives on {@code shard}. */
+  public void forgetContext(int shard, ContextKey context) {
+    nodeState.getCache().forgetContext(shard, context);
   }
 
   /** Returns what {@code attempt} invokes: empty for a follow-up, and null if it is not running. */

@@ -1,5 +1,7 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.unit.ContextKey;
+
 /** Why a coordinator is done with an event. */
 public sealed interface EventEnd {
   /**
@@ -10,8 +12,11 @@ public sealed interface EventEnd {
    */
   record Completed(EventOutcome outcome, boolean isLogged, int routingShard) implements EventEnd {}
 
-  /** It did nothing, and should be coordinated by {@code shard}, which has its contended unit. */
-  record HandedDown(int shard) implements EventEnd {}
+  /**
+   * It did nothing, and should be coordinated by {@code shard}, the home of a contended {@code
+   * context}.
+   */
+  record HandedDown(int shard, ContextKey context) implements EventEnd {}
 
   /** It did nothing, and never will. */
   enum Aborted implements EventEnd {

@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcomeClaim the claim on the request's outcome unit, or null if the event has no request
  *     id
  * @param canHandDown whether the event may end by asking to be coordinated elsewhere
+ * @param handedDownFor the contended context for which another shard handed it here, if any
  */
 public record EventSpec(
     EventInput.Origin origin,
@@ -17,7 +19,8 @@ public record EventSpec(
     @Nullable ContextClaims outcomeClaim,
     long deadlineNs,
     boolean isExclusive,
-    boolean canHandDown) {
+    boolean canHandDown,
+    @Nullable ContextKey handedDownFor) {
   /**
    * The longest that a coordinator tries, which leaves time to report a refusal within 10 seconds.
    */
@@ -27,7 +30,7 @@ public record EventSpec(
 
   /** Describes an event that the runtime starts at {@code nowNs}. */
   public static EventSpec createInternal(EventInput.Origin origin, byte[] payload, long nowNs) {
-    return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false);
+    return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false, null);
   }
 
   /**

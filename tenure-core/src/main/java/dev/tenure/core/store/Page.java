@@ -1,6 +1,7 @@
 package dev.tenure.core.store;
 
 import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -107,7 +108,7 @@ final class Page {
   private int compareKey(int offset, byte[] key) {
     int length = readLength(offset);
     int start = offset + getPrefixSize(length);
-    return Arrays.compareUnsigned(data, start, start + length, key, 0, key.length);
+    return UnitKeys.compare(data, start, length, key);
   }
 
   private void resizeEntry(int offset, int oldSize, int newSize) {

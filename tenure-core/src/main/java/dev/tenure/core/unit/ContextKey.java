@@ -14,9 +14,18 @@ import org.jspecify.annotations.Nullable;
 public final class ContextKey implements Comparable<ContextKey> {
   public static final int MAX_SYSTEM_CLASS_ID = 255;
 
+  private static final int INLINE_BYTES = 2 * Long.BYTES;
+
   private final int classId;
-  private final byte[] id;
   private final int placementHash;
+
+  // The id's UTF-8 bytes. The first 16 are inline, big-endian and padded with zeros, so that most
+  // keys
+  // are one object and a comparison costs one cache miss.
+  private final int length;
+  private final long firstWord;
+  private final long secondWord;
+  private final byte @Nullable [] tail;
 
   public ContextKey(int classId, String id) {
     this(classId, id.getBytes(StandardCharsets.UTF_8));
@@ -24,8 +33,11 @@ public final class ContextKey implements Comparable<ContextKey> {
 
   private ContextKey(int classId, byte[] id) {
     this.classId = classId;
-    this.id = id;
     this.placementHash = computePlacementHash(classId, id);
+    this.length = id.length;
+    this.firstWord = packWord(id, 0);
+    this.secondWord = packWord(id, Long.BYTES);
+    this.tail = id.length > INLINE_BYTES ? Arrays.copyOfRange(id, INLINE_BYTES, id.length) : null;
   }
 
   /** FNV-1a with a multiplicative finalizer. Stored data depends on this function. */
@@ -37,12 +49,20 @@ public final class ContextKey implements Comparable<ContextKey> {
     return (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 33);
   }
 
+  private static long packWord(byte[] id, int offset) {
+    long word = 0;
+    for (int index = offset; index < Math.min(id.length, offset + Long.BYTES); index++) {
+      word |= (id[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
+    }
+    return word;
+  }
+
   public static ContextKey readFrom(ByteReader reader) {
     return new ContextKey(reader.readInt(), reader.readBytes());
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeInt(classId).writeBytes(id);
+    writeId(writer.writeInt(classId).writeVarInt(length));
   }
 
   public int getClassId() {
@@ -50,7 +70,9 @@ public final class ContextKey implements Comparable<ContextKey> {
   }
 
   public String getId() {
-    return new String(id, StandardCharsets.UTF_8);
+    ByteWriter writer = new ByteWriter(Math.max(length, INLINE_BYTES));
+    writeId(writer);
+    return new String(writer.getBuffer(), 0, length, StandardCharsets.UTF_8);
   }
 
   public boolean isSystem() {
@@ -66,16 +88,25 @@ public final class ContextKey implements Comparable<ContextKey> {
 
   @Override
   public int compareTo(ContextKey other) {
-    int order = Integer.compare(classId, other.classId);
-    return order != 0 ? order : Arrays.compareUnsigned(id, other.id);
+    if (classId != other.classId) {
+      return Integer.compare(classId, other.classId);
+    } else if (firstWord != other.firstWord) {
+      return Long.compareUnsigned(firstWord, other.firstWord);
+    } else if (secondWord != other.secondWord) {
+      return Long.compareUnsigned(secondWord, other.secondWord);
+    }
+    int order = Arrays.compareUnsigned(tail, other.tail);
+    return order != 0 ? order : Integer.compare(length, other.length);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ContextKey key
-        && placementHash == key.placementHash
+        && firstWord == key.firstWord
+        && secondWord == key.secondWord
         && classId == key.classId
-        && Arrays.equals(id, key.id);
+        && length == key.length
+        && (tail == null || Arrays.equals(tail, key.tail));
   }
 
   @Override
@@ -86,5 +117,14 @@ public final class ContextKey implements Comparable<ContextKey> {
   @Override
   public String toString() {
     return Integer.toHexString(classId) + "/" + getId();
+  }
+
+  private void writeId(ByteWriter writer) {
+    int end = writer.getSize() + length;
+    writer.writeLong(firstWord).writeLong(secondWord);
+    if (tail != null) {
+      writer.writeRaw(tail);
+    }
+    writer.truncate(end);
   }
 }

@@ -19,7 +19,7 @@ public final class UnitKeys {
   /** The exclusive upper bound of all keys. */
   public static final byte[] MAX = {(byte) 0xFF};
 
-  public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+  public static final Comparator<byte[]> ORDER = UnitKeys::compare;
 
   /** The {@link Header}. It sorts first, so access to a context starts with its level. */
   public static final byte[] HEADER = {0};
@@ -95,6 +95,20 @@ public final class UnitKeys {
   }
 
   public static int compare(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(left, right);
+    return compare(left, 0, left.length, right);
+  }
+
+  /**
+   * Compares a key inside {@code data} with {@code key}. Keys differ early, where a loop beats the
+   * JDK's vector code.
+   */
+  public static int compare(byte[] data, int offset, int length, byte[] key) {
+    int commonLength = Math.min(length, key.length);
+    for (int index = 0; index < commonLength; index++) {
+      if (data[offset + index] != key[index]) {
+        return (data[offset + index] & 0xFF) - (key[index] & 0xFF);
+      }
+    }
+    return length - key.length;
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, and the faults that can be injected into its process. */
 public final class LocalNode {
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_LOG_EXCERPT_BYTES = 8 << 10;
@@ -126,7 +126,7 @@ public final class LocalNode {
       throws IOException {
     List<String> command = new ArrayList<>();
     if (settings.isDetached()) {
-      command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+      command.add("nohup");
     }
     command.addAll(List.of(getLauncher().toString(), "node", getAddressArgument()));
     command.addAll(List.of("--http=" + httpAddress, "--data=" + getDataDirectory()));

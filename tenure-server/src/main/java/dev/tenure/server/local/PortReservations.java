@@ -23,7 +23,7 @@ public final class PortReservations {
   static final String HOST = "127.0.0.1";
 
   private static final int MIN_PORT = 10_000;
-  private static final int PORT_COUNT = 32_768 - MIN_PORT;
+  private static final int PORT_COUNT = 16_384 - MIN_PORT;
 
   private PortReservations() {}
 
