@@ -16,6 +16,10 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +85,29 @@ public final class AdminSession implements AutoCloseable {
     }
     return startCall(
         callback -> client.sendToLeader(router, shard, name, arguments, timeout, callback));
+  }
+
+  /**
+   * Sends a command to the leaders of several shards in one loop iteration, and waits for all
+   * results. {@link #awaitMap} must have returned.
+   */
+  public SortedMap<Integer, AdminResult> runOnLeaders(
+      String name, Map<Integer, Message> argumentsByShard, Duration timeout) {
+    Map<Integer, CompletableFuture<AdminResult>> calls = new TreeMap<>();
+    argumentsByShard.keySet().forEach(shard -> calls.put(shard, new CompletableFuture<>()));
+    loop.execute(() ->
+        calls.forEach((shard, call) ->
+            client.sendToLeader(
+                router,
+                shard,
+                name,
+                Objects.requireNonNull(argumentsByShard.get(shard)),
+                timeout,
+                call::complete)));
+    SortedMap<Integer, AdminResult> results = new TreeMap<>();
+    calls.forEach((shard, call) ->
+        results.put(shard, call.applyToEither(loopFailure, Function.identity()).join()));
+    return results;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -31,6 +32,7 @@ public final class Outbox {
 
   private final LeaderTerm leader;
   private final EventCoordinator events;
+  private final FollowUpRefusals refusals;
 
   /** The keys of the follow-ups that are running, or were refused and await their retry. */
   private final Set<byte[]> startedKeys = new TreeSet<>(UnitKeys.ORDER);
@@ -42,6 +44,7 @@ public final class Outbox {
   public Outbox(LeaderTerm leader, EventCoordinator events) {
     this.leader = leader;
     this.events = events;
+    this.refusals = new FollowUpRefusals(leader);
     scheduleScan();
   }
 
@@ -85,6 +88,10 @@ public final class Outbox {
         EventSpec.createInternal(EventInput.Origin.FOLLOW_UP, key, leader.getNowNs()),
         end -> {
           runningCount--;
+          if (end instanceof EventEnd.Completed completed
+              && completed.outcome().status() == Reply.Status.REFUSED) {
+            refusals.reportRefusal(key, completed.outcome());
+          }
           if (end instanceof EventEnd.Completed completed && completed.isLogged()) {
             startedKeys.remove(key);
           } else {

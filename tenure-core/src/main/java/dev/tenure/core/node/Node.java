@@ -147,6 +147,7 @@ public final class Node {
       services = new NodeServices(environment, disk, config, runner, maps, routing);
       ClusterCommands.registerCommands(adminRegistry, services);
       DeadLetterCommands.registerCommands(adminRegistry, services);
+      services.getBackups().registerCommands(adminRegistry);
       services.start();
     } else {
       services.getPlacement().updateMap(map);

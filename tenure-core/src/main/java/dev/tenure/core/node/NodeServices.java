@@ -1,5 +1,6 @@
 package dev.tenure.core.node;
 
+import dev.tenure.core.backup.BackupService;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Network;
@@ -18,6 +19,7 @@ import java.util.Objects;
 final class NodeServices implements ReplicationHost.Listener {
   private final RoutingService routing;
   private final ShardHost shards;
+  private final BackupService backups;
   private final ReplicationHost replication;
   private final PlacementService placement;
 
@@ -39,6 +41,7 @@ final class NodeServices implements ReplicationHost.Listener {
             map.getShardCount(),
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
+    this.backups = new BackupService(environment);
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(
@@ -74,6 +77,10 @@ final class NodeServices implements ReplicationHost.Listener {
     return shards;
   }
 
+  BackupService getBackups() {
+    return backups;
+  }
+
   ReplicationHost getReplication() {
     return replication;
   }
@@ -87,7 +94,7 @@ final class NodeServices implements ReplicationHost.Listener {
     StateMachine stateMachine =
         group == ClusterMap.METADATA_SHARD
             ? placement.getMetadataStateMachine()
-            : shards.createStateMachine(group);
+            : backups.wrapStateMachine(group, shards.createStateMachine(group));
     return new RoutedStateMachine(group, stateMachine, routing);
   }
 

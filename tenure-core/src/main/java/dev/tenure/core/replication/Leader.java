@@ -243,7 +243,8 @@ final class Leader implements Replica {
   }
 
   /** Tells the followers, which may still hear this node although it cannot hear them. */
-  private void resignLeadership() {
+  @Override
+  public void resignLeadership() {
     links.forEach(link -> group.sendMessage(link.getAddress(), new Resignation(false)));
     group.becomeLeaderless();
   }

@@ -15,4 +15,10 @@ public interface Replica {
    * first, and never runs before this method returns.
    */
   void confirmLeadership(Runnable callback);
+
+  /**
+   * Ends this term's leadership, which causes an election. Calls {@link
+   * StateMachine#onLeadershipLost} before it returns, so it must run in a task of its own.
+   */
+  void resignLeadership();
 }

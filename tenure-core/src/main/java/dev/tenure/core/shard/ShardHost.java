@@ -1,5 +1,6 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.backup.RestoreMarker;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
@@ -12,7 +13,6 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.event.ContendedUnits;
 import dev.tenure.core.event.EventOutcome;
-import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -73,7 +73,7 @@ public final class ShardHost {
   }
 
   /** Creates the state machine of this node's replica of {@code shard}. */
-  public StateMachine createStateMachine(int shard) {
+  public ReplicatedStore createStateMachine(int shard) {
     ReplicatedStore stateMachine =
         new ReplicatedStore(environment.scheduler(), new Leadership(shard));
     stores.put(shard, stateMachine.getStore());
@@ -217,13 +217,19 @@ public final class ShardHost {
 
     @Override
     public void onLeadershipAcquired(ShardLog log, long term) {
+      if (RestoreMarker.readFrom(log.getStore()).isFenced()) {
+        return;
+      }
       nodeState.setLedStore(shard, log.getStore());
       leaders[shard] = new ShardLeader(ShardHost.this, shard, term, log);
     }
 
     @Override
     public void onLeadershipLost() {
-      ShardLeader leader = Objects.requireNonNull(leaders[shard]);
+      ShardLeader leader = leaders[shard];
+      if (leader == null) {
+        return; // The term was fenced.
+      }
       leaders[shard] = null;
       nodeState.setLedStore(shard, null);
       leader.close();

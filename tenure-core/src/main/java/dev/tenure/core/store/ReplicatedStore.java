@@ -45,6 +45,11 @@ public final class ReplicatedStore implements StateMachine {
     return store;
   }
 
+  /** Returns the log of the term in which this replica leads. */
+  public ShardLog getLog() {
+    return Objects.requireNonNull(log, "leadership was not acquired");
+  }
+
   @Override
   public void applyEntry(byte[] entry) {
     if (log != null) {
@@ -62,7 +67,7 @@ public final class ReplicatedStore implements StateMachine {
 
   @Override
   public void onLeadershipLost() {
-    Objects.requireNonNull(log, "leadership was not acquired").close();
+    getLog().close();
     log = null;
     listener.onLeadershipLost();
   }

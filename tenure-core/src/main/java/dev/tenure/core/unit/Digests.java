@@ -25,7 +25,8 @@ public final class Digests {
     return digest.digest();
   }
 
-  private static MessageDigest createDigest() {
+  /** Returns a new SHA-256 digest. */
+  public static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

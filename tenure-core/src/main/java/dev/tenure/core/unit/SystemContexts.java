@@ -27,6 +27,9 @@ public final class SystemContexts {
   /** The deployed application. */
   public static final ContextKey APPLICATION = new ContextKey(7, "");
 
+  /** The progress of a restore from a backup. */
+  public static final ContextKey RESTORE = new ContextKey(8, "");
+
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 
   private SystemContexts() {}

@@ -58,6 +58,11 @@ final class ScriptedLeader implements Replica, Network {
   }
 
   @Override
+  public void resignLeadership() {
+    throw new UnsupportedOperationException("only a restore resigns");
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     cluster.clock.schedule(
         REPLICATION_NS,

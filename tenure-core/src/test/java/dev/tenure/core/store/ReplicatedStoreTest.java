@@ -89,6 +89,11 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
   }
 
   @Override
+  public void resignLeadership() {
+    throw new UnsupportedOperationException("only a restore resigns");
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {}
 
   @Override

@@ -26,6 +26,8 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       MoveCommand.class,
       RecoverCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
     })
 public final class TenureCommand {
   @Option(

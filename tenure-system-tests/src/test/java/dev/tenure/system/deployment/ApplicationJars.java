@@ -11,10 +11,10 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
 /** Packages a test class and its nested classes as an application. */
-final class ApplicationJars {
+public final class ApplicationJars {
   private ApplicationJars() {}
 
-  static Map<String, byte[]> readClassFiles(Class<?> outerClass) {
+  public static Map<String, byte[]> readClassFiles(Class<?> outerClass) {
     Map<String, byte[]> classFiles = new TreeMap<>();
     for (Class<?> type : outerClass.getNestMembers()) {
       try (InputStream input =

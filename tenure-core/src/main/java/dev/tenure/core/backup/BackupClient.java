@@ -1,0 +1,200 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Message;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Takes one online backup, in the calling thread.
+ *
+ * <p>It streams every shard until all streams are current, and then fixes a <em>cut</em>: it pauses
+ * the appends of every leader, and resumes them once all have answered. If no pause expired and no
+ * leader changed, there was an instant at which every log ended at its cut position. The streams up
+ * to those positions are what a power failure at that instant could have left, so crash recovery
+ * makes them consistent.
+ */
+public final class BackupClient {
+  public static final int DEFAULT_MAX_PAUSE_MS = 50;
+  private static final int MAX_CUT_ATTEMPTS = 30;
+  private static final int MAX_SHARD_FAILURES = 8;
+  private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final ClusterConnection connection;
+  private final BackupWriter writer;
+  private final long backupId;
+  private final int maxPauseMs;
+  private final List<ShardStream> streams;
+
+  /** The client's end of a {@link BackupStream}. */
+  private static final class ShardStream {
+    final int shard;
+    boolean isOpen;
+    long id;
+    long nextSequence;
+    long endPosition = Long.MAX_VALUE;
+    int failureCount;
+
+    ShardStream(int shard) {
+      this.shard = shard;
+    }
+  }
+
+  /**
+   * Prepares a backup to {@code output}, which the caller closes.
+   *
+   * @param backupId a random number that distinguishes this backup from concurrent ones
+   * @param maxPauseMs the longest time for which one attempt at a cut delays commits
+   */
+  public BackupClient(
+      ClusterConnection connection,
+      BackupHeader header,
+      OutputStream output,
+      long backupId,
+      int maxPauseMs)
+      throws IOException {
+    if (maxPauseMs < 1 || maxPauseMs > BackupSource.MAX_PAUSE_MS) {
+      throw new IllegalArgumentException(
+          "the maximum pause must be from 1 to %d ms, got %d"
+              .formatted(BackupSource.MAX_PAUSE_MS, maxPauseMs));
+    }
+    this.connection = connection;
+    this.writer = new BackupWriter(output, header);
+    this.backupId = backupId;
+    this.maxPauseMs = maxPauseMs;
+    this.streams = IntStream.range(0, header.shardCount()).mapToObj(ShardStream::new).toList();
+  }
+
+  /**
+   * Writes the backup, and returns the number of attempts at a cut. After an exception, the output
+   * has no checksum and cannot be restored.
+   */
+  public int writeBackup() throws IOException {
+    try {
+      for (int attemptCount = 1; attemptCount <= MAX_CUT_ATTEMPTS; attemptCount++) {
+        copyShards();
+        if (tryFixCut() && tryReadToCut()) {
+          writer.finishBackup();
+          return attemptCount;
+        }
+        connection.sleepFor(CUT_RETRY_DELAY);
+      }
+      throw new IOException(
+          "no consistent cut in %d attempts: leaders changed, or a round trip to all of them exceeded the maximum pause of %d ms"
+              .formatted(MAX_CUT_ATTEMPTS, maxPauseMs));
+    } finally {
+      connection.runCommand(BackupSource.CLOSE, encodeCommands((_, _) -> {}));
+    }
+  }
+
+  private void copyShards() throws IOException {
+    streams.forEach(stream -> stream.endPosition = Long.MAX_VALUE);
+    do {
+      openStreams();
+    } while (!readPages() || !areAllOpen());
+  }
+
+  private boolean tryFixCut() throws IOException {
+    runOnOpenStreams(BackupSource.PAUSE, (_, arguments) -> arguments.writeVarInt(maxPauseMs));
+    runOnOpenStreams(BackupSource.RESUME, (_, _) -> {})
+        .forEach((shard, reply) -> streams.get(shard).endPosition = reply.readLong());
+    return areAllOpen()
+        && streams.stream().noneMatch(stream -> stream.endPosition == BackupSource.PAUSE_EXPIRED);
+  }
+
+  private boolean tryReadToCut() throws IOException {
+    boolean isComplete = false;
+    while (!isComplete && areAllOpen()) {
+      isComplete = readPages();
+    }
+    return areAllOpen();
+  }
+
+  private boolean areAllOpen() {
+    return streams.stream().allMatch(stream -> stream.isOpen);
+  }
+
+  private void openStreams() throws IOException {
+    SortedMap<Integer, Message> commands = new TreeMap<>();
+    for (ShardStream stream : streams) {
+      if (!stream.isOpen) {
+        writer.restartShard(stream.shard);
+        commands.put(
+            stream.shard, arguments -> arguments.writeInt(stream.shard).writeLong(backupId));
+      }
+    }
+    SortedMap<Integer, AdminResult> results = connection.runCommand(BackupSource.OPEN, commands);
+    collectReplies(results)
+        .forEach((shard, reply) -> {
+          ShardStream stream = streams.get(shard);
+          stream.isOpen = true;
+          stream.id = reply.readLong();
+          stream.nextSequence = 0;
+        });
+  }
+
+  /** Writes one page of each open stream, and returns whether all of those pages are complete. */
+  private boolean readPages() throws IOException {
+    boolean isComplete = true;
+    Map<Integer, ByteReader> replies =
+        runOnOpenStreams(
+            BackupSource.READ, (stream, arguments) -> arguments.writeLong(stream.endPosition));
+    for (Map.Entry<Integer, ByteReader> reply : replies.entrySet()) {
+      BackupPage page = BackupPage.readFrom(reply.getValue());
+      for (byte[] batch : page.batches()) {
+        writer.writeBatch(reply.getKey(), batch);
+      }
+      isComplete &= page.isComplete();
+    }
+    return isComplete;
+  }
+
+  private Map<Integer, ByteReader> runOnOpenStreams(
+      String name, BiConsumer<ShardStream, ByteWriter> encoder) throws IOException {
+    return collectReplies(connection.runCommand(name, encodeCommands(encoder)));
+  }
+
+  private SortedMap<Integer, Message> encodeCommands(BiConsumer<ShardStream, ByteWriter> encoder) {
+    SortedMap<Integer, Message> commands = new TreeMap<>();
+    for (ShardStream stream : streams) {
+      if (stream.isOpen) {
+        long sequence = stream.nextSequence++;
+        commands.put(
+            stream.shard,
+            arguments ->
+                encoder.accept(
+                    stream,
+                    arguments.writeInt(stream.shard).writeLong(stream.id).writeVarLong(sequence)));
+      }
+    }
+    return commands;
+  }
+
+  /** Returns the successful replies by shard, and marks the other streams for a restart. */
+  private Map<Integer, ByteReader> collectReplies(Map<Integer, AdminResult> results)
+      throws IOException {
+    Map<Integer, ByteReader> replies = new TreeMap<>();
+    for (Map.Entry<Integer, AdminResult> result : results.entrySet()) {
+      ShardStream stream = streams.get(result.getKey());
+      if (result.getValue().isSuccess()) {
+        replies.put(stream.shard, new ByteReader(result.getValue().body()));
+        continue;
+      }
+      stream.isOpen = false;
+      if (++stream.failureCount == MAX_SHARD_FAILURES) {
+        throw new IOException(
+            "cannot back up shard " + stream.shard + ": " + result.getValue().getText());
+      }
+    }
+    return replies;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.replication.StateMachine;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of a backup, for one term. It serves one stream at a time, in memory only.
+ *
+ * <p>Every command after {@link #OPEN} starts with the stream's id and the next sequence number, so
+ * a late duplicate fails instead of consuming a page.
+ */
+final class BackupSource {
+  /** Takes the backup's id, and returns the id of a new stream. */
+  static final String OPEN = "backup-open";
+
+  /** Takes an end position, and returns a {@link BackupPage}. */
+  static final String READ = "backup-read";
+
+  /** Pauses appends. Takes the timeout in milliseconds. */
+  static final String PAUSE = "backup-pause";
+
+  /** Returns the position of the pause, or {@link #PAUSE_EXPIRED}. */
+  static final String RESUME = "backup-resume";
+
+  static final String CLOSE = "backup-close";
+  static final long PAUSE_EXPIRED = -1;
+  static final int MAX_PAUSE_MS = 1_000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Environment environment;
+  private final StateMachine stateMachine;
+  private final PausableReplica replica;
+  private long committedCount;
+  private @Nullable BackupStream stream;
+  private long backupId;
+  private long streamId;
+  private long nextSequence;
+  private Scheduler.Cancellable idleTimer = () -> {};
+  private String closeReason = "the shard changed its leader";
+
+  BackupSource(Environment environment, StateMachine stateMachine, PausableReplica replica) {
+    this.environment = environment;
+    this.stateMachine = stateMachine;
+    this.replica = replica;
+  }
+
+  void onEntryCommitted(byte[] entry) {
+    committedCount++;
+    if (stream != null && !stream.offerEntry(entry)) {
+      environment.counters().increment("backup.backlog_overflows");
+      closeStream("the backup lags by more than " + BackupStream.MAX_BACKLOG_BYTES + " bytes");
+    }
+  }
+
+  Message handleOpen(ByteReader arguments) {
+    long requestedId = arguments.readLong();
+    if (stream != null && requestedId != backupId) {
+      throw new IllegalArgumentException(
+          "another backup is running; an interrupted one expires after "
+              + IDLE_TIMEOUT.toSeconds()
+              + " s");
+    }
+    closeStream("the stream was reopened");
+    environment.counters().increment("backup.opened_streams");
+    stream = new BackupStream(stateMachine.openSnapshot(), committedCount);
+    backupId = requestedId;
+    streamId = environment.random().nextLong();
+    nextSequence = 0;
+    restartIdleTimer();
+    return encodeLong(streamId);
+  }
+
+  Message handleRead(ByteReader arguments) {
+    return acceptCommand(arguments).readPage(arguments.readLong());
+  }
+
+  Message handlePause(ByteReader arguments) {
+    acceptCommand(arguments);
+    environment.counters().increment("backup.pauses");
+    replica.pauseAppends(
+        TimeUnit.MILLISECONDS.toNanos(Math.min(arguments.readVarInt(), MAX_PAUSE_MS)));
+    return _ -> {};
+  }
+
+  Message handleResume(ByteReader arguments) {
+    acceptCommand(arguments);
+    long position = replica.isPaused() ? replica.getAppendedCount() : PAUSE_EXPIRED;
+    replica.resumeAppends();
+    return encodeLong(position);
+  }
+
+  Message handleClose(ByteReader arguments) {
+    acceptCommand(arguments);
+    closeStream("the stream was closed");
+    return _ -> {};
+  }
+
+  void closeStream(String reason) {
+    stream = null;
+    closeReason = reason;
+    idleTimer.cancel();
+    replica.resumeAppends();
+  }
+
+  private BackupStream acceptCommand(ByteReader arguments) {
+    if (stream == null || arguments.readLong() != streamId) {
+      throw new IllegalArgumentException(closeReason);
+    }
+    long sequence = arguments.readVarLong();
+    if (sequence != nextSequence) {
+      throw new IllegalArgumentException(
+          "expected sequence number " + nextSequence + ", got " + sequence);
+    }
+    nextSequence++;
+    restartIdleTimer();
+    return stream;
+  }
+
+  private void restartIdleTimer() {
+    idleTimer.cancel();
+    idleTimer =
+        environment
+            .scheduler()
+            .schedule(IDLE_TIMEOUT.toNanos(), () -> closeStream("the stream expired"));
+  }
+
+  private static Message encodeLong(long value) {
+    return writer -> writer.writeLong(value);
+  }
+}

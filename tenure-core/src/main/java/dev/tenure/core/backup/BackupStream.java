@@ -1,0 +1,60 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.replication.SnapshotCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's snapshot chunks, interleaved with the entries that commit meanwhile.
+ *
+ * <p>A chunk is read only when no entry is queued, so it has the values at its own position in the
+ * stream. Applying the stream in order therefore gives an exact state at every entry after the last
+ * chunk. A <em>position</em> is a count of the entries of the leader's term.
+ */
+final class BackupStream {
+  static final long MAX_BACKLOG_BYTES = 32 << 20;
+  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
+
+  /** Bounds the time for which one read occupies the event loop. */
+  private static final int MAX_PAGE_CHUNKS = 2;
+
+  private final ArrayDeque<byte[]> backlog = new ArrayDeque<>();
+  private @Nullable SnapshotCursor cursor;
+  private long backlogBytes;
+  private long position;
+
+  BackupStream(SnapshotCursor cursor, long position) {
+    this.cursor = cursor;
+    this.position = position;
+  }
+
+  /** Queues a committed entry, or returns false if the backlog is full. */
+  boolean offerEntry(byte[] entry) {
+    if (backlogBytes + entry.length > MAX_BACKLOG_BYTES) {
+      return false;
+    }
+    backlogBytes += entry.length;
+    return backlog.add(entry);
+  }
+
+  BackupPage readPage(long endPosition) {
+    List<byte[]> batches = new ArrayList<>();
+    long minBacklogBytes = Math.max(0, backlogBytes - MAX_PAGE_ENTRY_BYTES);
+    for (; backlogBytes > minBacklogBytes && position < endPosition; position++) {
+      batches.add(backlog.remove());
+      backlogBytes -= batches.getLast().length;
+    }
+    for (int count = 0; count < MAX_PAGE_CHUNKS && cursor != null && backlog.isEmpty(); count++) {
+      byte[] chunk = cursor.readChunk();
+      if (chunk == null) {
+        cursor = null;
+      } else {
+        batches.add(chunk);
+      }
+    }
+    return new BackupPage(
+        batches, cursor == null && (backlog.isEmpty() || position == endPosition));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.backup.BackupClient;
+import dev.tenure.core.backup.BackupHeader;
+import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.server.AdminSession;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure backup}. */
+@Command(
+    name = "backup",
+    description = "Writes a consistent backup of a running cluster to a file.")
+final class BackupCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Parameters(paramLabel = "BACKUP", description = "The file to create.")
+  Path backupFile;
+
+  @Option(
+      names = "--max-pause-ms",
+      paramLabel = "MILLISECONDS",
+      description =
+          "How long commits may be delayed. It must exceed a round trip to the nodes. Default: ${DEFAULT-VALUE}.")
+  int maxPauseMs = BackupClient.DEFAULT_MAX_PAUSE_MS;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(backupFile)) {
+      throw new IOException(backupFile + " already exists");
+    }
+    Path directory = Objects.requireNonNull(backupFile.toAbsolutePath().getParent());
+    if (!Files.isDirectory(directory)) {
+      throw new IOException(directory + " is not a directory");
+    }
+    long startNs = System.nanoTime();
+    try (AdminSession session = cluster.openAdminSession()) {
+      ClusterMap map = session.awaitMap();
+      BackupHeader header = new BackupHeader(map.getShardCount(), map.policy(), Instant.now());
+      int attemptCount = writeFile(session, header, directory);
+      System.out.printf(
+          "Wrote %d bytes to %s in %.1f s (pauses: %d). It has every event acknowledged before %s.%n",
+          Files.size(backupFile),
+          backupFile,
+          (System.nanoTime() - startNs) / 1e9,
+          attemptCount,
+          header.startTime());
+      RestoreCommand.printRequirements(header);
+    }
+    return ExitCode.OK;
+  }
+
+  /** The file gets its name only when it is complete and durable. Only its owner can read it. */
+  private int writeFile(AdminSession session, BackupHeader header, Path directory)
+      throws IOException {
+    Path partialFile = Files.createTempFile(directory, ".backup-", ".partial");
+    partialFile.toFile().deleteOnExit();
+    try (FileChannel file = FileChannel.open(partialFile, StandardOpenOption.WRITE);
+        FileChannel directoryEntries = FileChannel.open(directory)) {
+      BackupClient client =
+          new BackupClient(
+              new SessionConnection(session),
+              header,
+              Channels.newOutputStream(file),
+              new SecureRandom().nextLong(),
+              maxPauseMs);
+      int attemptCount = client.writeBackup();
+      file.force(true);
+      Files.move(partialFile, backupFile);
+      directoryEntries.force(true);
+      return attemptCount;
+    }
+  }
+}

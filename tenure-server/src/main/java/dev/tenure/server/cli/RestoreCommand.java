@@ -1,0 +1,64 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.core.backup.BackupFile;
+import dev.tenure.core.backup.BackupHeader;
+import dev.tenure.core.backup.RestoreClient;
+import dev.tenure.server.AdminSession;
+import dev.tenure.transport.ClusterDescriptor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure restore}. */
+@Command(name = "restore", description = "Restores a backup into a new, running cluster.")
+final class RestoreCommand implements Callable<Integer> {
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "The new cluster's descriptor, cluster.json.")
+  @Nullable Path descriptorFile;
+
+  @Option(
+      names = "--verify-only",
+      description = "Verify and describe the backup, without a cluster.")
+  boolean isVerificationOnly;
+
+  @Parameters(paramLabel = "BACKUP", description = "A file that 'tenure backup' wrote.")
+  Path backupFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (isVerificationOnly == (descriptorFile != null)) {
+      throw new IllegalArgumentException("expected exactly one of --cluster and --verify-only");
+    }
+    BackupFile backup = new BackupFile(() -> Files.newInputStream(backupFile));
+    System.out.println("The backup of " + backup.getHeader().startTime() + " is intact.");
+    if (descriptorFile == null) {
+      printRequirements(backup.getHeader());
+      return ExitCode.OK;
+    }
+    long startNs = System.nanoTime();
+    try (AdminSession session = new AdminSession(ClusterDescriptor.read(descriptorFile))) {
+      new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
+          .restoreBackup(session.awaitMap());
+    }
+    System.out.printf(
+        "Restored %d shards in %.1f s.%n",
+        backup.getHeader().shardCount(), (System.nanoTime() - startNs) / 1e9);
+    return ExitCode.OK;
+  }
+
+  static void printRequirements(BackupHeader header) {
+    System.out.printf(
+        "To restore it, start a new cluster with --shards %d --placement %s%n",
+        header.shardCount(), header.policy().name().toLowerCase(Locale.ROOT));
+  }
+}

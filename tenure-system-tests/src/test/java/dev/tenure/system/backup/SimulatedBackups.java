@@ -1,0 +1,81 @@
+package dev.tenure.system.backup;
+
+import dev.tenure.core.backup.BackupClient;
+import dev.tenure.core.backup.BackupFile;
+import dev.tenure.core.backup.BackupHeader;
+import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.backup.RestoreClient;
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.system.deployment.ApplicationJars;
+import dev.tenure.system.deployment.first.Journal;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts, backs up and restores simulated clusters. */
+final class SimulatedBackups {
+  static final int SHARD_COUNT = 6;
+  private static final Map<String, ApplicationCode> LOADED_CODE = new ConcurrentHashMap<>();
+
+  private SimulatedBackups() {}
+
+  static SimulatedCluster startCluster(Class<?> application, int nodeCount, long seed) {
+    CodeBundle bundle = CodeBundle.of(ApplicationJars.readClassFiles(application));
+    return SimulatedCluster.builder(() -> new VersionedRunner(bundle, SimulatedBackups::loadCode))
+        .setSeed(seed)
+        .setNodeCount(nodeCount)
+        .configureNodes(
+            config -> config.setPlacement(PlacementPolicy.SCATTER).setShardCount(SHARD_COUNT))
+        .start();
+  }
+
+  /** Starts a cluster with an unrelated application, so that only stored code can serve a test. */
+  static SimulatedCluster startEmptyCluster(int nodeCount, long seed) {
+    return startCluster(Journal.class, nodeCount, seed);
+  }
+
+  static byte[] takeBackup(SimulatedCluster cluster, ClusterConnection connection)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    BackupHeader header = new BackupHeader(SHARD_COUNT, PlacementPolicy.SCATTER, cluster.getTime());
+    new BackupClient(
+            connection, header, output, createId(cluster), BackupClient.DEFAULT_MAX_PAUSE_MS)
+        .writeBackup();
+    return output.toByteArray();
+  }
+
+  static void restoreBackup(SimulatedCluster cluster, ClusterConnection connection, byte[] backup)
+      throws IOException {
+    SimulatedNode node = cluster.awaitLeader(0);
+    new RestoreClient(connection, verifyBackup(backup), createId(cluster))
+        .restoreBackup(node.getNode().getMap());
+  }
+
+  static SimulatedCluster restoreNewCluster(byte[] backup, int nodeCount) throws IOException {
+    SimulatedCluster cluster = startEmptyCluster(nodeCount, backup.length);
+    restoreBackup(cluster, new SimulatedConnection(cluster), backup);
+    return cluster;
+  }
+
+  static BackupFile verifyBackup(byte[] backup) throws IOException {
+    return new BackupFile(() -> new ByteArrayInputStream(backup));
+  }
+
+  /** Shares loaded code between simulated nodes, so that a restart does not rewrite it again. */
+  private static ApplicationCode loadCode(Map<String, byte[]> classFiles) {
+    return LOADED_CODE.computeIfAbsent(
+        CodeBundle.of(classFiles).getDigest(), _ -> ApplicationLoader.loadClassFiles(classFiles));
+  }
+
+  private static long createId(SimulatedCluster cluster) {
+    return cluster.getSimulation().splitRandom().nextLong();
+  }
+}
