@@ -57,4 +57,7 @@ On 4 nodes at scale 0.03, no case gave a wrong result. These collapsed:
 | `tpcc`, scatter, 8 warehouses of 300 items | 5,000/s | 263/s answered | 443,131 inquiries, 55,500 orphaned grants, 26,689 yields |
 | `binding-limits` on one department, with random drops | 5,000/s | p99 1.7 s, 2,249 refused | 11,215 losses of own units, 10,583 ordered waits |
 
+With oldest-first drops, two tight departments and 4,000/s, `binding-limits` had p99 14 ms. These three
+changes were not measured separately.
+
 Changing one entry had p50 1.4 ms and p99 5.1 ms at 3,000/s, in a map of 100 and of 1,000,000 alike.
