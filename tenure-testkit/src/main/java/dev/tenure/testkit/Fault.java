@@ -13,12 +13,17 @@ public enum Fault {
   /** A node, or a random set of nodes and clients, is cut off from the others. */
   PARTITION,
   ONE_WAY_PARTITION,
+  /** A node is deposed during a pause, and then keeps acting as leader until it times out. */
+  STALE_LEADER,
   /** Messages are lost, duplicated and delayed. */
   UNRELIABLE_NETWORK,
+  /** Messages of a few random kinds are delayed or duplicated, while the others are not. */
+  REORDERING,
   /** The first copies of the clients' requests are held until the faults are healed. */
   DELAYED_REQUESTS,
   /** A wall clock is wrong by up to an hour, in either direction. */
   CLOCK_JUMP,
+  SLOW_DISK,
   DISK_STALL,
   /** A disk is full until its node is restarted. */
   DISK_FULL,
@@ -30,8 +35,10 @@ public enum Fault {
   CORRUPT_DISK,
   /** A node never returns. At most one is lost, and only from a cluster of four or more. */
   NODE_LOSS,
-  /** A new node joins, and stays. */
+  /** A new node joins, and stays. At most three do. */
   NODE_JOIN,
+  /** The leader of a shard hands over to another replica, which takes milliseconds. */
+  LEADER_CHANGE,
   /** An operator moves a replica or a leader, or drains a node, permanently. */
   REBALANCE,
   /** A context or a subtree moves to another shard, and stays there. */

@@ -1,16 +1,10 @@
 package dev.tenure.testkit;
 
-import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.request.Request;
-import dev.tenure.testkit.simulation.NetworkConditions;
 import dev.tenure.testkit.simulation.Packet;
-import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedDisk.Health;
-import dev.tenure.testkit.simulation.SimulatedNetwork;
 import dev.tenure.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -39,9 +32,13 @@ public final class FaultInjector {
   private static final Duration MIN_FAULT_DURATION = Duration.ofMillis(5);
   private static final long MAX_FAULT_GAP_NS = 50_000_000;
 
+  private static final long MAX_LAG_NS = 30_000_000;
+  private static final long ELECTION_NS = 500_000_000;
+  private static final int MAX_DISK_LATENCY_FACTOR = 60;
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
-  private final SimulatedNetwork network;
+  private final NetworkFaults network;
   private final RandomGenerator random;
   private final RandomOperator operator;
   private final Duration maxFaultDuration;
@@ -49,7 +46,7 @@ public final class FaultInjector {
   private final List<SimulatedDisk.Image> oldImages = new ArrayList<>();
   private final Set<SimulatedNode> faultyNodes = new HashSet<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
-  private final List<PacketFilter> requestFilters = new ArrayList<>();
+
   private final Counters counters = new Counters();
   private Scheduler.Cancellable nextRandomFault = () -> {};
 
@@ -58,8 +55,8 @@ public final class FaultInjector {
     this.cluster = cluster;
     this.maxFaultDuration = maxFaultDuration;
     simulation = cluster.getSimulation();
-    network = cluster.getNetwork();
     random = simulation.splitRandom();
+    network = new NetworkFaults(cluster, random);
     operator = new RandomOperator(cluster, random);
     dataLossNode = operator.pickNode();
     oldImages.add(dataLossNode.getDisk().copyImage());
@@ -80,11 +77,19 @@ public final class FaultInjector {
    */
   public Duration injectFault(Fault fault) {
     double ratio = (double) maxFaultDuration.toNanos() / MIN_FAULT_DURATION.toNanos();
-    long durationNs = (long) (MIN_FAULT_DURATION.toNanos() * Math.pow(ratio, random.nextDouble()));
+    Duration duration =
+        Duration.ofNanos(
+            (long) (MIN_FAULT_DURATION.toNanos() * StrictMath.pow(ratio, random.nextDouble())));
+    injectFault(fault, duration);
+    return duration;
+  }
+
+  /** Starts {@code fault} now, and ends it after a positive {@code duration}. */
+  public void injectFault(Fault fault, Duration duration) {
+    long durationNs = duration.toNanos();
     counters.increment("fault." + fault.name().toLowerCase(Locale.ROOT));
     LOG.info("{}: injecting {} for {} ms", simulation, fault, durationNs / 1_000_000);
     scheduleRepair(durationNs, startFault(fault, durationNs));
-    return Duration.ofNanos(durationNs);
   }
 
   /** Ends every fault that is not permanent, and stops random faults. */
@@ -94,7 +99,7 @@ public final class FaultInjector {
     while (!pendingRepairs.isEmpty()) {
       pendingRepairs.removeFirst().run();
     }
-    takeDelayedRequests().forEach(network::injectPacket);
+    takeDelayedRequests().forEach(cluster.getNetwork()::injectPacket);
   }
 
   /**
@@ -102,11 +107,7 @@ public final class FaultInjector {
    * later.
    */
   public List<Packet> takeDelayedRequests() {
-    requestFilters.forEach(PacketFilter::stopCapture);
-    List<Packet> packets =
-        requestFilters.stream().flatMap(filter -> filter.getPackets().stream()).toList();
-    requestFilters.clear();
-    return packets;
+    return network.takeHeldRequests();
   }
 
   /** Returns how often each fault was injected, under names such as {@code fault.pause}. */
@@ -122,21 +123,26 @@ public final class FaultInjector {
       case CRASH -> failNode(node, node::crash, node::restart);
       case POWER_LOSS -> failNode(node, node::losePower, node::restart);
       case CLUSTER_POWER_LOSS -> applyPermanently(() -> cutAllPower(durationNs));
-      case PARTITION -> partitionNetwork(node, network::partition);
-      case ONE_WAY_PARTITION -> partitionNetwork(node, network::partitionOneWay);
-      case UNRELIABLE_NETWORK -> degradeNetwork();
-      case DELAYED_REQUESTS -> holdFirstCopies();
+      case PARTITION -> network.partitionNetwork(node, /* isOneWay= */ false);
+      case ONE_WAY_PARTITION -> network.partitionNetwork(node, /* isOneWay= */ true);
+      case STALE_LEADER -> hideDeposition(node, durationNs);
+      case UNRELIABLE_NETWORK -> network.degradeAllMessages();
+      case REORDERING -> network.reorderSelectedMessages(node);
+      case DELAYED_REQUESTS -> network.holdFirstCopies();
       case CLOCK_JUMP -> skewClock(node);
+      case SLOW_DISK -> slowDisk(node.getDisk());
       case DISK_STALL -> failDisk(node, Health.STALLED, _ -> {});
       case DISK_FULL -> failDisk(node, Health.FULL, SimulatedNode::restart);
       case SYNC_FAILURE -> failDisk(node, Health.FAILING_SYNCS, FaultInjector::cyclePower);
-      case EMPTY_DISK -> damageData(SimulatedDisk::eraseFiles);
+      case EMPTY_DISK -> damageData(SimulatedDisk::eraseFiles, durationNs);
       case OLD_DISK ->
           damageData(
-              disk -> disk.restoreImage(oldImages.get(random.nextInt(oldImages.size() - 1))));
-      case CORRUPT_DISK -> damageData(SimulatedDisk::corruptFiles);
+              disk -> disk.restoreImage(oldImages.get(random.nextInt(oldImages.size()))),
+              durationNs);
+      case CORRUPT_DISK -> damageData(SimulatedDisk::corruptFiles, durationNs);
       case NODE_LOSS -> applyPermanently(this::loseNode);
-      case NODE_JOIN -> applyPermanently(cluster::addNode);
+      case NODE_JOIN -> applyPermanently(operator::addNode);
+      case LEADER_CHANGE -> applyPermanently(operator::transferLeadership);
       case REBALANCE -> applyPermanently(operator::editMap);
       case CONTEXT_MOVE -> applyPermanently(operator::moveContext);
     };
@@ -186,17 +192,44 @@ public final class FaultInjector {
         });
   }
 
-  /** Half of the time the boot marker survives, and contradicts the damaged directory. */
-  private Runnable damageData(Consumer<SimulatedDisk> damage) {
+  /** The node misses an election while it is paused, and afterwards hears everything but that. */
+  private Runnable hideDeposition(SimulatedNode node, long durationNs) {
+    long pauseNs = random.nextLong(2 * ELECTION_NS);
+    scheduleRepair(pauseNs + ELECTION_NS, network.freezeLeaderHints(node));
+    scheduleRepair(pauseNs, failNode(node, node::pause, node::resume));
+    scheduleRepair(pauseNs + ELECTION_NS + durationNs, network.cutReplication(node));
+    return () -> {};
+  }
+
+  private Runnable slowDisk(SimulatedDisk disk) {
+    disk.setLatencyFactor(random.nextInt(2, MAX_DISK_LATENCY_FACTOR));
+    return () -> disk.setLatencyFactor(1);
+  }
+
+  /**
+   * First makes one node lag, so that entries commit without it. Then damages a second node's disk
+   * and cuts off a third, which may leave the lagging and the damaged replica as a majority. Half
+   * of the time the boot marker survives, and contradicts the damaged directory.
+   */
+  private Runnable damageData(Consumer<SimulatedDisk> damage, long durationNs) {
+    oldImages.add(dataLossNode.getDisk().copyImage());
     Runnable stop = random.nextBoolean() ? dataLossNode::crash : dataLossNode::losePower;
-    return failNode(
-        dataLossNode,
+    Runnable failure =
         () -> {
           stop.run();
-          oldImages.add(dataLossNode.getDisk().copyImage());
           damage.accept(dataLossNode.getDisk());
-        },
-        dataLossNode::restart);
+        };
+    Runnable endLag = network.cutReplication(operator.pickNode());
+    scheduleRepair(
+        random.nextLong(MAX_LAG_NS),
+        () -> {
+          endLag.run();
+          scheduleRepair(durationNs, failNode(dataLossNode, failure, dataLossNode::restart));
+          scheduleRepair(
+              durationNs + random.nextLong(4 * ELECTION_NS),
+              network.cutReplication(operator.pickNode()));
+        });
+    return () -> {};
   }
 
   private void cutAllPower(long durationNs) {
@@ -209,52 +242,6 @@ public final class FaultInjector {
     if (cluster.getNodes().size() > 3) {
       failNode(dataLossNode, dataLossNode::losePower, () -> {});
     }
-  }
-
-  private Runnable partitionNetwork(
-      SimulatedNode node, BiConsumer<List<Address>, List<Address>> cut) {
-    List<Address> side = new ArrayList<>(List.of(node.getAddress()));
-    List<Address> otherSide = new ArrayList<>();
-    boolean isIsolation = random.nextBoolean();
-    // A process on neither side reaches both, as a client that still talks to a deposed leader
-    // does.
-    List<List<Address>> choices = List.of(side, otherSide, new ArrayList<>());
-    for (SimulatedNode other : cluster.getNodes()) {
-      if (!other.equals(node)) {
-        (isIsolation ? otherSide : choices.get(random.nextInt(choices.size())))
-            .add(other.getAddress());
-      }
-    }
-    cluster
-        .getClients()
-        .forEach(client -> choices.get(random.nextInt(choices.size())).add(client.getAddress()));
-    List<List<Address>> sides =
-        random.nextBoolean() ? List.of(side, otherSide) : List.of(otherSide, side);
-    LOG.info("{}: partition from {} to {}", simulation, sides.getFirst(), sides.getLast());
-    cut.accept(sides.getFirst(), sides.getLast());
-    return network::healPartitions;
-  }
-
-  private Runnable degradeNetwork() {
-    network.setConditions(
-        new NetworkConditions(
-            Duration.ofMillis(random.nextInt(1, 5)),
-            random.nextDouble(0.2),
-            random.nextDouble(0.3),
-            random.nextDouble(0.3),
-            Duration.ofSeconds(2)));
-    return () -> network.setConditions(NetworkConditions.RELIABLE);
-  }
-
-  private Runnable holdFirstCopies() {
-    List<Address> clients = cluster.getClients().stream().map(SimulatedClient::getAddress).toList();
-    PacketFilter filter =
-        network.holdPackets(packet ->
-            packet.channel() == Channel.CLIENT
-                && clients.contains(packet.sender())
-                && Request.readFrom(packet.openPayload()).kind() == Request.Kind.ONLY_COPY);
-    requestFilters.add(filter);
-    return filter::stopCapture;
   }
 
   private Runnable skewClock(SimulatedNode node) {

@@ -16,9 +16,11 @@ import org.slf4j.LoggerFactory;
 final class RandomOperator {
   private static final Logger LOG = LoggerFactory.getLogger(RandomOperator.class);
   private static final int MAX_MOVED_CONTEXTS = 4;
+  private static final int MAX_JOIN_COUNT = 3;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+  private int joinCount;
 
   RandomOperator(SimulatedCluster cluster, RandomGenerator random) {
     this.cluster = cluster;
@@ -27,6 +29,12 @@ final class RandomOperator {
 
   SimulatedNode pickNode() {
     return cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+  }
+
+  void addNode() {
+    if (++joinCount <= MAX_JOIN_COUNT) {
+      cluster.addNode();
+    }
   }
 
   void editMap() {
@@ -48,6 +56,17 @@ final class RandomOperator {
             MapEditRequest.COMMAND,
             edit,
             result -> LOG.info("{}: {} {}", edit, result.status(), result.getText()));
+  }
+
+  void transferLeadership() {
+    int shard = random.nextInt(cluster.getShardCount());
+    cluster
+        .findLeader(shard)
+        .ifPresent(leader -> {
+          List<Address> voters = Objects.requireNonNull(leader.getReplicaStatus(shard)).voters();
+          Objects.requireNonNull(leader.getNode().getReplicationHost())
+              .transferLeadership(shard, voters.get(random.nextInt(voters.size())));
+        });
   }
 
   void moveContext() {

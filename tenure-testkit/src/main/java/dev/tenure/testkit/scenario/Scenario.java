@@ -7,6 +7,7 @@ import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.history.Operation;
 import dev.tenure.testkit.history.OutcomeChecker;
 import dev.tenure.testkit.simulation.Packet;
@@ -31,10 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scenario<C> {
   private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
-  private static final int BURST_COUNT = 10;
+  private static final int CLIENT_COUNT = 4;
+  private static final int BURST_COUNT = 12;
   private static final int COMMANDS_PER_SESSION = 5;
-  private static final int MAX_FAULTS_PER_BURST = 2;
-  private static final long MAX_FAULT_OFFSET_NS = 20_000_000;
+
+  private static final long MAX_FAULT_OFFSET_NS = 40_000_000;
   private static final int MAX_BURST_INTERVAL_MS = 1_200;
 
   /**
@@ -43,6 +45,16 @@ public final class Scenario<C> {
   private static final int EXPIRY_SEED_INTERVAL = 8;
 
   private static final Duration OUTCOME_EXPIRY = Duration.ofMinutes(10);
+
+  /** Faults that widen races without stopping traffic. A seed keeps some of them on throughout. */
+  private static final List<Fault> BACKGROUND_FAULTS =
+      List.of(
+          Fault.UNRELIABLE_NETWORK,
+          Fault.REORDERING,
+          Fault.REORDERING,
+          Fault.REORDERING,
+          Fault.SLOW_DISK,
+          Fault.SLOW_DISK);
 
   private static final ClassValue<ApplicationCode> APPLICATIONS =
       new ClassValue<>() {
@@ -78,7 +90,9 @@ public final class Scenario<C> {
             .setNodeCount(settings.nodeCount())
             .configureNodes(settings::configureNode)
             .start();
-    cluster.addClient();
+    while (cluster.getClients().size() < CLIENT_COUNT) {
+      cluster.addClient();
+    }
     random = cluster.getSimulation().splitRandom();
     recorder = new HistoryRecorder<>(cluster, workload, settings.exclusiveShare());
   }
@@ -115,22 +129,51 @@ public final class Scenario<C> {
   }
 
   private void runBursts(FaultInjector injector) {
+    for (Fault fault : BACKGROUND_FAULTS) {
+      if (random.nextInt(3) == 0) {
+        injector.injectFault(fault, Duration.ofDays(1));
+      }
+    }
     for (int burst = 0; burst < BURST_COUNT; burst++) {
       startSessions();
-      for (int remaining = random.nextInt(MAX_FAULTS_PER_BURST + 1); remaining > 0; remaining--) {
+      for (int remaining = random.nextInt(settings.maxFaultsPerBurst() + 1);
+          remaining > 0;
+          remaining--) {
         Fault fault = settings.faults().get(random.nextInt(settings.faults().size()));
-        cluster
-            .getSimulation()
-            .schedule(random.nextLong(MAX_FAULT_OFFSET_NS), () -> injector.injectFault(fault));
+        long offsetNs = random.nextInt(4) == 0 ? 0 : random.nextLong(MAX_FAULT_OFFSET_NS);
+        cluster.getSimulation().schedule(offsetNs, () -> injector.injectFault(fault));
       }
-      cluster.runFor(
-          Duration.ofMillis(random.nextInt(MAX_BURST_INTERVAL_MS) >> random.nextInt(3))
-              .plusNanos(MAX_FAULT_OFFSET_NS));
+      cluster.runFor(Duration.ofNanos(MAX_FAULT_OFFSET_NS));
+      awaitNextBurst();
     }
     // Faults that outlast the deadline now cause refused and unknown outcomes.
     cluster
         .getSimulation()
         .runUntil(() -> recorder.getActiveSessionCount() == 0, OutcomeChecker.DEADLINE);
+  }
+
+  /**
+   * Half of the bursts start with an election, so that their traffic and faults meet a failover.
+   */
+  private void awaitNextBurst() {
+    if (random.nextBoolean()) {
+      cluster.runFor(Duration.ofMillis(random.nextInt(MAX_BURST_INTERVAL_MS) >> random.nextInt(3)));
+      return;
+    }
+    long electionCount = countElections();
+    for (int elapsedMs = 0;
+        elapsedMs < MAX_BURST_INTERVAL_MS && countElections() == electionCount;
+        elapsedMs++) {
+      cluster.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  private long countElections() {
+    long count = 0;
+    for (SimulatedNode node : cluster.getNodes()) {
+      count += node.getCounters().getCounter("replication.elections_started").getValue();
+    }
+    return count;
   }
 
   private void recoverCluster(FaultInjector injector) {

@@ -11,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The configuration of one seed. Each seed enables only some faults and shrinks only some limits,
@@ -29,6 +30,7 @@ record ScenarioSettings(
     int maxSessionCount,
     double exclusiveShare,
     List<Fault> faults,
+    int maxFaultsPerBurst,
     Duration maxFaultDuration) {
   /** The most with which the search of {@code SerialModelChecker} stays fast. */
   private static final int MAX_SESSION_COUNT = 10;
@@ -45,6 +47,7 @@ record ScenarioSettings(
         random.nextInt(2, MAX_SESSION_COUNT + 1),
         random.nextBoolean() ? 0 : random.nextDouble(0.5),
         drawFaults(random),
+        1 << random.nextInt(4),
         Duration.ofSeconds(random.nextInt(4) == 0 ? 30 : 3));
   }
 
@@ -71,7 +74,11 @@ record ScenarioSettings(
   private static List<Fault> drawFaults(RandomGenerator random) {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, random);
-    faults.subList(random.nextInt(2, 8), faults.size()).clear();
+    faults.subList(random.nextInt(1, 6), faults.size()).clear();
+    // Most of the commit protocol's rules concern a change of leader.
+    Stream.of(Fault.LEADER_CHANGE, Fault.STALE_LEADER)
+        .filter(_ -> random.nextInt(3) == 0)
+        .forEach(faults::add);
     if (faults.stream().anyMatch(Fault::needsAllReplicas)) {
       faults.remove(Fault.NODE_LOSS);
     }

@@ -122,7 +122,9 @@ final class MountedDisk implements Disk {
     private void scheduleStep() {
       simulation.schedule(
           random.nextLong(
-              random.nextDouble() < SLOW_STEP_PROBABILITY ? MAX_SLOW_STEP_NS : MAX_STEP_NS),
+              random.nextDouble() < SLOW_STEP_PROBABILITY
+                  ? MAX_SLOW_STEP_NS
+                  : MAX_STEP_NS * disk.getLatencyFactor()),
           this::runStep);
     }
 

@@ -29,7 +29,8 @@ public record Packet(Address sender, Address destination, Channel channel, byte[
     return sender + " -> " + destination + " " + channel + " " + contents;
   }
 
-  private Envelope readEnvelope() {
+  /** Decodes a packet between two nodes on the commit channel. */
+  public Envelope readEnvelope() {
     ByteReader reader = openPayload();
     reader.skipBytes(Integer.BYTES); // The cluster's tag.
     return Envelope.readFrom(reader);

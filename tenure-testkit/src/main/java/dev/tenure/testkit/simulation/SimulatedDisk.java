@@ -37,6 +37,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> unsyncedDeletions = new TreeMap<>();
   private Health health = Health.WORKING;
+  private int latencyFactor = 1;
   private byte @Nullable [] marker;
 
   public SimulatedDisk(Simulation simulation) {
@@ -55,6 +56,11 @@ public final class SimulatedDisk {
 
   public void setHealth(Health health) {
     this.health = health;
+  }
+
+  /** Makes every operation take {@code latencyFactor} times as long as on a healthy disk. */
+  public void setLatencyFactor(int latencyFactor) {
+    this.latencyFactor = latencyFactor;
   }
 
   /** Loses the boot marker, and a random part of everything that was not synced. */
@@ -92,6 +98,10 @@ public final class SimulatedDisk {
         file.flipRandomBit(random);
       }
     }
+  }
+
+  int getLatencyFactor() {
+    return latencyFactor;
   }
 
   List<String> listFiles() {

@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -28,7 +29,13 @@ public final class SimulatedNetwork {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Map<Route, Link> links = new LinkedHashMap<>();
   private final List<PacketFilter> filters = new CopyOnWriteArrayList<>();
-  private NetworkConditions conditions = NetworkConditions.RELIABLE;
+  private final List<ExtraConditions> extraConditions = new ArrayList<>();
+  private final List<Redirection> redirections = new ArrayList<>();
+  private NetworkConditions baseConditions = NetworkConditions.RELIABLE;
+
+  private record ExtraConditions(Predicate<Packet> predicate, NetworkConditions conditions) {}
+
+  private record Redirection(Predicate<Packet> predicate, Address destination) {}
 
   private record Route(Address sender, Address destination) {}
 
@@ -51,7 +58,14 @@ public final class SimulatedNetwork {
   }
 
   public void setConditions(NetworkConditions conditions) {
-    this.conditions = conditions;
+    baseConditions = conditions;
+  }
+
+  /** Applies the faults of {@code conditions} to matching packets too, until the result is run. */
+  public Runnable addConditions(Predicate<Packet> predicate, NetworkConditions conditions) {
+    ExtraConditions extra = new ExtraConditions(predicate, conditions);
+    extraConditions.add(extra);
+    return () -> extraConditions.remove(extra);
   }
 
   /**
@@ -86,6 +100,16 @@ public final class SimulatedNetwork {
    */
   public PacketFilter copyPackets(Predicate<Packet> predicate) {
     return addFilter(predicate, false);
+  }
+
+  /**
+   * Sends matching packets to {@code destination} instead, as a wrong leader hint would, until the
+   * result is run.
+   */
+  public Runnable redirectPackets(Predicate<Packet> predicate, Address destination) {
+    Redirection redirection = new Redirection(predicate, destination);
+    redirections.add(redirection);
+    return () -> redirections.remove(redirection);
   }
 
   /** Delivers {@code packet} now, regardless of filters, partitions and conditions. */
@@ -128,34 +152,60 @@ public final class SimulatedNetwork {
         return false;
       }
     }
+    for (Redirection redirection : redirections) {
+      if (redirection.predicate().test(packet)) {
+        deliverLate(
+            new Packet(
+                packet.sender(), redirection.destination(), packet.channel(), packet.payload()),
+            Duration.ZERO);
+        return false;
+      }
+    }
     return true;
   }
 
   /** Draws the faults of {@code packet}, and returns whether it is to be delivered in order. */
   private boolean passConditions(Packet packet) {
-    if (random.nextDouble() < conditions.lossProbability()) {
+    for (ExtraConditions extra : extraConditions) {
+      if (extra.conditions().lossProbability() > 0
+          && extra.predicate().test(packet)
+          && random.nextDouble() < extra.conditions().lossProbability()) {
+        return false;
+      }
+    }
+    if (random.nextDouble() < baseConditions.lossProbability()) {
       return false;
     }
+    for (ExtraConditions extra : extraConditions) {
+      if (extra.predicate().test(packet) && !passReordering(packet, extra.conditions())) {
+        return false;
+      }
+    }
+    return passReordering(packet, baseConditions);
+  }
+
+  private boolean passReordering(Packet packet, NetworkConditions conditions) {
+
     if (packet.channel() != Channel.CLIENT
         && random.nextDouble() < conditions.duplicateProbability()) {
-      deliverLate(packet);
+      deliverLate(packet, conditions.maxDelay());
     }
     if (random.nextDouble() < conditions.delayProbability()) {
-      deliverLate(packet);
+      deliverLate(packet, conditions.maxDelay());
       return false;
     }
     return true;
   }
 
-  private void deliverLate(Packet packet) {
+  private void deliverLate(Packet packet, Duration maxDelay) {
     // Delays spread over three orders of magnitude, to race with single messages and with
     // failovers.
-    long delayNs = random.nextLong(1 + (conditions.maxDelay().toNanos() >> random.nextInt(10)));
+    long delayNs = random.nextLong(1 + (maxDelay.toNanos() >> random.nextInt(10)));
     simulation.schedule(drawLatencyNs() + delayNs, () -> injectPacket(packet));
   }
 
   private long drawLatencyNs() {
-    long maxNs = conditions.maxLatency().toNanos();
+    long maxNs = baseConditions.maxLatency().toNanos();
     return random.nextLong(maxNs / 2, maxNs + 1);
   }
 

@@ -32,7 +32,6 @@ class ScenarioTest {
           "coordinator.revoked_grants",
           "event.exclusive_admissions",
           "history.refused",
-          "history.unknown_then_committed",
           "history.unknown_then_refused",
           "log.gaps_found",
           "log.segments_recycled",
@@ -59,6 +58,8 @@ class ScenarioTest {
         "coordinator.lost_read_grants",
         "coordinator.ordered_waits",
         "coordinator.stuck_yields",
+        "history.unknown_then_committed",
+        "participant.duplicate_grants",
         "participant.late_prepares",
         "participant.late_releases",
         "standing.recalls");

@@ -28,6 +28,10 @@ public final class RegistrationWorkload implements Workload<RegistrationCommand>
 
   private final List<Listing> sections = new ArrayList<>();
   private final Set<RegistrationModel.Membership> memberships = new HashSet<>();
+
+  /** The sections that commands name. The fewer there are, the more drops and swaps commit. */
+  private final List<Listing> activeSections = new ArrayList<>();
+
   private RegistrationModel.Limits limits;
 
   @Override
@@ -51,6 +55,11 @@ public final class RegistrationWorkload implements Workload<RegistrationCommand>
       createCourse(client, department, departmentId + "c0", random);
       createCourse(client, department, departmentId + "c1", random);
     }
+    random
+        .ints(0, sections.size())
+        .distinct()
+        .limit(2L << random.nextInt(3))
+        .forEach(index -> activeSections.add(sections.get(index)));
     for (String studentId : STUDENT_IDS) {
       List<Department> departments = new ArrayList<>();
       for (String departmentId :
@@ -78,8 +87,8 @@ public final class RegistrationWorkload implements Workload<RegistrationCommand>
     return new RegistrationCommand(
         kind,
         pickElement(STUDENT_IDS, random),
-        pickElement(sections, random),
-        pickElement(sections, random),
+        pickElement(activeSections, random),
+        pickElement(activeSections, random),
         random.nextInt(1, 5));
   }
 
