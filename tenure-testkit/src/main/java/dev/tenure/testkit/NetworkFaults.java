@@ -175,9 +175,11 @@ final class NetworkFaults {
 
   private Predicate<Packet> matchRandomShardMessages() {
     Map<Class<?>, Boolean> isSelectedByType = new HashMap<>();
-    return packet ->
-        { ShardMessage message = packet.findShardMessage();
-return message != null && isSelectedByType.computeIfAbsent(message.getClass(), _ -> random.nextInt(3) == 0); };
+    return packet -> {
+      ShardMessage message = packet.findShardMessage();
+      return message != null
+          && isSelectedByType.computeIfAbsent(message.getClass(), _ -> random.nextInt(3) == 0);
+    };
   }
 
   private static Predicate<Packet> matchChannel(Channel channel) {
