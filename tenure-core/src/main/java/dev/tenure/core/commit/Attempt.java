@@ -484,4 +484,8 @@ public final class Attempt {
       throw new IllegalStateException(id + " is " + state + ", expected " + expected);
     }
   }
+
+  public AttemptId getId() {
+    return id;
+  }
 }

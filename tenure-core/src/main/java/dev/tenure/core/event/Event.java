@@ -180,8 +180,11 @@ final class Event implements Attempt.Listener {
   }
 
   private Attempt startAttempt() {
-    return events.coordinator.startAttempt(
-        isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
+    Attempt started =
+        events.coordinator.startAttempt(
+            isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
+    events.reportAttempt(started, spec);
+    return started;
   }
 
   private void restartEvent() {

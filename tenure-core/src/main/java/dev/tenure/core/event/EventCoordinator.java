@@ -1,6 +1,7 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
@@ -9,6 +10,9 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,8 @@ public final class EventCoordinator {
   final StandingAccess standingAccess;
   final Colocation colocation = new Colocation(this);
   final Counters.Counter runCounter;
+
+  private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
 
   public EventCoordinator(
       LeaderTerm leader,
@@ -74,5 +80,20 @@ public final class EventCoordinator {
     return coordinator.findListener(attempt) instanceof Event event
         ? event.getSpec().getInvocation()
         : null;
+  }
+
+  /** Passes the id and the invocation of every later attempt to {@code observer}. */
+  public void addObserver(BiConsumer<AttemptId, byte[]> observer) {
+    observers.add(observer);
+  }
+
+  public void removeObserver(BiConsumer<AttemptId, byte[]> observer) {
+    observers.remove(observer);
+  }
+
+  void reportAttempt(Attempt attempt, EventSpec spec) {
+    if (!observers.isEmpty()) {
+      observers.forEach(observer -> observer.accept(attempt.getId(), spec.getInvocation()));
+    }
   }
 }

@@ -112,7 +112,7 @@ final class HotCommand implements Callable<Integer> {
               claimant.mode().name().toLowerCase(Locale.ROOT),
               claimant.durationNs() / 1e6,
               replaceControlCharacters(
-                  Objects.requireNonNullElse(claimant.event(), "an event that has ended")),
+                  Objects.requireNonNullElse(claimant.event(), "unknown event")),
               claimant.attempt().number(),
               claimant.attempt().shard()));
     }

@@ -60,7 +60,7 @@ public record HotReport(
   /**
    * An attempt that holds or awaits a unit.
    *
-   * @param event null if another node coordinated it and it ended before that node was asked
+   * @param event null if its coordinator no longer has its name
    */
   public record Claimant(
       AttemptId attempt, @Nullable String event, AccessMode mode, long durationNs) {}

@@ -3,7 +3,6 @@ package dev.tenure.server.monitor;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
-import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.Node;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,9 @@ public final class InspectionCommands {
   private static final int MAX_CONCURRENT_COMMANDS = 4;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
 
+  /** Exceeds the time that a caller waits for unreachable nodes before it resolves names. */
+  private static final Duration NAME_RETENTION = Duration.ofSeconds(20);
+
   /** Asks for what only coordinators know: where code read a counter, and what attempts invoke. */
   record NameQuery(List<UnitId> units, List<AttemptId> attempts) {}
 
@@ -49,12 +52,16 @@ public final class InspectionCommands {
   private final EventLoop loop;
   private final Node node;
   private final VersionedRunner runner;
+  private final RecentEvents recentEvents;
+  private final BiConsumer<AttemptId, byte[]> attemptObserver;
   private final Semaphore commandPermits = new Semaphore(MAX_CONCURRENT_COMMANDS);
 
   private InspectionCommands(EventLoop loop, Node node, VersionedRunner runner) {
     this.loop = loop;
     this.node = node;
     this.runner = runner;
+    this.recentEvents = new RecentEvents(runner);
+    this.attemptObserver = recentEvents::recordAttempt;
   }
 
   /** Registers the commands. Event loop only. */
@@ -98,8 +105,8 @@ public final class InspectionCommands {
   }
 
   private HotReport profileAccess(ProfileRequest request) {
-    AccessProfile profile =
-        loop.callAndWait(() -> new AccessProfile(getLeaderTerms(), this::findEventName));
+    List<ShardLeader> leaders = loop.callAndWait(this::getLeaders);
+    AccessProfile profile = loop.callAndWait(() -> startProfile(leaders));
     try {
       long sampleNs = System.nanoTime();
       long endNs = sampleNs + TimeUnit.MILLISECONDS.toNanos(request.durationMs());
@@ -117,8 +124,21 @@ public final class InspectionCommands {
           profile.createReport(
               runner.getApplication().runner(), request.durationMs(), request.limit()));
     } finally {
-      loop.execute(profile::stopObserving);
+      loop.execute(() -> stopProfile(profile, leaders));
     }
+  }
+
+  private AccessProfile startProfile(List<ShardLeader> leaders) {
+    recentEvents.retainNames();
+    leaders.forEach(leader -> leader.getEventCoordinator().addObserver(attemptObserver));
+    return new AccessProfile(
+        leaders.stream().map(ShardLeader::getLeaderTerm).toList(), this::findEventName);
+  }
+
+  private void stopProfile(AccessProfile profile, List<ShardLeader> leaders) {
+    profile.stopObserving();
+    leaders.forEach(leader -> leader.getEventCoordinator().removeObserver(attemptObserver));
+    loop.schedule(NAME_RETENTION.toNanos(), recentEvents::releaseNames);
   }
 
   private Names resolveNames(NameQuery query) {
@@ -152,10 +172,6 @@ public final class InspectionCommands {
     return shards == null ? List.of() : shards.getLeaders();
   }
 
-  private List<LeaderTerm> getLeaderTerms() {
-    return getLeaders().stream().map(ShardLeader::getLeaderTerm).toList();
-  }
-
   private @Nullable String findExactReadSite(UnitId unit) {
     return runner
         .getApplication()
@@ -170,6 +186,6 @@ public final class InspectionCommands {
         return EventName.decode(runner.getApplication(), invocation).toString();
       }
     }
-    return null;
+    return recentEvents.findName(attempt);
   }
 }

@@ -17,14 +17,21 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Encodes one node's status in the Prometheus text format. Loaded by the first scrape. */
 final class PrometheusEncoder {
+  /** The suffixes of durations, which Prometheus expects in seconds. */
+  private static final Map<String, Double> UNITS_PER_SECOND =
+      Map.of("_ns", 1e9, "_microseconds", 1e6);
+
   private PrometheusEncoder() {}
 
   static RouteResponse encodeStatus(NodeStatus status) throws IOException {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
-    status.counters().forEach((name, value) -> metrics.metricSnapshot(createCounter(name, value)));
+    status
+        .counters()
+        .forEach((name, value) -> metrics.metricSnapshot(createCounter(name, value.doubleValue())));
     status.gauges().forEach((name, value) -> metrics.metricSnapshot(createGauge(name, value)));
     long maxLagEntries =
         status.replicas().stream()
@@ -40,11 +47,17 @@ final class PrometheusEncoder {
     return new RouteResponse(HttpStatus.OK, writer.getContentType(), output.toByteArray());
   }
 
-  private static CounterSnapshot createCounter(String name, long value) {
+  private static CounterSnapshot createCounter(String name, double value) {
+    for (Map.Entry<String, Double> unit : UNITS_PER_SECOND.entrySet()) {
+      if (name.endsWith(unit.getKey())) {
+        return createCounter(
+            name.replaceFirst(unit.getKey() + "$", "_seconds"), value / unit.getValue());
+      }
+    }
     return CounterSnapshot.builder()
         .name(formatName(name))
         .help("The counter " + name + ".")
-        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+        .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
         .build();
   }
 

@@ -85,6 +85,17 @@ class MonitoringIT {
   }
 
   @Test
+  void hotCommandNamesEventsOfOtherNodes() {
+    runUnderLoad(
+        MonitoringIT::restockShelves,
+        () ->
+            waitUntil(() ->
+                assertThat(runCommand(0, "hot --seconds 0.5"))
+                    .containsPattern("(?s)(itemCount\\n  holder 1 .*){3}")
+                    .doesNotContain("unknown event")));
+  }
+
+  @Test
   void hotCommandReportsNoExactReadForEscrowCounter() {
     restockShelves();
     runUnderLoad(
