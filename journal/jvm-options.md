@@ -19,8 +19,8 @@ runs from one imported state, heap limit 768 MiB. Pauses are safepoints, summed 
 | ZGC, 1 thread | 0, 1, 1 | 5, 9, 10 | 744, 807, 827 | 119, 128, 137 |
 
 Request latency could not separate them: p99 ranged from 21 to 377 ms for one configuration. G1 was expected to
-approach its pause goal and missed it at nearly every pause. Only ZGC leaves room for a 10 ms target, so it is
-the `latency` profile, at 6% more CPU. It fills whatever heap it has: with the import, the peak was 898 MiB
+approach its pause goal and missed it at nearly every pause. Only ZGC leaves room for a 10 ms target, so it became
+the first `latency` profile, at 6% more CPU. It fills whatever heap it has: with the import, the peak was 898 MiB
 for about 120 MiB of live data. The profile gives it two threads, which was not compared with one.
 
 The `compact` profile (Serial, C1, 160 MiB) ran the same import and load in 234 MiB, with 58 MiB live. Its
@@ -41,3 +41,31 @@ tried once and gave an empty file; three nodes shared its name. Profiles of a re
 and may shorten the warm-up: in one import and replay, C2 used 24 s of a node's 51 s.
 
 One run of 400 `compact` nodes: ready after 42 s, 112 MiB each, and 0.85% of a core each when idle.
+
+## At full density: the compiler matters more than the collector
+With 40 JVMs on 32 cores, C2 used 1,070 CPU seconds in one import and replay, against 700 for all event
+loops together. So the options were compared again at that density: 10 nodes on each of six 8-core machines,
+a quarter of the catalog, 5,000 requests/s for 20 s. One run each; the machines differ by up to 2x.
+
+| options | import, s | C2, CPU s | p50 / p99, ms |
+| --- | --- | --- | --- |
+| ZGC, default C2 | 40.8 | 220 | 24 / 629 |
+| Serial, default C2 | 34.3 | 269 | 101 / 2,757 |
+| Serial, C1 only | 13.6 | 0 | 21 / 67 |
+| Serial, C2 with little inlining and no loop optimization | 13.3 | 42 | 5 / 29 |
+| the same, compiler threads at the lowest priority | 15.4 | 47 | 9 / 40 |
+| ZGC, that C2, lowest priority | 27.1 | 60 | 20 / 133 |
+
+Then four collectors with that C2, each on all six machines in rotating order. p99 in ms:
+
+| collector | runs | median |
+| --- | --- | --- |
+| G1, 48 MiB young, tenuring after 1 | 53, 38, 26, 30, 63, 41 | 40 |
+| Serial, 96 MiB young | 142, 40, 28, 32, 38, 48 | 39 |
+| Serial, 16 MiB young | 60, 52, 46, 32, 49 (one start failed on a port in use) | 49 |
+| generational Shenandoah | 183, 175, 48, 98, 315, 126 | 150 |
+
+Choosing by pause length alone was the wrong guess. The concurrent collectors sweep through the whole heap,
+so they pay page faults and cache misses, and their threads compete for cores that are already taken. G1
+equals Serial and avoids its full collections, so the `latency` profile is now G1 with the cheaper C2.
+On a machine that runs one node for weeks, default inlining may be faster in the end; that was not measured.
