@@ -24,12 +24,12 @@ public final class OpenLoopDriver {
 
   private static final long START_DELAY_US = 200_000;
   private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
-  private static final long MAX_SEND_INTERVAL_US = 1_000;
+  private static final long MAX_SEND_INTERVAL_US = 2_000;
 
   /**
    * The rate at which the send interval, which is proportional to the rate, reaches its maximum.
    */
-  private static final double FULL_BATCHING_REQUESTS_PER_SECOND = 200_000;
+  private static final double FULL_BATCHING_REQUESTS_PER_SECOND = 125_000;
 
   private final Workload workload;
   private final Recording recording;

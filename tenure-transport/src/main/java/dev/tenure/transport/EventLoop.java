@@ -173,9 +173,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     @Override
     protected void afterRunningAllTasks() {
       finishIteration();
-      if (!hasTasks()) {
-        pacer.awaitNextIteration();
-      }
+      pacer.awaitNextIteration();
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
@@ -43,6 +44,12 @@ final class CachedContext {
   /** Returns the unit's value, null if it is known to be absent, or else {@code fallback}. */
   synchronized byte @Nullable [] getValue(byte[] key, byte @Nullable [] fallback) {
     return knownKeys.findEnd(key) == null ? fallback : units.getValue(key);
+  }
+
+  /** Returns whether the context is known to have lived on {@link #shard}. */
+  boolean isResident() {
+    byte[] header = context.isSystem() ? null : getValue(UnitKeys.HEADER, null);
+    return header != null && Header.isResident(header);
   }
 
   /** Returns the result of a scan, or null if the known keys do not determine it. */

@@ -1,18 +1,24 @@
 package dev.tenure.core.cache;
 
 import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A set of keys, kept as disjoint half-open ranges that do not touch. */
 final class KeyRanges {
+  private static final NavigableMap<byte[], byte[]> NO_RANGES =
+      Collections.unmodifiableNavigableMap(new TreeMap<>(UnitKeys.ORDER));
+
   /** The end of the range that starts at the least key. Most cached contexts have no other. */
   private byte[] firstEnd = UnitKeys.MIN;
 
   /** The other ranges, from start to end. */
-  private final TreeMap<byte[], byte[]> ranges = new TreeMap<>(UnitKeys.ORDER);
+  private NavigableMap<byte[], byte[]> ranges = NO_RANGES;
 
   int getRangeCount() {
     return ranges.size() + 1;
@@ -39,16 +45,14 @@ final class KeyRanges {
   void addRange(byte[] from, byte[] to) {
     byte[] start = Objects.requireNonNullElse(findStart(from), from);
     byte[] end = Objects.requireNonNullElse(findEnd(to), to);
-    if (!ranges.isEmpty()) {
-      ranges.subMap(start, end).clear();
-    }
+    removeRangesStartingIn(start, end);
     putRange(start, end);
   }
 
   void removeRange(byte[] from, byte[] to) {
     byte[] start = findStart(from);
     byte[] end = findEnd(to);
-    ranges.subMap(from, to).clear();
+    removeRangesStartingIn(from, to);
     if (start != null) {
       putRange(start, from);
     }
@@ -57,11 +61,21 @@ final class KeyRanges {
     }
   }
 
+  private void removeRangesStartingIn(byte[] from, byte[] to) {
+    if (!ranges.isEmpty()) {
+      ranges.subMap(from, to).clear();
+    }
+  }
+
   private void putRange(byte[] start, byte[] end) {
     if (start.length == 0) {
-      firstEnd = end;
-    } else {
-      ranges.put(start, end);
+      // Sharing the usual bound saves a cache miss in every read.
+      firstEnd = Arrays.equals(end, UnitKeys.ENTRIES) ? UnitKeys.ENTRIES : end;
+      return;
     }
+    if (ranges.isEmpty()) {
+      ranges = new TreeMap<>(UnitKeys.ORDER);
+    }
+    ranges.put(start, end);
   }
 }

@@ -147,17 +147,31 @@ public final class PlanningView implements StateView {
   /** Returns the home shard of {@code context}, or records a miss and returns -1. */
   private int findHomeShard(ContextKey context) {
     int hashShard = context.getHashShard(state.getShardCount());
+    CachedContext home =
+        state.getLedStore(hashShard) == null ? state.getCache().findHome(context) : null;
+    if (home != null && state.getLedStore(home.shard) == null) {
+      home.isReferenced = true;
+      lastCached = home;
+      return home.shard;
+    }
+    return findHomeShardInDirectory(context, hashShard);
+  }
+
+  private int findHomeShardInDirectory(ContextKey context, int hashShard) {
     byte[] entry = readUnitOrAssume(hashShard, context, UnitKeys.HEADER, CachedContext.UNKNOWN);
     if (entry == CachedContext.UNKNOWN) {
-      misses.add(new Miss(hashShard, RangeRead.ofSummary(context)));
-      return -1;
+      int ledShard = state.findLedHomeShard(context);
+      if (ledShard < 0) {
+        misses.add(new Miss(hashShard, RangeRead.ofSummary(context)));
+      }
+      return ledShard;
     }
     if (entry == null || !(Header.decode(entry) instanceof Header.Forward(int homeShard))) {
       return hashShard;
     }
     byte[] header = readUnitOrAssume(homeShard, context, UnitKeys.HEADER, CachedContext.UNKNOWN);
     if (header != CachedContext.UNKNOWN) {
-      if (header != null && Header.decode(header) instanceof Header.Resident) {
+      if (header != null && Header.isResident(header)) {
         return homeShard;
       }
       // The directory and the home disagree, and either may be the stale one.

@@ -107,6 +107,6 @@ public final class SliceReader {
     }
     ContextKey owner = UnitKeys.parseOwnerKey(slice.units().getLast().key());
     byte[] header = store.getValue(owner, UnitKeys.HEADER);
-    return header != null && Header.decode(header) instanceof Header.Resident ? owner : null;
+    return header != null && Header.isResident(header) ? owner : null;
   }
 }

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnitCache {
   private final List<Map<ContextKey, CachedContext>> shards = new ArrayList<>();
+
+  /**
+   * The last copy of each context that had a resident header. It makes the directory unnecessary.
+   */
+  private final Map<ContextKey, CachedContext> homes = new ConcurrentHashMap<>();
+
   private final LinkedHashSet<CachedContext> evictionOrder = new LinkedHashSet<>();
   private final long capacityBytes;
   private long byteCount;
@@ -86,13 +92,23 @@ public final class UnitCache {
       cached = new CachedContext(shard, slice.context());
       shards.get(shard).put(slice.context(), cached);
       evictionOrder.add(cached);
-      if (header instanceof Header.Resident) {
-        putDirectoryEntry(slice.context(), shard);
-      }
     }
     cached.isReferenced = true;
     cached.putSlice(slice);
+    updateHome(cached);
     updateSize(cached);
+  }
+
+  /** Returns whether summaries that no run has asked for can be stored without evicting any. */
+  public boolean hasRoomForReadAhead() {
+    return byteCount < capacityBytes / 2;
+  }
+
+  /** Stores a summary that no run has asked for, unless its context is cached. */
+  public void putIfAbsent(int shard, Slice summary) {
+    if (findContext(shard, summary.context()) == null) {
+      putSlice(shard, summary);
+    }
   }
 
   public void putValue(int shard, ContextKey context, byte[] key, byte @Nullable [] value) {
@@ -128,13 +144,15 @@ public final class UnitCache {
     CachedContext cached = findContext(shard, context);
     if (cached != null) {
       cached.forgetRange(from, to);
+      updateHome(cached);
       updateSize(cached);
     }
   }
 
-  /** Forgets {@code context} at {@code shard}, and its directory entry. */
+  /** Forgets {@code context} at {@code shard}, at its presumed home and in the directory. */
   public void forgetContext(int shard, ContextKey context) {
     removeContext(findContext(shard, context));
+    removeContext(findHome(context));
     removeContext(findContext(context.getHashShard(shards.size()), context));
   }
 
@@ -155,14 +173,20 @@ public final class UnitCache {
   }
 
   @Nullable CachedContext findContext(int shard, ContextKey context) {
-    return shards.get(shard).get(context);
+    CachedContext home = findHome(context);
+    return home != null && home.shard == shard ? home : shards.get(shard).get(context);
   }
 
-  private void putDirectoryEntry(ContextKey context, int homeShard) {
-    int hashShard = context.getHashShard(shards.size());
-    if (hashShard != homeShard && findContext(hashShard, context) == null) {
-      Unit forward = new Unit(UnitKeys.HEADER, new Header.Forward(homeShard).encode());
-      putSlice(hashShard, new Slice(context, UnitKeys.MIN, UnitKeys.ENTRIES, List.of(forward)));
+  /** Returns the copy of {@code context} at the shard on which it was last seen to live. */
+  @Nullable CachedContext findHome(ContextKey context) {
+    return homes.get(context);
+  }
+
+  private void updateHome(CachedContext cached) {
+    if (cached.isResident()) {
+      homes.put(cached.context, cached);
+    } else {
+      homes.remove(cached.context, cached);
     }
   }
 
@@ -175,6 +199,7 @@ public final class UnitCache {
   private void removeContext(@Nullable CachedContext cached) {
     if (cached != null) {
       shards.get(cached.shard).remove(cached.context);
+      homes.remove(cached.context, cached);
       evictionOrder.remove(cached);
       byteCount -= cached.accountedBytes;
     }

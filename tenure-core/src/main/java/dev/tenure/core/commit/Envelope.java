@@ -80,8 +80,14 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case CONFIRMED -> new Confirmed(AttemptId.readFrom(reader), reader.readBoolean());
       case INQUIRE ->
           new Inquire(AttemptId.readFrom(reader), reader.readVarInt(), reader.readBoolean());
-      case FETCH -> new Fetch(reader.readVarLong(), reader.readList(RangeRead::readFrom));
-      case FETCHED -> new Fetched(reader.readVarLong(), reader.readList(Slice::readFrom));
+      case FETCH ->
+          new Fetch(
+              reader.readVarLong(), reader.readList(RangeRead::readFrom), reader.readBoolean());
+      case FETCHED ->
+          new Fetched(
+              reader.readVarLong(),
+              reader.readList(Slice::readFrom),
+              reader.readList(Slice::readFrom));
       case HAND_DOWN ->
           new HandDown(
               ContextKey.readFrom(reader),
@@ -138,12 +144,14 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           writer
               .writeEnum(Type.FETCH)
               .writeVarLong(fetch.fetchId())
-              .writeList(fetch.reads(), RangeRead::writeTo);
+              .writeList(fetch.reads(), RangeRead::writeTo)
+              .writeBoolean(fetch.acceptsReadAhead());
       case Fetched fetched ->
           writer
               .writeEnum(Type.FETCHED)
               .writeVarLong(fetched.fetchId())
-              .writeList(fetched.slices(), Slice::writeTo);
+              .writeList(fetched.slices(), Slice::writeTo)
+              .writeList(fetched.readAhead(), Slice::writeTo);
       case HandDown handDown -> {
         handDown.contended().writeTo(writer.writeEnum(Type.HAND_DOWN));
         writer

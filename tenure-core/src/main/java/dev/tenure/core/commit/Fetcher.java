@@ -51,12 +51,15 @@ public final class Fetcher {
   private final UnitCache cache;
   private final Map<Long, PendingFetch> fetches = new LinkedHashMap<>();
   private final Counters.Counter fetchCounter;
+  private final Counters.Counter readAheadCounter;
   private long lastFetchId;
 
   public Fetcher(LeaderTerm leader, UnitCache cache) {
     this.leader = leader;
     this.cache = cache;
     this.fetchCounter = leader.getEnvironment().counters().getCounter("cache.fetches");
+    this.readAheadCounter =
+        leader.getEnvironment().counters().getCounter("cache.read_ahead_contexts");
   }
 
   /** Sends {@code reads}, which are not empty, to their shards. */
@@ -72,6 +75,8 @@ public final class Fetcher {
     fetches.remove(fetched.fetchId());
     pending.retryTimer().recordAnswer(leader.getLinks(), shard);
     cache.evictExcess();
+    readAheadCounter.add(fetched.readAhead().size());
+    fetched.readAhead().forEach(summary -> cache.putIfAbsent(shard, summary));
     Map<Integer, List<RangeRead>> forwarded = new TreeMap<>();
     for (Slice slice : fetched.slices()) {
       cache.putSlice(shard, slice);
@@ -122,7 +127,7 @@ public final class Fetcher {
       Round round, Map<Integer, List<RangeRead>> reads, boolean canFollowForwards) {
     reads.forEach((shard, shardReads) -> {
       long nowNs = leader.getNowNs();
-      Fetch fetch = new Fetch(++lastFetchId, shardReads);
+      Fetch fetch = new Fetch(++lastFetchId, shardReads, cache.hasRoomForReadAhead());
       fetches.put(
           fetch.fetchId(),
           new PendingFetch(round, shard, fetch, canFollowForwards, nowNs, new RetryTimer(nowNs)));

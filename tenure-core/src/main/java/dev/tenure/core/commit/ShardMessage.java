@@ -61,10 +61,11 @@ public sealed interface ShardMessage {
   record Inquire(AttemptId attempt, int sequence, boolean isContended) implements ShardMessage {}
 
   /** Reads units to plan on, without taking access. */
-  record Fetch(long fetchId, List<RangeRead> reads) implements ShardMessage {}
+  record Fetch(long fetchId, List<RangeRead> reads, boolean acceptsReadAhead)
+      implements ShardMessage {}
 
-  /** Answers {@link Fetch}. */
-  record Fetched(long fetchId, List<Slice> slices) implements ShardMessage {}
+  /** Answers {@link Fetch}. {@code readAhead} has summaries that later runs are likely to need. */
+  record Fetched(long fetchId, List<Slice> slices, List<Slice> readAhead) implements ShardMessage {}
 
   /** Asks the shard of a contended unit to coordinate a request that the sender admitted. */
   record HandDown(ContextKey contended, byte[] outcomeKey, int timeoutMs, byte[] payload)

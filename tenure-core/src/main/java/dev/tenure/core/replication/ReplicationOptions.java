@@ -20,4 +20,16 @@ public record ReplicationOptions(
   /** Limits so small that a short simulation reuses segments and takes and transfers snapshots. */
   public static final ReplicationOptions SMALL =
       new ReplicationOptions(8 << 10, 24 << 10, 8 << 10, 0);
+
+  /** Validates {@code syncPausePercent}. */
+  public ReplicationOptions {
+    if (syncPausePercent < 0 || syncPausePercent > 400) {
+      throw new IllegalArgumentException(
+          "the sync pause must be from 0 to 400 percent, got " + syncPausePercent);
+    }
+  }
+
+  public ReplicationOptions withSyncPausePercent(int percent) {
+    return new ReplicationOptions(segmentBytes, minLogBytes, entryCacheBytes, percent);
+  }
 }

@@ -2,6 +2,8 @@ package dev.tenure.core.shard;
 
 import dev.tenure.core.admission.Outbox;
 import dev.tenure.core.admission.RequestAdmission;
+import dev.tenure.core.cache.ReadAhead;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.SliceReader;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
@@ -44,6 +46,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final Participant participant;
   private final Coordinator coordinator;
   private final Fetcher fetcher;
+  private final ReadAhead readAhead;
   private final EventCoordinator events;
   private final Outbox outbox;
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
@@ -55,6 +58,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     this.participant = new Participant(leader);
     this.coordinator = new Coordinator(leader);
     this.fetcher = new Fetcher(leader, host.nodeState.getCache());
+    this.readAhead = new ReadAhead(log.getStore());
     this.events =
         new EventCoordinator(
             leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
@@ -124,12 +128,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Applied applied -> coordinator.handleApplied(fromShard, applied);
       case Answer answer -> coordinator.handleAnswer(fromShard, answer);
       case Fetch fetch ->
-          leader.sendReply(
-              sender,
-              fromShard,
-              new Fetched(
-                  fetch.fetchId(), SliceReader.readSlices(leader.getStore(), fetch.reads())),
-              Urgency.IMMEDIATE);
+          leader.sendReply(sender, fromShard, answerFetch(sender, fetch), Urgency.IMMEDIATE);
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
       case Release release -> participant.handleRelease(release);
       case Confirm confirm -> participant.handleConfirm(sender, confirm);
@@ -140,6 +139,13 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case NotLeader _ ->
           throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
     }
+  }
+
+  private Fetched answerFetch(Address sender, Fetch fetch) {
+    List<Slice> slices = SliceReader.readSlices(leader.getStore(), fetch.reads());
+    List<Slice> summaries = fetch.acceptsReadAhead() ? readAhead.takeSummaries(sender) : List.of();
+    readAhead.recordFetch(sender, slices);
+    return new Fetched(fetch.fetchId(), slices, summaries);
   }
 
   void onLeaderChanged(int shard) {

@@ -3,106 +3,117 @@ package dev.tenure.core.store;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The units of one context, sorted by key. The event loop writes it, and workers may read it. */
-public final class UnitMap {
-  static final int MAX_PAGE_BYTES = 512;
+/** The units of one context, sorted by key and packed into {@link Page}s. */
+public final class UnitMap implements UnitTable {
+  private static final long MAX_WORD = -1;
 
-  /** The first page, which holds the summary and is all that most contexts have. */
-  private final Page firstPage = new Page();
+  /** The units below the index's bound. It holds the summary and is all that most contexts have. */
+  private byte[] firstPage = Page.EMPTY;
 
-  /** Every page by the least key that it may hold; null while there is only the first. */
-  private @Nullable TreeMap<byte[], Page> pages;
+  /** The other pages; null if there are none. */
+  private @Nullable PageIndex index;
 
-  private byte @Nullable [] firstPageEnd;
+  /** The first word of the index's bound, so that reading the summary does not load the index. */
+  private long indexBoundWord = MAX_WORD;
+
   private long byteCount;
   private int unitCount;
 
+  @Override
   public synchronized byte @Nullable [] getValue(byte[] key) {
-    return findPage(key).getValue(key);
+    byte[] page = findPage(key);
+    return Page.readValue(page, Page.findKey(page, key));
   }
 
-  /** Stores {@code value}, or removes the unit if it is null, and returns the previous value. */
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A page that is updated in place needs no store.
   public synchronized byte @Nullable [] putValue(byte[] key, byte @Nullable [] value) {
-    Page page = findPage(key);
-    int previousSize = page.getSize();
-    byte[] previous = page.putValue(key, value);
-    byteCount += page.getSize() - previousSize;
+    byte[] page = findPage(key);
+    int position = Page.findKey(page, key);
+    byte[] previous = Page.readValue(page, position);
+    byteCount += Page.getEntrySize(key, value) - Page.getEntrySize(key, previous);
     unitCount += (value == null ? 0 : 1) - (previous == null ? 0 : 1);
-    if (page.getSize() > MAX_PAGE_BYTES) {
-      splitPage(page);
-    } else if (page.getSize() == 0 && page != firstPage && pages != null) {
-      pages.remove(pages.floorKey(key));
-      firstPageEnd = pages.higherKey(UnitKeys.MIN);
+    byte[] updated = Page.putValue(page, position, key, value);
+    if (updated != page || Page.isEmpty(updated) || Page.findSplitOffset(updated) >= 0) {
+      storePage(key, updated);
     }
     return previous;
   }
 
-  /**
-   * Returns the first {@code limit} units in {@code [from, to)}, or the last in descending order.
-   */
+  @Override
   public synchronized List<Unit> scanUnits(
       byte[] from, byte[] to, boolean isDescending, int limit) {
     List<Unit> units = new ArrayList<>();
-    if (UnitKeys.compare(from, to) >= 0) {
-      return units;
-    }
-    for (Page page : findPages(from, to, isDescending)) {
-      int start = units.size();
-      page.collectUnits(from, to, units);
-      if (isDescending) {
-        Collections.reverse(units.subList(start, units.size()));
-      }
-      if (units.size() >= limit) {
-        units.subList(limit, units.size()).clear();
-        break;
-      }
+    Predicate<byte[]> collector = page -> collectUnits(page, from, to, isDescending, limit, units);
+    if (index == null || isBelowIndex(to)) {
+      collectUnits(firstPage, from, to, isDescending, limit, units);
+    } else if (isDescending) {
+      var _ = index.visitPages(from, to, true, collector) && collector.test(firstPage);
+    } else {
+      var _ = collector.test(firstPage) && index.visitPages(from, to, false, collector);
     }
     return units;
   }
 
-  synchronized int getUnitCount() {
+  @Override
+  public synchronized int getUnitCount() {
     return unitCount;
   }
 
-  /** Returns the packed size of the keys and values. */
+  @Override
   public synchronized long getByteCount() {
     return byteCount;
   }
 
-  private Page findPage(byte[] key) {
-    if (pages == null || firstPageEnd == null || UnitKeys.compare(key, firstPageEnd) < 0) {
-      return firstPage;
+  /** Adds one page's share of a scan to {@code units}, and returns whether more are needed. */
+  private static boolean collectUnits(
+      byte[] page, byte[] from, byte[] to, boolean isDescending, int limit, List<Unit> units) {
+    int start = units.size();
+    Page.collectUnits(page, from, to, isDescending ? Integer.MAX_VALUE : limit - start, units);
+    if (isDescending) {
+      Collections.reverse(units.subList(start, units.size()));
+      units.subList(Math.min(limit, units.size()), units.size()).clear();
     }
-    return pages.floorEntry(key).getValue();
+    return units.size() < limit;
   }
 
-  private Collection<Page> findPages(byte[] from, byte[] to, boolean isDescending) {
-    if (pages == null) {
-      return List.of(firstPage);
-    }
-    NavigableMap<byte[], Page> range = pages.subMap(pages.floorKey(from), true, to, false);
-    return (isDescending ? range.descendingMap() : range).values();
+  /** Returns whether the first word of {@code key} suffices to place it in the first page. */
+  private boolean isBelowIndex(byte[] key) {
+    return Long.compareUnsigned(UnitKeys.packWord(key, 0, key.length), indexBoundWord) < 0;
   }
 
-  private void splitPage(Page page) {
-    Page upper = page.getSize() > MAX_PAGE_BYTES ? page.splitPage() : null;
-    if (upper == null) {
-      return;
+  private byte[] findPage(byte[] key) {
+    byte[] page = index == null || isBelowIndex(key) ? null : index.findPage(key);
+    return page == null ? firstPage : page;
+  }
+
+  /** Replaces the page of {@code key}. An empty page is removed, and a large one is split. */
+  private void storePage(byte[] key, byte[] page) {
+    int splitOffset = Page.findSplitOffset(page);
+    byte[] lower = splitOffset < 0 ? page : Page.copyUnitsBefore(page, splitOffset);
+    if (index == null || index.findPage(key) == null) {
+      firstPage = lower;
+    } else if (Page.isEmpty(lower)) {
+      index.removePage(key);
+      setIndex(index);
+    } else {
+      index.replacePage(key, lower);
     }
-    if (pages == null) {
-      pages = new TreeMap<>(UnitKeys.ORDER);
-      pages.put(UnitKeys.MIN, firstPage);
+    if (splitOffset >= 0) {
+      byte[] bound = Page.readKey(page, splitOffset);
+      byte[] upper = Page.copyUnitsFrom(page, splitOffset);
+      setIndex((index == null ? new PageIndex() : index).addPage(bound, upper));
+      storePage(bound, upper);
     }
-    pages.put(upper.getFirstKey(), upper);
-    firstPageEnd = pages.higherKey(UnitKeys.MIN);
-    splitPage(page);
-    splitPage(upper);
+  }
+
+  private void setIndex(PageIndex root) {
+    index = root.isEmpty() ? null : root;
+    indexBoundWord = root.isEmpty() ? MAX_WORD : root.getBoundWord();
   }
 }

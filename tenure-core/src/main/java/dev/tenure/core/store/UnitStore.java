@@ -1,6 +1,7 @@
 package dev.tenure.core.store;
 
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Collections;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * On a leader it includes writes that are not yet committed.
  */
 public final class UnitStore {
-  private final Map<ContextKey, UnitMap> contexts = new ConcurrentHashMap<>();
+  private final Map<ContextKey, UnitTable> contexts = new ConcurrentHashMap<>();
 
   /**
    * How many standing holders each context records, so that most writes need not search for any.
@@ -26,7 +27,7 @@ public final class UnitStore {
   private long byteCount;
 
   public byte @Nullable [] getValue(ContextKey context, byte[] key) {
-    UnitMap units = contexts.get(context);
+    UnitTable units = contexts.get(context);
     return units == null ? null : units.getValue(key);
   }
 
@@ -35,7 +36,7 @@ public final class UnitStore {
    */
   public List<Unit> scanUnits(
       ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
-    UnitMap units = contexts.get(context);
+    UnitTable units = contexts.get(context);
     return units == null ? List.of() : units.scanUnits(from, to, isDescending, limit);
   }
 
@@ -54,12 +55,12 @@ public final class UnitStore {
   }
 
   public int getUnitCount(ContextKey context) {
-    UnitMap units = contexts.get(context);
+    UnitTable units = contexts.get(context);
     return units == null ? 0 : units.getUnitCount();
   }
 
   public long getByteCount(ContextKey context) {
-    UnitMap units = contexts.get(context);
+    UnitTable units = contexts.get(context);
     return units == null ? 0 : units.getByteCount();
   }
 
@@ -72,9 +73,9 @@ public final class UnitStore {
   }
 
   public byte @Nullable [] putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
-    UnitMap units = contexts.get(context);
+    UnitTable units = contexts.get(context);
     if (units == null) {
-      units = new UnitMap();
+      units = hasShortLivedUnits(context) ? new HashedUnits() : new UnitMap();
       contexts.put(context, units);
     }
     byte[] previous = units.putValue(key, value);
@@ -100,5 +101,9 @@ public final class UnitStore {
     contexts.clear();
     holderCounts.clear();
     byteCount = 0;
+  }
+
+  private static boolean hasShortLivedUnits(ContextKey context) {
+    return context.equals(SystemContexts.PREPARES) || context.equals(SystemContexts.DECISIONS);
   }
 }

@@ -35,8 +35,8 @@ public final class ContextKey implements Comparable<ContextKey> {
     this.classId = classId;
     this.placementHash = computePlacementHash(classId, id);
     this.length = id.length;
-    this.firstWord = packWord(id, 0);
-    this.secondWord = packWord(id, Long.BYTES);
+    this.firstWord = UnitKeys.packWord(id, 0, length);
+    this.secondWord = UnitKeys.packWord(id, Long.BYTES, length - Long.BYTES);
     this.tail = id.length > INLINE_BYTES ? Arrays.copyOfRange(id, INLINE_BYTES, id.length) : null;
   }
 
@@ -47,14 +47,6 @@ public final class ContextKey implements Comparable<ContextKey> {
       hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
     }
     return (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 33);
-  }
-
-  private static long packWord(byte[] id, int offset) {
-    long word = 0;
-    for (int index = offset; index < Math.min(id.length, offset + Long.BYTES); index++) {
-      word |= (id[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
-    }
-    return word;
   }
 
   public static ContextKey readFrom(ByteReader reader) {

@@ -27,6 +27,11 @@ public sealed interface Header {
         : new Resident(reader.readInt(), reader.readVarLong(), reader.readLong());
   }
 
+  /** Returns whether {@code value} encodes a {@link Resident}. */
+  static boolean isResident(byte[] value) {
+    return value[0] == 0;
+  }
+
   default byte[] encode() {
     ByteWriter writer = new ByteWriter(24);
     switch (this) {

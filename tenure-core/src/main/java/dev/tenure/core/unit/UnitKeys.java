@@ -2,6 +2,9 @@ package dev.tenure.core.unit;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -44,6 +47,9 @@ public final class UnitKeys {
 
   /** The length of {@link #createEntryPrefix}'s result. */
   public static final int ENTRY_PREFIX_LENGTH = 5;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private UnitKeys() {}
 
@@ -104,11 +110,37 @@ public final class UnitKeys {
    */
   public static int compare(byte[] data, int offset, int length, byte[] key) {
     int commonLength = Math.min(length, key.length);
-    for (int index = 0; index < commonLength; index++) {
+    int index = 0;
+    while (index + Long.BYTES <= commonLength
+        && (long) WORD.get(data, offset + index) == (long) WORD.get(key, index)) {
+      index += Long.BYTES;
+    }
+    for (; index < commonLength; index++) {
       if (data[offset + index] != key[index]) {
         return (data[offset + index] & 0xFF) - (key[index] & 0xFF);
       }
     }
     return length - key.length;
+  }
+
+  /**
+   * Returns the first 8 of the {@code length} bytes at {@code offset}, big-endian and padded with
+   * zeros. If the words of two keys differ, their unsigned order is that of the keys.
+   */
+  public static long packWord(byte[] data, int offset, int length) {
+    if (length >= Long.BYTES) {
+      return (long) WORD.get(data, offset);
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= (data[offset + index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
+    }
+    return word;
+  }
+
+  /** Like {@link #packWord}, but with one load, so {@code data} needs 8 bytes at {@code offset}. */
+  public static long readPaddedWord(byte[] data, int offset, int length) {
+    long word = (long) WORD.get(data, offset);
+    return length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
   }
 }

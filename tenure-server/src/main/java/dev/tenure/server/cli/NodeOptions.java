@@ -3,6 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.server.monitor.TracingSettings;
 import java.net.URI;
 import java.nio.file.Path;
@@ -83,6 +84,14 @@ final class NodeOptions {
   long batchingDelayUs;
 
   @Option(
+      names = "--sync-pause-percent",
+      paramLabel = "PERCENT",
+      description =
+          "The pause after each log sync, relative to the mean sync time. It helps nodes that"
+              + " share a disk. Default: ${DEFAULT-VALUE}.")
+  int syncPausePercent;
+
+  @Option(
       names = "--otlp-endpoint",
       paramLabel = "URL",
       description = "The OTLP/HTTP traces URL to export spans to. Default: empty, for no tracing.")
@@ -119,6 +128,7 @@ final class NodeOptions {
         .setDisabledFeatures(disabledFeatures.stream().filter(name -> !name.isEmpty()).toList())
         .setFailureTimeout(Duration.ofSeconds(failureTimeoutSeconds))
         .setBalancerEnabled(isBalancerEnabled)
+        .setReplicationOptions(ReplicationOptions.DEFAULT.withSyncPausePercent(syncPausePercent))
         .setSplitThresholdBytes(splitThresholdBytes);
   }
 
