@@ -1,5 +1,8 @@
 package dev.tenure.instrument;
-
+import java.util.Set;
+import org.objectweb.asm.Type;
+import dev.tenure.core.value.UnorderedMap;
+import dev.tenure.core.value.UnorderedSet;
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.Hooks;
 import org.objectweb.asm.Opcodes;
@@ -16,6 +19,10 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  * to their {@link ContextState}. Accesses to counters are left to {@link TagRewriter}.
  */
 final class ContextAccessRewriter {
+  /** The classes that {@link DeterminismRewriter} has substituted for those of the JDK. */
+  private static final Set<String> REPLACEMENT_CLASSES =
+      Set.of(Type.getInternalName(UnorderedMap.class), Type.getInternalName(UnorderedSet.class));
+
   private final ContextLayout layout;
 
   ContextAccessRewriter(ContextLayout layout) {
@@ -46,8 +53,11 @@ final class ContextAccessRewriter {
   private void rewriteFieldAccess(MethodNode method, FieldInsnNode access) {
     ContextLayout.ManagedField field = layout.findField(access);
     if (field != null && !field.isCounter()) {
-      String descriptor =
-          access.getOpcode() == Opcodes.GETFIELD
+      if (isAssignmentOfNewObject(access)) {
+        method.instructions.insertBefore(
+            access, new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "noteUnaliasedValue").build());
+      }
+      String descriptor = access.getOpcode() == Opcodes.GETFIELD
               ? field.getGetterDescriptor()
               : field.getSetterDescriptor();
       method.instructions.set(
@@ -55,6 +65,17 @@ final class ContextAccessRewriter {
           new MethodInsnNode(
               Opcodes.INVOKESTATIC, access.owner, field.getAccessorName(), descriptor));
     }
+  }
+
+  /**
+   * Recognizes {@code field = new ArrayList<>()}. A constructor of the application does not count,
+   * since it can publish {@code this}.
+   */
+  private static boolean isAssignmentOfNewObject(FieldInsnNode access) {
+    return access.getOpcode() == Opcodes.PUTFIELD
+        && access.getPrevious() instanceof MethodInsnNode call
+        && call.name.equals(Bytecode.CONSTRUCTOR)
+        && (call.owner.startsWith("java/util/") || REPLACEMENT_CLASSES.contains(call.owner));
   }
 
   private void rewriteConstructorCall(

@@ -1,5 +1,5 @@
 package dev.tenure.core.collection;
-
+import java.util.stream.IntStream;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.AliasDetector;
@@ -18,21 +18,22 @@ import org.jspecify.annotations.Nullable;
  * One collection field of one context during one run.
  *
  * <p>The application reads the field as a <em>view</em>: a {@code java.util} collection whose
- * operations read and write single units. Assigning the field copies the assigned <em>source</em>.
- * Where that would be observable, because the program goes on to modify the source or to use the
- * previous view, the event is rejected instead.
+ * operations read and write single units. Assigning the field writes the content of the assigned
+ * <em>source</em> to those units. If the program may hold another reference to the source, the
+ * source itself is the view for the rest of the run, as in plain Java, and {@link #flush} writes it
+ * again if it has changed. Using a tracked view after an assignment has replaced it throws.
  */
 public final class CollectionField {
   private final FieldModel field;
 
   private EntryStore store;
   private Object view;
-  private @Nullable Object source;
-  private List<@Nullable Object> sourceContent = List.of();
+  
+  /** The content that the store holds while the view is a source, and otherwise null. */
+  private @Nullable List<@Nullable Object> storedContent;
 
   public CollectionField(FieldModel field, CollectionHost host) {
     this.field = field;
-
     this.store = new EntryStore(field, host);
     this.view = createView(field, store);
   }
@@ -53,9 +54,13 @@ public final class CollectionField {
     return view;
   }
 
-  /** Replaces the field's content by that of {@code newSource}, a map or collection. */
+  /**
+   * Replaces the field's content by that of {@code newSource}, a map or collection.
+   *
+   * @param mayBeAliased whether the program may hold another reference to {@code newSource}
+   */
   @SuppressWarnings("ReferenceEquality") // Assigning the field to itself changes nothing.
-  public void assign(@Nullable Object newSource) {
+  public void assign(@Nullable Object newSource, boolean mayBeAliased) {
     if (newSource == view) {
       return;
     }
@@ -67,25 +72,29 @@ public final class CollectionField {
     List<@Nullable Object> content = listContent(newSource);
     replaceContent(content);
     store = store.invalidateViews();
-    view = createView(field, store);
-    source = newSource;
-    sourceContent = content;
+    view = mayBeAliased ? newSource : createView(field, store);
+ storedContent = mayBeAliased ? content : null;
   }
 
   /**
-   * Writes the changes that the run has made inside mutable values. It can be called repeatedly.
+   * Writes the changes that the run has made to the source and inside mutable values. It can be called repeatedly.
    */
   public void flush(AliasDetector aliases) {
-    if (source != null) {
-      aliases.registerContainer(source, field.toString());
-      if (!listContent(source).equals(sourceContent)) {
-        throw new InvalidValueException(
-            "a collection was modified after it was assigned to "
-                + field
-                + ", which copied it; modify it through the field, or assign it last");
+    if (storedContent != null) {
+      aliases.registerContainer(view, field.toString());
+      List<@Nullable Object> content = listContent(view);
+      if (!hasIdenticalElements(content, storedContent)) {
+        replaceContent(content);
+        storedContent = content;
       }
     }
     store.flushValues(aliases);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal objects can have different encodings.
+  private static boolean hasIdenticalElements(List<@Nullable Object> first, List<@Nullable Object> second) {
+    return first.size() == second.size()
+        && IntStream.range(0, first.size()).allMatch(index -> first.get(index) == second.get(index));
   }
 
   private void checkSource(Object newSource) {
@@ -109,7 +118,7 @@ public final class CollectionField {
 
   /** Replaces the content. An element that cannot be stored leaves the old content in place. */
   private void replaceContent(List<@Nullable Object> content) {
-    switch (view) {
+    switch (createView(field, store)) {
       case TrackedList list -> list.replaceElements(content);
       case TrackedDeque deque -> deque.getElements().replaceElements(content);
       default -> {

@@ -1,5 +1,5 @@
 package dev.tenure.core.execution;
-
+import dev.tenure.core.hook.RunScope;
 import dev.tenure.OwnershipException;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
@@ -68,7 +68,7 @@ final class ContextFields {
 
   void writeField(FieldModel field, @Nullable Object value) {
     if (field.getKind() == FieldKind.COLLECTION) {
-      getCollection(field).assign(value);
+      getCollection(field).assign(value, !RunScope.getCurrent().takeUnaliasedValue(value));
     } else {
       storeValue(field, field.getCodec().encode(value, host));
       slots[field.getIndex()] = value;

@@ -43,6 +43,11 @@ public final class Hooks {
     object.tenure$getState().finishConstruction();
   }
 
+  /** Precedes the assignment of a new JDK object to a field, if nothing else refers to it. */
+  public static void noteUnaliasedValue(Object value) {
+    RunScope.getCurrent().setUnaliasedValue(value);
+  }
+
   /** Precedes each {@code catch} and {@code finally} block, and throws if the run is aborted. */
   public static void enterHandler(Throwable thrown, RunScope scope) {
     scope.noteThrown(thrown);

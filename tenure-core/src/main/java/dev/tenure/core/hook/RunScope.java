@@ -41,6 +41,7 @@ public final class RunScope implements AutoCloseable {
   private long stepsLeftAfterSlice;
   private @Nullable AbortReason abortReason;
   private String abortMessage = "";
+  private @Nullable Object unaliasedValue;
 
   private RunScope(
       RunHandler handler,
@@ -122,6 +123,14 @@ public final class RunScope implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code value} was just passed to {@link Hooks#noteUnaliasedValue}, once. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean takeUnaliasedValue(@Nullable Object value) {
+    boolean isUnaliased = value == unaliasedValue;
+    unaliasedValue = null;
+    return isUnaliased;
+  }
+
   /** Ends the run. The guards and effects of its counters are final only after this. */
   @Override
   public void close() {
@@ -129,7 +138,11 @@ public final class RunScope implements AutoCloseable {
     CURRENT.set(Objects.requireNonNull(enclosingScope));
   }
 
-  TagChannel getTagChannel() {
+  void setUnaliasedValue(Object value) {
+ unaliasedValue = value;
+ }
+
+ TagChannel getTagChannel() {
     return tagChannel;
   }
 

@@ -94,7 +94,7 @@ class CollectionFieldTest {
 
   @Test
   void iterationPrefetchesTheContextsOfItsPage() {
-    host.getField("set").assign(Set.of(host.getItem("a"), host.getItem("b")));
+    host.assignField("set", Set.of(host.getItem("a"), host.getItem("b")));
     host.commitEvent();
     assertThat(host.<Set<Item>>getView("set").iterator().next()).hasToString("a");
     assertThat(host.getPrefetchHints()).map(ContextKey::getId).containsExactly("a", "b");
@@ -107,7 +107,7 @@ class CollectionFieldTest {
     List<Item> refused = List.of(host.getItem("b"), host.getItem("owner"));
     assertThatThrownBy(() -> list.addFirst(refused)).isInstanceOf(OwnershipException.class);
     assertThatThrownBy(() -> list.set(0, refused)).isInstanceOf(OwnershipException.class);
-    assertThatThrownBy(() -> host.getField("list").assign(List.of(refused)))
+    assertThatThrownBy(() -> host.assignField("list", List.of(refused)))
         .isInstanceOf(OwnershipException.class);
     assertThat(list).hasToString("[[a]]");
     assertThat(host.members).map(ContextKey::getId).containsExactly("a");
@@ -117,7 +117,7 @@ class CollectionFieldTest {
   void assignmentReplacesTheContentAndInvalidatesThePreviousView() {
     Map<Integer, List<Item>> previous = host.getView("map");
     previous.put(1, List.of(host.getItem("a")));
-    host.getField("map").assign(Map.of(2, List.of(host.getItem("b"))));
+    host.assignField("map", Map.of(2, List.of(host.getItem("b"))));
     assertThatThrownBy(previous::size)
         .hasMessageContaining("Warehouse.map was used after the field was assigned");
     host.commitEvent();
@@ -127,26 +127,28 @@ class CollectionFieldTest {
 
   @Test
   void assignmentThatWouldLoseOrderOrIdentityIsRefused() {
-    assertThatThrownBy(() -> host.getField("map").assign(host.getView("sortedMap")))
+    assertThatThrownBy(() -> host.assignField("map", host.getView("sortedMap")))
         .hasMessageContaining("Warehouse.sortedMap cannot also be assigned to Warehouse.map");
-    assertThatThrownBy(() -> host.getField("map").assign(new LinkedHashMap<>()))
+    assertThatThrownBy(() -> host.assignField("map", new LinkedHashMap<>()))
         .hasMessageContaining("cannot keep the order");
-    assertThatThrownBy(() -> host.getField("deque").assign(new PriorityQueue<>()))
+    assertThatThrownBy(() -> host.assignField("deque", new PriorityQueue<>()))
         .hasMessageContaining("cannot keep the order");
     assertThatThrownBy(() ->
-            host.getField("sortedSet").assign(new TreeSet<Integer>(Comparator.reverseOrder())))
+            host.assignField("sortedSet", new TreeSet<Integer>(Comparator.reverseOrder())))
         .hasMessageContaining("cannot keep the order");
-    assertThatThrownBy(() -> host.getField("set").assign(null))
+    assertThatThrownBy(() -> host.assignField("set", null))
         .hasMessageContaining("cannot be null");
   }
 
   @Test
-  void modifyingTheSourceAfterAssignmentIsRefused() {
-    Set<Item> source = new HashSet<>();
-    host.getField("set").assign(source);
-    source.add(host.getItem("a"));
-    assertThatThrownBy(host::commitEvent)
-        .hasMessageContaining("modified after it was assigned to Warehouse.set");
+  void contextAddedToAnAssignedSourceBecomesAMember() {
+    Set<Item> source = new HashSet<>(Set.of(host.getItem("a")));
+    host.getField("set").assign(source, /* mayBeAliased= */ true);
+    source.clear();
+    source.add(host.getItem("b"));
+    host.commitEvent();
+    assertThat(host.<Object>getView("set")).hasToString("[b]");
+    assertThat(host.members).map(ContextKey::getId).containsExactly("b");
   }
 
   @Test

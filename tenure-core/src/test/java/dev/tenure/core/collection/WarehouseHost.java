@@ -56,7 +56,11 @@ final class WarehouseHost extends ItemResolver implements CollectionHost, StateV
     return (T) getField(fieldName).getView();
   }
 
-  List<ContextKey> getPrefetchHints() {
+  void assignField(String name, Object source) {
+ getField(name).assign(source, /* mayBeAliased= */ false);
+ }
+
+ List<ContextKey> getPrefetchHints() {
     return transaction.getPrefetchHints();
   }
 
