@@ -43,6 +43,10 @@ public class Department {
     return Ids.sortIds(courses.keySet());
   }
 
+  public List<String> getCrossListedSectionIds() {
+    return Ids.sortIds(crossListedSections.keySet());
+  }
+
   /** Returns up to {@code limit} student ids after {@code previousId}, which is "" at first. */
   public List<String> getStudentIds(String previousId, int limit) {
     List<String> page = new ArrayList<>();

@@ -162,6 +162,10 @@ final class CatalogReader {
 
   private static String readUniqueId(CsvRow row, String column, Map<String, ?> earlierRows) {
     String id = row.getRequiredText(column);
+    if (CsvTable.isFormula(id)) {
+      throw new InputException(
+          "%s '%s' starts with '%c', which a spreadsheet reads as a formula; rename it".formatted(column, id, id.charAt(0)));
+    }
     if (earlierRows.containsKey(id)) {
       throw new InputException(column + " '" + id + "' is a duplicate of an earlier row");
     }

@@ -64,6 +64,12 @@ final class CsvTable {
     }
   }
 
+  /** Returns whether a spreadsheet may evaluate a cell with {@code text} as a formula. */
+  static boolean isFormula(String text) {
+    String stripped = text.stripLeading();
+    return !stripped.isEmpty() && "=+-@".indexOf(stripped.charAt(0)) >= 0;
+  }
+
   private static List<String> readBody(
       Path file, Header header, List<String> columns, Consumer<CsvRow> handler) throws IOException {
     Map<String, Integer> columnIndexes = findColumnIndexes(file, header, columns);

@@ -1,7 +1,8 @@
 package dev.tenure.examples.registration.cli;
-
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
-
 import dev.tenure.examples.registration.Listing;
 import dev.tenure.examples.registration.Reason;
 import dev.tenure.examples.registration.cli.Catalog.SectionRow;
@@ -19,16 +20,23 @@ final class EnrollmentValidator {
   private final Map<String, List<String>> rosters = new HashMap<>();
   private final Map<String, Integer> courseCounts = new HashMap<>();
   private final Map<String, Integer> departmentCounts = new HashMap<>();
+  private final Map<String, Set<String>> crossListingDepartmentIds = new HashMap<>();
 
   EnrollmentValidator(Catalog catalog) {
     this.catalog = catalog;
+  }
+
+  /** Opens a section to the members of another department. */
+  void addCrossListing(String sectionId, String departmentId) {
+    crossListingDepartmentIds.computeIfAbsent(sectionId, _ -> new HashSet<>()).add(departmentId);
   }
 
   /** Counts an enrollment, and throws {@link InputException} if it breaks a rule. */
   void addEnrollment(StudentRow student, SectionRow section) {
     Listing listing = section.listing();
     List<Listing> schedule = schedules.computeIfAbsent(student.id(), _ -> new ArrayList<>());
-    Reason reason = findScheduleViolation(student, schedule, listing);
+    boolean isCrossListedForStudent = !Collections.disjoint(student.departmentIds(), crossListingDepartmentIds.getOrDefault(listing.sectionId(), Set.of()));
+    Reason reason = isCrossListedForStudent ? findScheduleConflict(student, schedule, listing) : findScheduleViolation(student, schedule, listing);
     if (reason == null) {
       reason = findCapacityViolation(section);
     }
@@ -62,9 +70,10 @@ final class EnrollmentValidator {
   /** Returns why {@code added} does not fit the student's {@code schedule}, or null if it does. */
   static @Nullable Reason findScheduleViolation(
       StudentRow student, List<Listing> schedule, Listing added) {
-    if (!student.departmentIds().contains(added.departmentId())) {
-      return Reason.NOT_A_MEMBER;
-    }
+    return student.departmentIds().contains(added.departmentId()) ? findScheduleConflict(student, schedule, added) : Reason.NOT_A_MEMBER;
+  }
+
+  private static @Nullable Reason findScheduleConflict(StudentRow student, List<Listing> schedule, Listing added) {
     long credits = added.credits();
     for (Listing enrolled : schedule) {
       if (enrolled.courseId().equals(added.courseId())) {

@@ -1,8 +1,7 @@
 package dev.tenure.examples.registration.cli;
-
+import java.nio.file.Files;
 import static dev.tenure.examples.registration.cli.CatalogReader.resolveId;
 import static dev.tenure.examples.registration.cli.CatalogReader.resolveIds;
-
 import dev.tenure.examples.registration.cli.Catalog.DepartmentRow;
 import dev.tenure.examples.registration.cli.Catalog.SectionRow;
 import dev.tenure.examples.registration.cli.Catalog.StudentRow;
@@ -38,6 +37,10 @@ final class ExportChecker {
     ExportChecker checker = new ExportChecker(catalog);
     CsvTable.readRows(
         directory.resolve("sections.csv"), Exporter.SECTION_COLUMNS, checker::readCapacity);
+    Path crossListings = directory.resolve(Exporter.CROSS_LISTING_FILE);
+    if (Files.exists(crossListings)) {
+      CsvTable.readRows(crossListings, Exporter.CROSS_LISTING_COLUMNS, checker::readCrossListings);
+    }
     checkFile(
         directory.resolve("students.csv"),
         Exporter.STUDENT_COLUMNS,
@@ -96,6 +99,13 @@ final class ExportChecker {
     SectionRow section = resolveId(row, "section_id", catalog.sections());
     sections.put(
         section.listing().sectionId(), new SectionRow(section.listing(), row.getCount("capacity")));
+  }
+
+  private void readCrossListings(CsvRow row) {
+    DepartmentRow department = resolveId(row, "department_id", catalog.departments());
+    for (SectionRow section : resolveIds(row, "section_ids", sections)) {
+      validator.addCrossListing(section.listing().sectionId(), department.id());
+    }
   }
 
   private void checkStudent(CsvRow row) {

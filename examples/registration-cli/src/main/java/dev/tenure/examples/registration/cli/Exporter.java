@@ -1,8 +1,7 @@
 package dev.tenure.examples.registration.cli;
-
+import java.nio.file.Files;
 import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static java.util.Objects.requireNonNull;
-
 import dev.tenure.MethodReference.Function0;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
@@ -33,6 +32,8 @@ final class Exporter {
       List.of("section_id", "capacity", "enrolled", "student_ids");
   static final List<String> COURSE_COLUMNS = List.of("course_id", "enrolled");
   static final List<String> DEPARTMENT_COLUMNS = List.of("department_id", "quota_used");
+  static final List<String> CROSS_LISTING_COLUMNS = List.of("department_id", "section_ids");
+  static final String CROSS_LISTING_FILE = "cross_listings.csv";
 
   private static final int MAX_PENDING_COUNT = 2048;
   private static final int PAGE_SIZE = 2000;
@@ -64,6 +65,20 @@ final class Exporter {
         (id, enrolled) -> List.of(id, enrolled));
     exportSections(sectionIds);
     exportStudents(listStudentIds(departmentIds));
+    exportCrossListings(departmentIds);
+  }
+
+  /** The file exists only if some section is cross-listed. */
+  private void exportCrossListings(List<String> departmentIds) throws IOException {
+    Map<String, List<String>> sectionIdsByDepartment =
+        callEach(Department.class, departmentIds, Department::getCrossListedSectionIds);
+    sectionIdsByDepartment.values().removeIf(List::isEmpty);
+    if (sectionIdsByDepartment.isEmpty()) {
+      Files.deleteIfExists(directory.resolve(CROSS_LISTING_FILE));
+    } else {
+      writeFile(CROSS_LISTING_FILE, CROSS_LISTING_COLUMNS, sectionIdsByDepartment,
+          (id, sectionIds) -> List.of(id, String.join(" ", sectionIds)));
+    }
   }
 
   private void exportSections(List<String> sectionIds) throws IOException {
@@ -141,6 +156,13 @@ final class Exporter {
         directory.resolve(fileName),
         columns,
         new TreeMap<>(resultsById)
-            .entrySet().stream().map(entry -> toCells.apply(entry.getKey(), entry.getValue())));
+            .entrySet().stream().map(entry -> toCells.apply(entry.getKey(), entry.getValue()))
+   .map(cells -> cells.stream().map(Exporter::formatCell).toList()));
+  }
+
+  /** An import refuses an id that starts a formula, but any client can create a context with one. */
+  private static String formatCell(Object value) {
+    String text = value.toString();
+    return CsvTable.isFormula(text) ? "'" + text : text;
   }
 }

@@ -84,6 +84,8 @@ class CatalogReaderTest {
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
           sections.csv    | x,logic,5,M,09:00,25:00     | 7: end_time must be a time of day
           students.csv    | s 5,10,math                 | 6: student_id 's 5' contains white space
+          students.csv    | =1+1,10,math                | 6: student_id '=1+1' starts with '='
+          courses.csv     | @sets,math,Sets,4,5         | 6: course_id '@sets' starts with '@'
           students.csv    | s5,10,                      | 6: department_ids is empty
           students.csv    | s5,10,math math             | 6: department_ids has 'math' more than once
           enrollments.csv | s1,logic-1                  | 3: enrollment of student 's1' in section 'logic-1' violates TIME_CONFLICT

@@ -1,8 +1,11 @@
 package dev.tenure.examples.registration.cli;
-
+import static dev.tenure.client.TenureClient.asContext;
+import dev.tenure.Ref;
+import dev.tenure.examples.registration.Section;
+import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Student;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
@@ -86,6 +89,32 @@ class ImportExportTest {
             "s2,0,math physics,",
             "s3,0,math,",
             "s4,0,physics,");
+  }
+
+  @Test
+  void checkerAcceptsAnEnrollmentOnlyWithItsCrossListing() throws IOException {
+    importCatalog(Integer.MAX_VALUE);
+    Ref<University> university = Ref.of(University.class, "gullwing");
+    Section section = asContext(Ref.of(Section.class, "logic-1"));
+    Department physics = asContext(Ref.of(Department.class, "physics"));
+    Student student = asContext(Ref.of(Student.class, "s4"));
+    cluster.getClient().call(university, University::crossListSection, section, physics);
+    cluster.getClient().call(university, University::enroll, student, section);
+
+    exportState();
+    assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(2);
+    SampleCatalog.replaceText(exportDirectory.resolve("cross_listings.csv"), "physics,logic-1", "physics,thesis-1");
+    assertThatThrownBy(() -> ExportChecker.checkExport(catalog, exportDirectory)).hasMessageContaining("violates NOT_A_MEMBER");
+  }
+
+  @Test
+  void exportEscapesAnIdThatStartsAFormula() throws IOException {
+    importCatalog(Integer.MAX_VALUE);
+    Department department = asContext(cluster.getClient().create(Department::new, "=1+1", "Sums", 1));
+    cluster.getClient().call(Ref.of(University.class, "gullwing"), University::addDepartment, department);
+
+    exportState();
+    assertThat(Files.readAllLines(exportDirectory.resolve("departments.csv"))).contains("'=1+1,0");
   }
 
   @Test
