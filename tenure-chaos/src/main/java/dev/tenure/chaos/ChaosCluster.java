@@ -12,7 +12,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.instrument.ApplicationLoader;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.fault.Gauge;
 import dev.tenure.server.fault.NodeFault;

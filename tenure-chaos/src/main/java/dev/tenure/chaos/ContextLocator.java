@@ -8,7 +8,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.fault.NodeInspection;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,5 +1,5 @@
 package dev.tenure.server;
-
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;

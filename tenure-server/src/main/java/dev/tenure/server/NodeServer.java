@@ -1,5 +1,5 @@
 package dev.tenure.server;
-
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;

@@ -3,7 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.backup.BackupClient;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,6 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

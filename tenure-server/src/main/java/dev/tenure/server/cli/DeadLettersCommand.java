@@ -4,7 +4,7 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.DeadLetterCommands;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.MapEditRequest;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import java.io.IOException;
 import java.util.List;

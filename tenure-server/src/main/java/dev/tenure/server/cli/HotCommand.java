@@ -1,6 +1,6 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.monitor.ClusterInspector;
 import dev.tenure.server.monitor.HotReport;
 import dev.tenure.server.monitor.HotReport.Claimant;

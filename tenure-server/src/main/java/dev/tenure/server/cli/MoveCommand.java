@@ -3,7 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
 import java.io.IOException;

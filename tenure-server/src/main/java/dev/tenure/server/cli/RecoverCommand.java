@@ -1,7 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.placement.ReplicaReport;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.server.topology.RecoveryPlan;

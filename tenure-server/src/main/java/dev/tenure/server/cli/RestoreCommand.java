@@ -3,7 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.RestoreClient;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;

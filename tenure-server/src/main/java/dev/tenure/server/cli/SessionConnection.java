@@ -3,7 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.environment.Message;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,6 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.server.topology.StatusDocument;

@@ -4,7 +4,7 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.node.NodeStatus;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.time.Duration;

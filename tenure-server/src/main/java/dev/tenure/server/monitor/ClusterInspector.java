@@ -5,7 +5,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.ownership.Neighborhood;
 import dev.tenure.core.placement.Member;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.monitor.HotReport.Claimant;
 import dev.tenure.server.monitor.HotReport.ClaimantGroup;
 import dev.tenure.server.monitor.HotReport.HotContext;

@@ -1,6 +1,6 @@
 package dev.tenure.server.monitor;
 
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

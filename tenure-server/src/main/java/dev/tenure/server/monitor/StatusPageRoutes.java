@@ -2,7 +2,7 @@ package dev.tenure.server.monitor;
 
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.HttpException;

@@ -13,7 +13,6 @@ import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.Member;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.server.AdminSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -8,7 +8,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.Account;
-import dev.tenure.server.AdminSession;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.TestApplication;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package dev.tenure.server;
+package dev.tenure.server.topology;
 
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
@@ -42,7 +42,7 @@ public final class AdminSession implements AutoCloseable {
     this(descriptor.getAddresses(), descriptor.loadCredentials(Role.ADMIN));
   }
 
-  AdminSession(List<Address> seeds, Credentials credentials) {
+  public AdminSession(List<Address> seeds, Credentials credentials) {
     SecureRandom random = new SecureRandom();
     this.seeds = seeds;
     loop = new EventLoop("tenure-admin", loopFailure::completeExceptionally);
