@@ -17,10 +17,7 @@ public final class CurrentEvent {
     RUNTIME.set(null);
   }
 
-  /** Returns whether this thread is running an event. */
-  public static boolean isBound() {
-    return RUNTIME.get() != null;
-  }
+  
 
   /**
    * Returns the runtime of this thread's event.

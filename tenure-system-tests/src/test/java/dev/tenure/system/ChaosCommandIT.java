@@ -43,18 +43,8 @@ final class ChaosCommandIT {
   }
 
   private String runChaos(String arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                TestCluster.getHome().resolve("bin/tenure").toString(),
-                "chaos",
-                "--output=" + directory.resolve("run")));
+    List<String> command = new ArrayList<>(List.of("chaos", "--output=" + directory.resolve("run")));
     command.addAll(List.of((COMMON_ARGUMENTS + " " + arguments).split(" ", -1)));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = process.inputReader().readAllAsString();
-    assertThat(process.onExit().join().exitValue())
-        .as("the exit status after:%n%s", output)
-        .isZero();
-    return output;
+    return Commands.runTenure(0, command.toArray());
   }
 }

@@ -14,14 +14,12 @@ final class TestCluster {
 
   private TestCluster() {}
 
-  static Path getHome() {
-    return Path.of(System.getProperty("tenure.home"));
-  }
+  
 
   static ChaosCluster startCluster(Path directory) throws IOException {
     ApplicationJar application = new ApplicationJar();
     application.addClass(Vertex.class);
-    application.addApplication(getHome().resolve("examples/registration/target/registration.jar"));
+    application.addApplication(Commands.REGISTRATION_JAR);
     return ChaosCluster.start(
         directory,
         NODE_COUNT,

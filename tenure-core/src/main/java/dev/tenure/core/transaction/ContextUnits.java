@@ -72,10 +72,7 @@ public final class ContextUnits {
     this.isHeaderClaimed = true;
   }
 
-  /** Returns false for a new context whose constructor has not assigned its id yet. */
-  public boolean hasKey() {
-    return key != null;
-  }
+  
 
   public ContextKey getKey() {
     if (key == null) {

@@ -81,10 +81,7 @@ public final class Transaction {
     return units;
   }
 
-  /** Returns the units of {@code context} if this run has opened or created it. */
-  public @Nullable ContextUnits findOpenContext(ContextKey context) {
-    return homeUnits.get(context);
-  }
+  
 
   /** Returns the instance of a system context at {@code shard}. */
   public ContextUnits openSystemContext(int shard, ContextKey context) {

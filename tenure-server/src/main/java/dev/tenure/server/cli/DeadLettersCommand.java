@@ -45,9 +45,9 @@ final class DeadLettersCommand {
                 shard,
                 letter.id(),
                 letter.failureTime(),
-                replaceControlCharacters(letter.target()),
+                letter.target(),
                 letter.method(),
-                replaceControlCharacters(letter.reason()));
+                letter.reason());
           }
         }
       }
@@ -91,8 +91,5 @@ final class DeadLettersCommand {
     return result.body();
   }
 
-  /** Keeps the application's text from breaking a row or controlling the terminal. */
-  private static String replaceControlCharacters(String text) {
-    return text.replaceAll("\\p{Cc}", " ");
-  }
+  
 }

@@ -1,5 +1,5 @@
 package dev.tenure.server.cli;
-
+import static dev.tenure.server.cli.TextTable.replaceControlCharacters;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.monitor.ClusterInspector;
 import dev.tenure.server.monitor.HotReport;
@@ -68,7 +68,7 @@ final class HotCommand implements Callable<Integer> {
     TextTable table = new TextTable("CONTEXT", "SHARD", "CLAIMS/S", "MEAN WAITERS");
     for (HotContext context : contexts) {
       table.addRow(
-          replaceControlCharacters(context.name()),
+          context.name(),
           context.shard(),
           computeRate(context.claimCount()),
           formatMeanWaiters(context.waitNs()));
@@ -123,10 +123,7 @@ final class HotCommand implements Callable<Integer> {
     return replaceControlCharacters(unit.context() + " " + unit.name());
   }
 
-  /** Clients choose context ids, which must not reach a terminal as escape sequences. */
-  private static String replaceControlCharacters(String text) {
-    return text.replaceAll("\\p{Cc}", "?");
-  }
+  
 
   private long computeRate(long count) {
     return Math.round(count / durationSeconds);

@@ -59,14 +59,7 @@ final class MoveCommand {
   static final class MoveReplica implements Callable<Integer> {
     @Mixin ClusterOption cluster;
     @Mixin WaitOption waitOption;
-
-    @Option(
-        names = "--shard",
-        required = true,
-        paramLabel = "SHARD",
-        converter = ShardConverter.class,
-        description = "A shard's number, or 'metadata'.")
-    int shard;
+ @Mixin ShardOption shard;
 
     @Option(
         names = "--from",
@@ -86,14 +79,14 @@ final class MoveCommand {
     public Integer call() throws IOException {
       try (AdminSession session = cluster.openAdminSession()) {
         ClusterOperator operator = new ClusterOperator(session);
-        operator.editMap(new MapEditRequest.MoveReplica(shard, source, destination));
+        operator.editMap(new MapEditRequest.MoveReplica(shard.id, source, destination));
         ClusterMap map =
             operator
-                .awaitStatus("the move", waitOption.getTimeout(), status -> status.isSettled(shard))
+                .awaitStatus("the move", waitOption.getTimeout(), status -> status.isSettled(shard.id))
                 .map();
         System.out.printf(
             "Shard %s is on %s.%n",
-            ClusterStatus.getShardName(shard), map.getAssignment(shard).replicas());
+            ClusterStatus.getShardName(shard.id), map.getAssignment(shard.id).replicas());
         return ExitCode.OK;
       }
     }
@@ -103,14 +96,7 @@ final class MoveCommand {
   static final class MoveLeader implements Callable<Integer> {
     @Mixin ClusterOption cluster;
     @Mixin WaitOption waitOption;
-
-    @Option(
-        names = "--shard",
-        required = true,
-        paramLabel = "SHARD",
-        converter = ShardConverter.class,
-        description = "A shard's number, or 'metadata'.")
-    int shard;
+ @Mixin ShardOption shard;
 
     @Option(
         names = "--to",
@@ -123,17 +109,17 @@ final class MoveCommand {
     public Integer call() throws IOException {
       try (AdminSession session = cluster.openAdminSession()) {
         ClusterOperator operator = new ClusterOperator(session);
-        operator.editMap(new MapEditRequest.MoveLeader(shard, destination));
+        operator.editMap(new MapEditRequest.MoveLeader(shard.id, destination));
         ClusterMap map =
             operator
                 .awaitStatus(
                     "the handover",
                     waitOption.getTimeout(),
-                    status -> status.hasPreferredLeader(shard))
+                    status -> status.hasPreferredLeader(shard.id))
                 .map();
         System.out.printf(
             "%s leads shard %s.%n",
-            map.getAssignment(shard).getPreferredLeader(), ClusterStatus.getShardName(shard));
+            map.getAssignment(shard.id).getPreferredLeader(), ClusterStatus.getShardName(shard.id));
         return ExitCode.OK;
       }
     }

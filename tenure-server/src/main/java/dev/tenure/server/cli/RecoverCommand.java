@@ -20,14 +20,7 @@ import picocli.CommandLine.Option;
 final class RecoverCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
-
-  @Option(
-      names = "--shard",
-      required = true,
-      paramLabel = "SHARD",
-      converter = ShardConverter.class,
-      description = "A shard's number, or 'metadata'.")
-  int shard;
+ @Mixin ShardOption shard;
 
   @Option(
       names = "--accept-data-loss",
@@ -38,11 +31,11 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
       ClusterOperator operator = new ClusterOperator(session);
-      RecoveryPlan plan = RecoveryPlan.of(operator.fetchStatus(), shard);
+      RecoveryPlan plan = RecoveryPlan.of(operator.fetchStatus(), shard.id);
       ReplicaReport survivor = plan.survivor();
       System.out.printf(
           "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
-          ClusterStatus.getShardName(shard), survivor.node(), survivor.lastIndex());
+          ClusterStatus.getShardName(shard.id), survivor.node(), survivor.lastIndex());
       System.out.println("Acknowledged events that this replica lacks are lost.");
       System.out.printf(
           "The nodes %s must never start again with their present data.%n", plan.lostNodes());
@@ -52,7 +45,7 @@ final class RecoverCommand implements Callable<Integer> {
       }
       operator.recoverShard(plan);
       operator.awaitStatus(
-          "the recovery", waitOption.getTimeout(), status -> status.findLeader(shard) != null);
+          "the recovery", waitOption.getTimeout(), status -> status.findLeader(shard.id) != null);
       System.out.println(
           "Recovered. Drain the lost nodes, or start them with empty data directories.");
       return ExitCode.OK;

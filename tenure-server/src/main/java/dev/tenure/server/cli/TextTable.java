@@ -20,9 +20,14 @@ public final class TextTable {
 
   /** Adds a row with one value for each heading. */
   public void addRow(Object... values) {
-    List<String> row = Stream.of(values).map(String::valueOf).toList();
+    List<String> row = Stream.of(values).map(String::valueOf).map(TextTable::replaceControlCharacters).toList();
     Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
     rows.add(row);
+  }
+
+  /** Keeps text that a client chose from breaking a row or controlling the terminal. */
+  static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
   }
 
   @Override

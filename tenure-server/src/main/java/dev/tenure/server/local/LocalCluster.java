@@ -159,11 +159,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until every running node serves. */
-  public void awaitReadiness() throws IOException {
-    ReadinessProbe.awaitNodes(
-        getDescriptor(), nodes.stream().filter(LocalNode::isRunning).toList());
-  }
+  
 
   /** Sends SIGTERM, on which the node hands over its leadership, and waits for it to end. */
   public void stopNode(LocalNode node) {

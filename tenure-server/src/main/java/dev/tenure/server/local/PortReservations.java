@@ -40,9 +40,7 @@ public final class PortReservations {
       }
     }
     throw new IOException(
-        "every port from "
-            + MIN_PORT
-            + " to 32767 is in use or reserved; delete the directories of unused clusters");
+        "every port from %d to %d is in use or reserved; delete the directories of unused clusters".formatted(MIN_PORT, MIN_PORT + PORT_COUNT - 1));
   }
 
   private static boolean tryCreateLink(Path link, Path clusterDirectory) throws IOException {

@@ -1,7 +1,8 @@
 package dev.tenure.system.backup;
-
+import static dev.tenure.system.Commands.REGISTRATION_JAR;
+import static dev.tenure.system.Commands.runRegistration;
+import static dev.tenure.system.Commands.runTenure;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tenure.examples.registration.cli.RegistrationCommand;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
@@ -26,9 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Runs {@code bin/tenure backup} and {@code restore} on real processes under registration load. */
 @Timeout(600)
 class BackupIT {
-  private static final Path HOME = Path.of(System.getProperty("tenure.home"));
-  private static final Path APPLICATION_JAR =
-      HOME.resolve("examples/registration/target/registration.jar");
+  
 
   private static final int RATE = Integer.getInteger("backup.rate", 200);
 
@@ -42,7 +41,7 @@ class BackupIT {
   @Test
   void backupUnderLoadRestoresOntoFewerNodes() throws Exception {
     Path backup = directory.resolve("cluster.backup");
-    runRegistration(
+    runRegistration(output, 
         "generate",
         "--students=" + Integer.getInteger("backup.students", 1_000),
         "--rate=" + RATE,
@@ -50,7 +49,7 @@ class BackupIT {
         "--warmup-seconds=0",
         directory);
     try (LocalCluster original =
-        LocalCluster.start(directory.resolve("original"), LaunchSettings.of(3, APPLICATION_JAR))) {
+        LocalCluster.start(directory.resolve("original"), LaunchSettings.of(3, REGISTRATION_JAR))) {
       backUpUnderLoad(original.getDescriptorFile(), backup);
       assertThat(runTenure(1, "backup", "--cluster", original.getDescriptorFile(), backup))
           .contains("already exists");
@@ -58,22 +57,22 @@ class BackupIT {
     assertThat(runTenure(0, "restore", "--verify-only", backup))
         .contains("--shards 6 --placement ownership");
 
-    LaunchSettings settings = LaunchSettings.of(2, APPLICATION_JAR).withNodeOption("--shards", "6");
+    LaunchSettings settings = LaunchSettings.of(2, REGISTRATION_JAR).withNodeOption("--shards", "6");
     try (LocalCluster restored = LocalCluster.start(directory.resolve("restored"), settings)) {
       System.out.print(runTenure(0, "restore", "--cluster", restored.getDescriptorFile(), backup));
-      runRegistration(
+      runRegistration(output, 
           "export", "--cluster", restored.getDescriptorFile(), directory.resolve("export"));
     }
 
-    runRegistration("check", directory.resolve("catalog"), directory.resolve("export"));
+    runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
     checkAcknowledgedEvents();
   }
 
   private void backUpUnderLoad(Path descriptor, Path backup) throws Exception {
-    runRegistration("import", "--cluster", descriptor, directory.resolve("catalog"));
+    runRegistration(output, "import", "--cluster", descriptor, directory.resolve("catalog"));
     CompletableFuture<Void> replay =
         CompletableFuture.runAsync(() ->
-            runRegistration(
+            runRegistration(output, 
                 "replay",
                 "--cluster",
                 descriptor,
@@ -126,30 +125,5 @@ class BackupIT {
                 .isGreaterThanOrEqualTo(event.get("result").get("version").asInt()));
   }
 
-  private String runTenure(int expectedExitCode, Object... arguments) throws Exception {
-    List<String> command =
-        Stream.concat(Stream.of(HOME.resolve("bin/tenure")), Stream.of(arguments))
-            .map(Object::toString)
-            .toList();
-    Path outputFile = directory.resolve("output.txt");
-    Process process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor()).as(Files.readString(outputFile)).isEqualTo(expectedExitCode);
-      return Files.readString(outputFile);
-    } finally {
-      process.destroyForcibly();
-    }
-  }
-
-  private void runRegistration(Object... arguments) {
-    PrintWriter writer = new PrintWriter(output, true);
-    int status =
-        RegistrationCommand.execute(
-            writer, writer, Stream.of(arguments).map(Object::toString).toArray(String[]::new));
-    assertThat(status).as(output::toString).isZero();
-  }
+  
 }

@@ -1,7 +1,7 @@
 package dev.tenure.system.deployment;
-
+import static dev.tenure.system.Commands.awaitExit;
+import static dev.tenure.system.Commands.startTenure;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tenure.client.TenureClient;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.system.deployment.incompatible.Scrapbook;
@@ -25,12 +25,12 @@ class DeploymentIT {
 
   @AfterEach
   void stopCluster() throws Exception {
-    awaitExit(startTenure("cluster", "stop", "--data", directory.resolve("cluster")), true);
+    awaitExit(startTenure("cluster", "stop", "--data", directory.resolve("cluster")), 0);
   }
 
   @Test
   void deploymentUnderLoadSurvivesARestartWithTheOldJar() throws Exception {
-    startCluster(Journal.class, true);
+    startCluster(Journal.class, 0);
     JournalHistory history;
     try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
       history = new JournalHistory(client, new SplittableRandom(1));
@@ -42,27 +42,27 @@ class DeploymentIT {
             .toList()
             .forEach(CompletableFuture::join);
       }
-      assertThat(awaitExit(deployment, true)).contains("runs application version 2");
-      assertThat(awaitExit(startDeployment(Scrapbook.class), false))
+      assertThat(awaitExit(deployment, 0)).contains("runs application version 2");
+      assertThat(awaitExit(startDeployment(Scrapbook.class), 1))
           .contains("the cluster keeps its version", "Scrapbook.sheets changed from List<");
     }
     stopCluster();
-    startCluster(Journal.class, true);
+    startCluster(Journal.class, 0);
     checkVersion(history, 2);
   }
 
   @Test
   void restartWithAnotherJarDeploysItOnlyIfItIsCompatible() throws Exception {
-    startCluster(Journal.class, true);
+    startCluster(Journal.class, 0);
     JournalHistory history;
     try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
       history = new JournalHistory(client, new SplittableRandom(1));
     }
     stopCluster();
-    assertThat(startCluster(Scrapbook.class, false))
+    assertThat(startCluster(Scrapbook.class, 1))
         .contains("Scrapbook.sheets changed from List<", "Sheet was removed");
     checkVersion(history, 1);
-    assertThat(startCluster(Logbook.class, true)).contains("runs application version 2");
+    assertThat(startCluster(Logbook.class, 0)).contains("runs application version 2");
     checkVersion(history, 2);
   }
 
@@ -73,7 +73,7 @@ class DeploymentIT {
     }
   }
 
-  private String startCluster(Class<?> application, boolean expectsSuccess) throws Exception {
+  private String startCluster(Class<?> application, int expectedExitCode) throws Exception {
     return awaitExit(
         startTenure(
             "cluster",
@@ -86,7 +86,7 @@ class DeploymentIT {
             directory.resolve("cluster"),
             "--app",
             ApplicationJars.writeJar(application, directory)),
-        expectsSuccess);
+        expectedExitCode);
   }
 
   private Process startDeployment(Class<?> application) throws IOException {
@@ -102,20 +102,5 @@ class DeploymentIT {
     return directory.resolve("cluster/cluster.json");
   }
 
-  private static Process startTenure(Object... arguments) throws IOException {
-    Path launcher = Path.of(System.getProperty("tenure.home"), "bin", "tenure");
-    return new ProcessBuilder(
-            Stream.concat(Stream.of(launcher), Arrays.stream(arguments))
-                .map(Object::toString)
-                .toList())
-        .redirectErrorStream(true)
-        .start();
-  }
-
-  /** Returns the output of {@code process}. */
-  private static String awaitExit(Process process, boolean expectsSuccess) throws Exception {
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor() == 0).as(output).isEqualTo(expectsSuccess);
-    return output;
-  }
+  
 }

@@ -1,7 +1,7 @@
 package dev.tenure.system.registration;
-
+import static dev.tenure.system.Commands.REGISTRATION_JAR;
+import static dev.tenure.system.Commands.runRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tenure.examples.registration.cli.RegistrationCommand;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
@@ -23,8 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(300)
 class RegistrationCommandIT {
-  private static final Path APPLICATION_JAR =
-      Path.of(System.getProperty("tenure.home"), "examples/registration/target/registration.jar");
+  
 
   @TempDir Path directory;
 
@@ -34,8 +33,8 @@ class RegistrationCommandIT {
   @BeforeEach
   void importCatalog() throws IOException {
     cluster =
-        LocalCluster.start(directory.resolve("cluster"), LaunchSettings.of(3, APPLICATION_JAR));
-    runCommand(
+        LocalCluster.start(directory.resolve("cluster"), LaunchSettings.of(3, REGISTRATION_JAR));
+    runRegistration(output, 
         "generate", "--students=500", "--rate=200", "--seconds=4", "--warmup-seconds=0", directory);
     runOnCluster("import", directory.resolve("catalog"));
   }
@@ -103,7 +102,7 @@ class RegistrationCommandIT {
     assertThat(outcomes).isNotEmpty().doesNotContain("unknown");
 
     runOnCluster("export", directory.resolve("export"));
-    runCommand("check", directory.resolve("catalog"), directory.resolve("export"));
+    runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
     int versionTotal =
         Files.readAllLines(directory.resolve("export/students.csv")).stream()
             .skip(1)
@@ -121,7 +120,7 @@ class RegistrationCommandIT {
   }
 
   private void replayTrace() {
-    runCommand(
+    runRegistration(output, 
         "replay",
         "--cluster",
         cluster.getDescriptorFile(),
@@ -131,14 +130,8 @@ class RegistrationCommandIT {
   }
 
   private void runOnCluster(String subcommand, Path path) {
-    runCommand(subcommand, "--cluster", cluster.getDescriptorFile(), path);
+    runRegistration(output, subcommand, "--cluster", cluster.getDescriptorFile(), path);
   }
 
-  private void runCommand(Object... arguments) {
-    PrintWriter writer = new PrintWriter(output, true);
-    int status =
-        RegistrationCommand.execute(
-            writer, writer, Stream.of(arguments).map(Object::toString).toArray(String[]::new));
-    assertThat(status).as(output::toString).isZero();
-  }
+  
 }
