@@ -30,6 +30,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- How many *IT classes of a module run at once. scripts/test scales it to the machine. -->
+    <it.fork.count>1</it.fork.count>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED</test.jvm.options>
     <!-- Messages are records that carry byte arrays, codecs write enum ordinals, and Ref has a phantom type. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:UnusedTypeParameter:OFF</errorprone.options>
@@ -293,6 +295,8 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${it.fork.count}</forkCount>
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <tenure.home>${maven.multiModuleProjectDirectory}</tenure.home>
           </systemPropertyVariables>
