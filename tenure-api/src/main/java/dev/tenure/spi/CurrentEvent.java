@@ -17,8 +17,6 @@ public final class CurrentEvent {
     RUNTIME.set(null);
   }
 
-  
-
   /**
    * Returns the runtime of this thread's event.
    *

@@ -67,7 +67,11 @@ class ArchitectureTest {
 
   @Test
   void noClassPerformsIoOrStartsThreads() {
-    noClasses().should().dependOnClassesThat().haveNameMatching(IO_AND_THREAD_CLASSES).check(CLASSES);
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(IO_AND_THREAD_CLASSES)
+        .check(CLASSES);
   }
 
   @Test
@@ -75,7 +79,8 @@ class ArchitectureTest {
     assertThat(
             CLASSES.stream()
                 .flatMap(type -> type.getAccessesFromSelf().stream())
-                .filter(access -> NONDETERMINISTIC_MEMBERS.matcher(access.getTarget().getFullName()).matches())
+                .filter(access ->
+                    NONDETERMINISTIC_MEMBERS.matcher(access.getTarget().getFullName()).matches())
                 .map(JavaAccess::getDescription))
         .isEmpty();
   }

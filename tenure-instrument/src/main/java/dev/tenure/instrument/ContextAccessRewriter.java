@@ -1,11 +1,12 @@
 package dev.tenure.instrument;
-import java.util.Set;
-import org.objectweb.asm.Type;
-import dev.tenure.core.value.UnorderedMap;
-import dev.tenure.core.value.UnorderedSet;
+
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.Hooks;
+import dev.tenure.core.value.UnorderedMap;
+import dev.tenure.core.value.UnorderedSet;
+import java.util.Set;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -55,9 +56,11 @@ final class ContextAccessRewriter {
     if (field != null && !field.isCounter()) {
       if (isAssignmentOfNewObject(access)) {
         method.instructions.insertBefore(
-            access, new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "noteUnaliasedValue").build());
+            access,
+            new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "noteUnaliasedValue").build());
       }
-      String descriptor = access.getOpcode() == Opcodes.GETFIELD
+      String descriptor =
+          access.getOpcode() == Opcodes.GETFIELD
               ? field.getGetterDescriptor()
               : field.getSetterDescriptor();
       method.instructions.set(

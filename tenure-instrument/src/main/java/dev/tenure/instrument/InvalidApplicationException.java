@@ -9,20 +9,13 @@ public final class InvalidApplicationException extends IllegalArgumentException 
   private static final long serialVersionUID = 1L;
   private static final int MAX_VIOLATIONS_IN_MESSAGE = 30;
 
-  private final transient List<String> violations;
-
   InvalidApplicationException(Collection<String> violations) {
     super(formatMessage(violations));
-    this.violations = List.copyOf(violations);
   }
 
   InvalidApplicationException(String violation, Throwable cause) {
     this(List.of(violation));
     initCause(cause);
-  }
-
-  public List<String> getViolations() {
-    return violations;
   }
 
   static void throwIfAny(Collection<String> violations) {

@@ -71,16 +71,26 @@ class CollectionAssignmentTest {
           """);
 
   @ParameterizedTest
-  @ValueSource(strings = {"modifyField", "modifySource", "revertSource", "replaceEqualValue", "moveSource", "modifyImmutableSource"})
+  @ValueSource(
+      strings = {
+        "modifyField",
+        "modifySource",
+        "revertSource",
+        "replaceEqualValue",
+        "moveSource",
+        "modifyImmutableSource"
+      })
   void resultAndStateEqualThoseOfTheOriginalClass(String methodName) {
     Object original = driver.createOriginal();
     assertThat(driver.commitCall(methodName)).isEqualTo(driver.callOriginal(original, methodName));
-    assertThat(driver.commitCall("describeState")).isEqualTo(driver.callOriginal(original, "describeState"));
+    assertThat(driver.commitCall("describeState"))
+        .isEqualTo(driver.callOriginal(original, "describeState"));
   }
 
   @Test
   void sourceThatStaysInTwoFieldsIsRejected() {
-    assertThat(driver.planCall("shareSource").outcome()).matches("threw .*(InvalidValue|IllegalArgument)Exception");
+    assertThat(driver.planCall("shareSource").outcome())
+        .matches("threw .*(InvalidValue|IllegalArgument)Exception");
   }
 
   @Test

@@ -1,5 +1,5 @@
 package dev.tenure.server;
-import dev.tenure.server.topology.AdminSession;
+
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
@@ -8,6 +8,7 @@ import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,5 +1,5 @@
 package dev.tenure.server;
-import dev.tenure.server.topology.AdminSession;
+
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
@@ -23,6 +23,7 @@ import dev.tenure.server.monitor.OtlpTracer;
 import dev.tenure.server.monitor.StatusPageRoutes;
 import dev.tenure.server.monitor.TracingSettings;
 import dev.tenure.server.storage.FileDisk;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
 import dev.tenure.transport.Role;

@@ -43,7 +43,8 @@ final class ChaosCommandIT {
   }
 
   private String runChaos(String arguments) throws IOException {
-    List<String> command = new ArrayList<>(List.of("chaos", "--output=" + directory.resolve("run")));
+    List<String> command =
+        new ArrayList<>(List.of("chaos", "--output=" + directory.resolve("run")));
     command.addAll(List.of((COMMON_ARGUMENTS + " " + arguments).split(" ", -1)));
     return Commands.runTenure(0, command.toArray());
   }

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 public final class Commands {
   private static final Path HOME = Path.of(System.getProperty("tenure.home"));
 
-  public static final Path REGISTRATION_JAR = HOME.resolve("examples/registration/target/registration.jar");
+  public static final Path REGISTRATION_JAR =
+      HOME.resolve("examples/registration/target/registration.jar");
 
   private Commands() {}
 
@@ -24,7 +25,9 @@ public final class Commands {
 
   public static Process startTenure(Object... arguments) throws IOException {
     return new ProcessBuilder(
-            Stream.concat(Stream.of(HOME.resolve("bin/tenure")), Stream.of(arguments)).map(Object::toString).toList())
+            Stream.concat(Stream.of(HOME.resolve("bin/tenure")), Stream.of(arguments))
+                .map(Object::toString)
+                .toList())
         .redirectErrorStream(true)
         .start();
   }
@@ -32,14 +35,18 @@ public final class Commands {
   /** Returns the output of {@code process}. */
   public static String awaitExit(Process process, int expectedExitCode) throws IOException {
     String output = process.inputReader().readAllAsString();
-    assertThat(process.onExit().join().exitValue()).as("the exit code after:%n%s", output).isEqualTo(expectedExitCode);
+    assertThat(process.onExit().join().exitValue())
+        .as("the exit code after:%n%s", output)
+        .isEqualTo(expectedExitCode);
     return output;
   }
 
   /** Runs a command of {@code bin/registration} in this process. It must succeed. */
   public static void runRegistration(StringWriter output, Object... arguments) {
     PrintWriter writer = new PrintWriter(output, true);
-    int exitCode = RegistrationCommand.execute(writer, writer, Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    int exitCode =
+        RegistrationCommand.execute(
+            writer, writer, Stream.of(arguments).map(Object::toString).toArray(String[]::new));
     assertThat(exitCode).as(output::toString).isZero();
   }
 }

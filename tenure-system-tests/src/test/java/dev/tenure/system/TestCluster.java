@@ -14,8 +14,6 @@ final class TestCluster {
 
   private TestCluster() {}
 
-  
-
   static ChaosCluster startCluster(Path directory) throws IOException {
     ApplicationJar application = new ApplicationJar();
     application.addClass(Vertex.class);

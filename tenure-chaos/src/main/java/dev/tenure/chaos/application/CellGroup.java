@@ -18,8 +18,8 @@ public class CellGroup {
   }
 
   public int getCellCount() {
- return members.size();
- }
+    return members.size();
+  }
 
   public void addCells(List<Cell> cells) {
     for (Cell cell : cells) {

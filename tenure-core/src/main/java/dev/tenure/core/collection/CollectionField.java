@@ -1,5 +1,5 @@
 package dev.tenure.core.collection;
-import java.util.stream.IntStream;
+
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.AliasDetector;
@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ public final class CollectionField {
 
   private EntryStore store;
   private Object view;
-  
+
   /** The content that the store holds while the view is a source, and otherwise null. */
   private @Nullable List<@Nullable Object> storedContent;
 
@@ -73,11 +74,12 @@ public final class CollectionField {
     replaceContent(content);
     store = store.invalidateViews();
     view = mayBeAliased ? newSource : createView(field, store);
- storedContent = mayBeAliased ? content : null;
+    storedContent = mayBeAliased ? content : null;
   }
 
   /**
-   * Writes the changes that the run has made to the source and inside mutable values. It can be called repeatedly.
+   * Writes the changes that the run has made to the source and inside mutable values. It can be
+   * called repeatedly.
    */
   public void flush(AliasDetector aliases) {
     if (storedContent != null) {
@@ -92,9 +94,11 @@ public final class CollectionField {
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal objects can have different encodings.
-  private static boolean hasIdenticalElements(List<@Nullable Object> first, List<@Nullable Object> second) {
+  private static boolean hasIdenticalElements(
+      List<@Nullable Object> first, List<@Nullable Object> second) {
     return first.size() == second.size()
-        && IntStream.range(0, first.size()).allMatch(index -> first.get(index) == second.get(index));
+        && IntStream.range(0, first.size())
+            .allMatch(index -> first.get(index) == second.get(index));
   }
 
   private void checkSource(Object newSource) {

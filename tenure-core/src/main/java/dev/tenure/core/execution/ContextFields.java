@@ -1,9 +1,10 @@
 package dev.tenure.core.execution;
-import dev.tenure.core.hook.RunScope;
+
 import dev.tenure.OwnershipException;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;

@@ -139,10 +139,10 @@ public final class RunScope implements AutoCloseable {
   }
 
   void setUnaliasedValue(Object value) {
- unaliasedValue = value;
- }
+    unaliasedValue = value;
+  }
 
- TagChannel getTagChannel() {
+  TagChannel getTagChannel() {
     return tagChannel;
   }
 

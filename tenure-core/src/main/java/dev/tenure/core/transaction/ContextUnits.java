@@ -72,8 +72,6 @@ public final class ContextUnits {
     this.isHeaderClaimed = true;
   }
 
-  
-
   public ContextKey getKey() {
     if (key == null) {
       throw new IllegalStateException(

@@ -81,8 +81,6 @@ public final class Transaction {
     return units;
   }
 
-  
-
   /** Returns the instance of a system context at {@code shard}. */
   public ContextUnits openSystemContext(int shard, ContextKey context) {
     return openAwayFromHome(shard, context, null);

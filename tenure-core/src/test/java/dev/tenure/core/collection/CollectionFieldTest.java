@@ -133,11 +133,10 @@ class CollectionFieldTest {
         .hasMessageContaining("cannot keep the order");
     assertThatThrownBy(() -> host.assignField("deque", new PriorityQueue<>()))
         .hasMessageContaining("cannot keep the order");
-    assertThatThrownBy(() ->
-            host.assignField("sortedSet", new TreeSet<Integer>(Comparator.reverseOrder())))
+    assertThatThrownBy(
+            () -> host.assignField("sortedSet", new TreeSet<Integer>(Comparator.reverseOrder())))
         .hasMessageContaining("cannot keep the order");
-    assertThatThrownBy(() -> host.assignField("set", null))
-        .hasMessageContaining("cannot be null");
+    assertThatThrownBy(() -> host.assignField("set", null)).hasMessageContaining("cannot be null");
   }
 
   @Test

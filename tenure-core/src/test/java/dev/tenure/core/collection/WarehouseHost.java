@@ -57,10 +57,10 @@ final class WarehouseHost extends ItemResolver implements CollectionHost, StateV
   }
 
   void assignField(String name, Object source) {
- getField(name).assign(source, /* mayBeAliased= */ false);
- }
+    getField(name).assign(source, /* mayBeAliased= */ false);
+  }
 
- List<ContextKey> getPrefetchHints() {
+  List<ContextKey> getPrefetchHints() {
     return transaction.getPrefetchHints();
   }
 

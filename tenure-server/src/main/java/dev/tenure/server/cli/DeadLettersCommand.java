@@ -90,6 +90,4 @@ final class DeadLettersCommand {
     }
     return result.body();
   }
-
-  
 }

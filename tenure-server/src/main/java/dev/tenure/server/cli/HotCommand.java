@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
+
 import static dev.tenure.server.cli.TextTable.replaceControlCharacters;
-import dev.tenure.server.topology.AdminSession;
+
 import dev.tenure.server.monitor.ClusterInspector;
 import dev.tenure.server.monitor.HotReport;
 import dev.tenure.server.monitor.HotReport.Claimant;
@@ -8,6 +9,7 @@ import dev.tenure.server.monitor.HotReport.ClaimantGroup;
 import dev.tenure.server.monitor.HotReport.HotContext;
 import dev.tenure.server.monitor.HotReport.HotUnit;
 import dev.tenure.server.monitor.ProfileRequest;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,8 +124,6 @@ final class HotCommand implements Callable<Integer> {
   private static String formatUnitName(HotUnit unit) {
     return replaceControlCharacters(unit.context() + " " + unit.name());
   }
-
-  
 
   private long computeRate(long count) {
     return Math.round(count / durationSeconds);

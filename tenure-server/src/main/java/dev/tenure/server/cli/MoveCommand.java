@@ -59,7 +59,7 @@ final class MoveCommand {
   static final class MoveReplica implements Callable<Integer> {
     @Mixin ClusterOption cluster;
     @Mixin WaitOption waitOption;
- @Mixin ShardOption shard;
+    @Mixin ShardOption shard;
 
     @Option(
         names = "--from",
@@ -82,7 +82,8 @@ final class MoveCommand {
         operator.editMap(new MapEditRequest.MoveReplica(shard.id, source, destination));
         ClusterMap map =
             operator
-                .awaitStatus("the move", waitOption.getTimeout(), status -> status.isSettled(shard.id))
+                .awaitStatus(
+                    "the move", waitOption.getTimeout(), status -> status.isSettled(shard.id))
                 .map();
         System.out.printf(
             "Shard %s is on %s.%n",
@@ -96,7 +97,7 @@ final class MoveCommand {
   static final class MoveLeader implements Callable<Integer> {
     @Mixin ClusterOption cluster;
     @Mixin WaitOption waitOption;
- @Mixin ShardOption shard;
+    @Mixin ShardOption shard;
 
     @Option(
         names = "--to",

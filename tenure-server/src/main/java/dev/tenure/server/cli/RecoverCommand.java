@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 final class RecoverCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
- @Mixin ShardOption shard;
+  @Mixin ShardOption shard;
 
   @Option(
       names = "--accept-data-loss",

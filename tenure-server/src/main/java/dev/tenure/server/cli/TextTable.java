@@ -20,7 +20,8 @@ public final class TextTable {
 
   /** Adds a row with one value for each heading. */
   public void addRow(Object... values) {
-    List<String> row = Stream.of(values).map(String::valueOf).map(TextTable::replaceControlCharacters).toList();
+    List<String> row =
+        Stream.of(values).map(String::valueOf).map(TextTable::replaceControlCharacters).toList();
     Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
     rows.add(row);
   }

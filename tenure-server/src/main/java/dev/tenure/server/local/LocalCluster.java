@@ -159,8 +159,6 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  
-
   /** Sends SIGTERM, on which the node hands over its leadership, and waits for it to end. */
   public void stopNode(LocalNode node) {
     node.requestStop();

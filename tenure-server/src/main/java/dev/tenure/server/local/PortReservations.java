@@ -40,7 +40,8 @@ public final class PortReservations {
       }
     }
     throw new IOException(
-        "every port from %d to %d is in use or reserved; delete the directories of unused clusters".formatted(MIN_PORT, MIN_PORT + PORT_COUNT - 1));
+        "every port from %d to %d is in use or reserved; delete the directories of unused clusters"
+            .formatted(MIN_PORT, MIN_PORT + PORT_COUNT - 1));
   }
 
   private static boolean tryCreateLink(Path link, Path clusterDirectory) throws IOException {

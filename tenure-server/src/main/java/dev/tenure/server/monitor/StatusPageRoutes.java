@@ -2,13 +2,13 @@ package dev.tenure.server.monitor;
 
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.HttpException;
 import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteRequest;
 import dev.tenure.server.http.RouteResponse;
+import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -7,10 +7,10 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.server.Account;
-import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.TestApplication;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
 import java.io.IOException;
@@ -99,6 +99,8 @@ class ElasticityIT {
                         .allMatch(lag -> lag == 0)));
     cluster.getNode(0).wipeData();
     cluster.getNode(1).wipeData();
+    // A surviving leader steps down only after a timeout, and until then needs no recovery.
+    awaitStatus(status -> status.findLeader(0) == null && status.findLeader(1) == null);
 
     assertThat(runCommand(1, "recover --shard 0"))
         .contains("nothing was changed", cluster.getNode(2).getAddress().toString());

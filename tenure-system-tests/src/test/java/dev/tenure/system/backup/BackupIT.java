@@ -1,13 +1,13 @@
 package dev.tenure.system.backup;
+
 import static dev.tenure.system.Commands.REGISTRATION_JAR;
 import static dev.tenure.system.Commands.runRegistration;
 import static dev.tenure.system.Commands.runTenure;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tenure.examples.registration.cli.RegistrationCommand;
+
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Runs {@code bin/tenure backup} and {@code restore} on real processes under registration load. */
 @Timeout(600)
 class BackupIT {
-  
 
   private static final int RATE = Integer.getInteger("backup.rate", 200);
 
@@ -41,7 +39,8 @@ class BackupIT {
   @Test
   void backupUnderLoadRestoresOntoFewerNodes() throws Exception {
     Path backup = directory.resolve("cluster.backup");
-    runRegistration(output, 
+    runRegistration(
+        output,
         "generate",
         "--students=" + Integer.getInteger("backup.students", 1_000),
         "--rate=" + RATE,
@@ -57,11 +56,12 @@ class BackupIT {
     assertThat(runTenure(0, "restore", "--verify-only", backup))
         .contains("--shards 6 --placement ownership");
 
-    LaunchSettings settings = LaunchSettings.of(2, REGISTRATION_JAR).withNodeOption("--shards", "6");
+    LaunchSettings settings =
+        LaunchSettings.of(2, REGISTRATION_JAR).withNodeOption("--shards", "6");
     try (LocalCluster restored = LocalCluster.start(directory.resolve("restored"), settings)) {
       System.out.print(runTenure(0, "restore", "--cluster", restored.getDescriptorFile(), backup));
-      runRegistration(output, 
-          "export", "--cluster", restored.getDescriptorFile(), directory.resolve("export"));
+      runRegistration(
+          output, "export", "--cluster", restored.getDescriptorFile(), directory.resolve("export"));
     }
 
     runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
@@ -72,7 +72,8 @@ class BackupIT {
     runRegistration(output, "import", "--cluster", descriptor, directory.resolve("catalog"));
     CompletableFuture<Void> replay =
         CompletableFuture.runAsync(() ->
-            runRegistration(output, 
+            runRegistration(
+                output,
                 "replay",
                 "--cluster",
                 descriptor,
@@ -124,6 +125,4 @@ class BackupIT {
             assertThat(versions.get(event.get("args").get(0).asString()))
                 .isGreaterThanOrEqualTo(event.get("result").get("version").asInt()));
   }
-
-  
 }

@@ -1,20 +1,19 @@
 package dev.tenure.system.deployment;
+
 import static dev.tenure.system.Commands.awaitExit;
 import static dev.tenure.system.Commands.startTenure;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.client.TenureClient;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.system.deployment.incompatible.Scrapbook;
 import dev.tenure.system.deployment.second.Logbook;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +100,4 @@ class DeploymentIT {
   private Path getDescriptorFile() {
     return directory.resolve("cluster/cluster.json");
   }
-
-  
 }

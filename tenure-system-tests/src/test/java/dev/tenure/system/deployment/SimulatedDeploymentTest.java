@@ -20,6 +20,7 @@ import dev.tenure.system.deployment.second.Logbook;
 import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,8 +31,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("FutureReturnValueIgnored") // JournalHistory keeps every outcome.
@@ -47,14 +49,12 @@ class SimulatedDeploymentTest {
 
   @Test
   void versionChangesAtomicallyUnderLoadAndFaults() {
-    LongStream.rangeClosed(1, SEED_COUNT)
-        .forEach(seed -> {
-          try {
-            runSeed(seed);
-          } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("seed " + seed + " failed", e);
-          }
-        });
+    runSeeds(seed -> runSeed(seed, listRecoverableFaults(seed), _ -> {}));
+  }
+
+  @Test
+  void versionChangesAtomicallyUnderAllFaultsIfALostNodeReturns() {
+    runSeeds(seed -> runSeed(seed, List.of(Fault.values()), SimulatedNode::restart));
   }
 
   @Test
@@ -95,7 +95,19 @@ class SimulatedDeploymentTest {
     assertThat(cluster.await(completion).status()).isEqualTo(Completion.Status.REJECTED);
   }
 
-  private static void runSeed(long seed) {
+  private static void runSeeds(LongConsumer scenario) {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      try {
+        scenario.accept(seed);
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed + " failed", e);
+      }
+    }
+  }
+
+  /** Applies {@code onLostNode} to each node that is still down after the faults are healed. */
+  private static void runSeed(
+      long seed, List<Fault> allowedFaults, Consumer<SimulatedNode> onLostNode) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(() -> createRunner(FIRST))
             .setSeed(seed)
@@ -105,7 +117,7 @@ class SimulatedDeploymentTest {
     RandomGenerator random = new SplittableRandom(seed);
     JournalHistory history = new JournalHistory(cluster.getClient(), random);
     FaultInjector faults = new FaultInjector(cluster, Duration.ofSeconds(3));
-    List<Fault> allowedFaults = listRecoverableFaults(seed);
+
     Runnable sendEvents =
         () -> {
           for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
@@ -126,6 +138,7 @@ class SimulatedDeploymentTest {
       }
     }
     faults.healFaults();
+    cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(onLostNode);
     cluster.runUntil(deployment::isDone, "the deployment has ended");
     cluster.runUntilSettled();
     assertThat(cluster.await(startDeployment(cluster, history)))
@@ -154,8 +167,8 @@ class SimulatedDeploymentTest {
   }
 
   /**
-   * A shard that loses one node for good and another node's data refuses by design, so a seed has
-   * only one of the two.
+   * A shard stays unavailable by design while one replica is lost and another has lost power or
+   * data, so a seed that must recover unaided has only one of the two.
    */
   private static List<Fault> listRecoverableFaults(long seed) {
     return Arrays.stream(Fault.values())

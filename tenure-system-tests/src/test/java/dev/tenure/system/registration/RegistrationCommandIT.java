@@ -1,18 +1,17 @@
 package dev.tenure.system.registration;
+
 import static dev.tenure.system.Commands.REGISTRATION_JAR;
 import static dev.tenure.system.Commands.runRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tenure.examples.registration.cli.RegistrationCommand;
+
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(300)
 class RegistrationCommandIT {
-  
 
   @TempDir Path directory;
 
@@ -34,8 +32,14 @@ class RegistrationCommandIT {
   void importCatalog() throws IOException {
     cluster =
         LocalCluster.start(directory.resolve("cluster"), LaunchSettings.of(3, REGISTRATION_JAR));
-    runRegistration(output, 
-        "generate", "--students=500", "--rate=200", "--seconds=4", "--warmup-seconds=0", directory);
+    runRegistration(
+        output,
+        "generate",
+        "--students=500",
+        "--rate=200",
+        "--seconds=4",
+        "--warmup-seconds=0",
+        directory);
     runOnCluster("import", directory.resolve("catalog"));
   }
 
@@ -120,7 +124,8 @@ class RegistrationCommandIT {
   }
 
   private void replayTrace() {
-    runRegistration(output, 
+    runRegistration(
+        output,
         "replay",
         "--cluster",
         cluster.getDescriptorFile(),
@@ -132,6 +137,4 @@ class RegistrationCommandIT {
   private void runOnCluster(String subcommand, Path path) {
     runRegistration(output, subcommand, "--cluster", cluster.getDescriptorFile(), path);
   }
-
-  
 }

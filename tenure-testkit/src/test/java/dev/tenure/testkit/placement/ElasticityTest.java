@@ -17,11 +17,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ElasticityTest {
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @MethodSource("getHandoverSeeds")
   void growsRestartsEveryNodeAndDrainsUnderLoad(int seed) {
     SimulatedCluster cluster = Clusters.createBuilder(4).setSeed(seed).start();
     IncrementLoad load = IncrementLoad.startOnAllShards(cluster);
@@ -46,6 +45,10 @@ class ElasticityTest {
     load.verifyAllCommitted(Clusters.HANDOVER_LATENCY);
     assertThat(nodes.getFirst().getNode().getStatus().replicas()).isEmpty();
     assertThat(nodes.getFirst().getNode().getStatus().problem()).contains("drained");
+  }
+
+  static IntStream getHandoverSeeds() {
+    return IntStream.range(0, Integer.getInteger("tenure.handoverSeeds", 12));
   }
 
   @Test

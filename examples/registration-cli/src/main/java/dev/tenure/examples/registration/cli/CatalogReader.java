@@ -164,7 +164,8 @@ final class CatalogReader {
     String id = row.getRequiredText(column);
     if (CsvTable.isFormula(id)) {
       throw new InputException(
-          "%s '%s' starts with '%c', which a spreadsheet reads as a formula; rename it".formatted(column, id, id.charAt(0)));
+          "%s '%s' starts with '%c', which a spreadsheet reads as a formula; rename it"
+              .formatted(column, id, id.charAt(0)));
     }
     if (earlierRows.containsKey(id)) {
       throw new InputException(column + " '" + id + "' is a duplicate of an earlier row");

@@ -1,16 +1,18 @@
 package dev.tenure.examples.registration.cli;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
+
 import dev.tenure.examples.registration.Listing;
 import dev.tenure.examples.registration.Reason;
 import dev.tenure.examples.registration.cli.Catalog.SectionRow;
 import dev.tenure.examples.registration.cli.Catalog.StudentRow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, without a cluster, that a set of enrollments obeys the rules of a catalog. */
@@ -35,8 +37,14 @@ final class EnrollmentValidator {
   void addEnrollment(StudentRow student, SectionRow section) {
     Listing listing = section.listing();
     List<Listing> schedule = schedules.computeIfAbsent(student.id(), _ -> new ArrayList<>());
-    boolean isCrossListedForStudent = !Collections.disjoint(student.departmentIds(), crossListingDepartmentIds.getOrDefault(listing.sectionId(), Set.of()));
-    Reason reason = isCrossListedForStudent ? findScheduleConflict(student, schedule, listing) : findScheduleViolation(student, schedule, listing);
+    boolean isCrossListedForStudent =
+        !Collections.disjoint(
+            student.departmentIds(),
+            crossListingDepartmentIds.getOrDefault(listing.sectionId(), Set.of()));
+    Reason reason =
+        isCrossListedForStudent
+            ? findScheduleConflict(student, schedule, listing)
+            : findScheduleViolation(student, schedule, listing);
     if (reason == null) {
       reason = findCapacityViolation(section);
     }
@@ -70,10 +78,13 @@ final class EnrollmentValidator {
   /** Returns why {@code added} does not fit the student's {@code schedule}, or null if it does. */
   static @Nullable Reason findScheduleViolation(
       StudentRow student, List<Listing> schedule, Listing added) {
-    return student.departmentIds().contains(added.departmentId()) ? findScheduleConflict(student, schedule, added) : Reason.NOT_A_MEMBER;
+    return student.departmentIds().contains(added.departmentId())
+        ? findScheduleConflict(student, schedule, added)
+        : Reason.NOT_A_MEMBER;
   }
 
-  private static @Nullable Reason findScheduleConflict(StudentRow student, List<Listing> schedule, Listing added) {
+  private static @Nullable Reason findScheduleConflict(
+      StudentRow student, List<Listing> schedule, Listing added) {
     long credits = added.credits();
     for (Listing enrolled : schedule) {
       if (enrolled.courseId().equals(added.courseId())) {

@@ -1,10 +1,12 @@
 package dev.tenure.examples.registration.cli;
-import java.nio.file.Files;
+
 import static dev.tenure.examples.registration.cli.CatalogReader.resolveId;
 import static dev.tenure.examples.registration.cli.CatalogReader.resolveIds;
+
 import dev.tenure.examples.registration.cli.Catalog.DepartmentRow;
 import dev.tenure.examples.registration.cli.Catalog.SectionRow;
 import dev.tenure.examples.registration.cli.Catalog.StudentRow;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,8 @@
 package dev.tenure.examples.registration.cli;
-import java.nio.file.Files;
+
 import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static java.util.Objects.requireNonNull;
+
 import dev.tenure.MethodReference.Function0;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
@@ -12,6 +13,7 @@ import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -76,7 +78,10 @@ final class Exporter {
     if (sectionIdsByDepartment.isEmpty()) {
       Files.deleteIfExists(directory.resolve(CROSS_LISTING_FILE));
     } else {
-      writeFile(CROSS_LISTING_FILE, CROSS_LISTING_COLUMNS, sectionIdsByDepartment,
+      writeFile(
+          CROSS_LISTING_FILE,
+          CROSS_LISTING_COLUMNS,
+          sectionIdsByDepartment,
           (id, sectionIds) -> List.of(id, String.join(" ", sectionIds)));
     }
   }
@@ -156,11 +161,14 @@ final class Exporter {
         directory.resolve(fileName),
         columns,
         new TreeMap<>(resultsById)
-            .entrySet().stream().map(entry -> toCells.apply(entry.getKey(), entry.getValue()))
-   .map(cells -> cells.stream().map(Exporter::formatCell).toList()));
+            .entrySet().stream()
+                .map(entry -> toCells.apply(entry.getKey(), entry.getValue()))
+                .map(cells -> cells.stream().map(Exporter::formatCell).toList()));
   }
 
-  /** An import refuses an id that starts a formula, but any client can create a context with one. */
+  /**
+   * An import refuses an id that starts a formula, but any client can create a context with one.
+   */
   private static String formatCell(Object value) {
     String text = value.toString();
     return CsvTable.isFormula(text) ? "'" + text : text;

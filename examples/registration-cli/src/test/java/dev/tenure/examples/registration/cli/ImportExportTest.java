@@ -1,17 +1,19 @@
 package dev.tenure.examples.registration.cli;
+
 import static dev.tenure.client.TenureClient.asContext;
-import dev.tenure.Ref;
-import dev.tenure.examples.registration.Section;
-import dev.tenure.examples.registration.Department;
-import dev.tenure.examples.registration.Student;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.Ref;
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.examples.registration.CatalogImport;
+import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Section;
+import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
@@ -103,15 +105,20 @@ class ImportExportTest {
 
     exportState();
     assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(2);
-    SampleCatalog.replaceText(exportDirectory.resolve("cross_listings.csv"), "physics,logic-1", "physics,thesis-1");
-    assertThatThrownBy(() -> ExportChecker.checkExport(catalog, exportDirectory)).hasMessageContaining("violates NOT_A_MEMBER");
+    SampleCatalog.replaceText(
+        exportDirectory.resolve("cross_listings.csv"), "physics,logic-1", "physics,thesis-1");
+    assertThatThrownBy(() -> ExportChecker.checkExport(catalog, exportDirectory))
+        .hasMessageContaining("violates NOT_A_MEMBER");
   }
 
   @Test
   void exportEscapesAnIdThatStartsAFormula() throws IOException {
     importCatalog(Integer.MAX_VALUE);
-    Department department = asContext(cluster.getClient().create(Department::new, "=1+1", "Sums", 1));
-    cluster.getClient().call(Ref.of(University.class, "gullwing"), University::addDepartment, department);
+    Department department =
+        asContext(cluster.getClient().create(Department::new, "=1+1", "Sums", 1));
+    cluster
+        .getClient()
+        .call(Ref.of(University.class, "gullwing"), University::addDepartment, department);
 
     exportState();
     assertThat(Files.readAllLines(exportDirectory.resolve("departments.csv"))).contains("'=1+1,0");
