@@ -53,3 +53,7 @@ parsed rows first.
 179 generated variants of three sample files showed that a row of totals was read as a department,
 and that exact numbers such as `4.0E+01` were refused. Both are fixed. An id saved as `74311.0` is still
 read as that string, because ids are opaque. `Tu` and `Su` are errors, since each would read as two days.
+
+An id that starts with `=`, `+`, `-` or `@` would be a formula in the export. Quoting does not prevent
+that, and a leading apostrophe would change the id for programs that read the files. So the import refuses
+such ids, and the apostrophe is used only for those that another client created.

@@ -48,7 +48,9 @@ shards copy from shard 0, and no event runs on a shard before that.
   after version 2 was acknowledged.
 - The test's first fault generator failed 28 of 2,000 seeds. Those inspected failed on progress, and the
   one traced had lost one node permanently and another's unsynced data in the same shard, which refuses
-  by design. Each seed now draws one of those two kinds of fault, and all 28 pass.
+  by design. Each seed now draws one of those two kinds of fault, and all 28 pass. That
+  left the combination's safety untested, so a second test draws all faults and restarts the lost node
+  at the end. 400 seeds pass, and the suite runs 60.
 - One run on 5 real nodes, `opening` at scale 0.05 and 2,000 requests/s, on a 32-core machine with a load
   average near 80: the command took 5.0 s, nothing was refused, and the history passed the checker. The
   slowest request took 194 ms, during the deployment, against 12 to 68 ms in the other seconds.

@@ -12,11 +12,16 @@ rewrites all others, and both ends read the exact size. With elements at consecu
 producer and a consumer share only the size, in escrow. Keys that leave gaps would make insertion in
 the middle cheap, but `get(i)` a scan. They were not built.
 
-**Assignment copies at once.** The alternative was to let the field hold the assigned object until the
-run ends, which is exactly Java's semantics. But an ownership cycle would then be found after the
-statement that closed it, and a context added to the collection would not be owned until the end.
-A copy is observable in three ways. Modifying the source and using the previous view are detected, and
-reject the event. Reading the source after modifying the field is not detected, and is documented.
+**Assignment copies at once, and keeps a source that may be aliased.** The first version only copied.
+Letting the field hold the assigned object until the run ends is exactly Java's semantics, but an
+ownership cycle is then found after the statement that closed it, and an added context is not owned
+until the end. So it rejected an event whose source differed at the end, and documented the rest.
+
+That gave wrong results: after `items = list; items.add(x)`, `list` lacked `x`, and a source that was
+modified and restored passed the check. Mirroring each write into the source would fix only the first.
+Now the rewriter marks `field = new ArrayList<>()`, where no alias can exist, and that field is tracked
+at once, as every field initializer needs. Any other source stays the field's value for the run, and
+is written again if it changed. `CollectionAssignmentTest` compares both with the unrewritten class.
 
 **Orders that cannot be stored are refused.** A `LinkedHashMap` in a field declared `Map` would iterate
 differently in the next event, with no error. A second index for insertion order would make every

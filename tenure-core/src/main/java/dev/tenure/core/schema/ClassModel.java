@@ -11,7 +11,6 @@ public final class ClassModel {
   private final int rootId;
   private final boolean hasSubclasses;
   private final List<FieldModel> fields;
-  private final FieldModel idField;
   private final List<MethodModel> methods;
   private final List<MethodModel> constructors;
 
@@ -19,7 +18,6 @@ public final class ClassModel {
       Class<?> type,
       boolean hasSubclasses,
       List<FieldModel> fields,
-      FieldModel idField,
       List<MethodModel> methods,
       List<MethodModel> constructors) {
     this.type = type;
@@ -27,7 +25,6 @@ public final class ClassModel {
     this.rootId = StoredNames.getRootClassId(type);
     this.hasSubclasses = hasSubclasses;
     this.fields = List.copyOf(fields);
-    this.idField = idField;
     this.methods = List.copyOf(methods);
     this.constructors = List.copyOf(constructors);
   }
@@ -54,10 +51,6 @@ public final class ClassModel {
    */
   public List<FieldModel> getFields() {
     return fields;
-  }
-
-  public FieldModel getIdField() {
-    return idField;
   }
 
   /** Returns the field that {@code name} denotes in this class, if any. */

@@ -90,7 +90,6 @@ final class SchemaBuilder {
             type,
             hasSubclasses,
             fields,
-            idField,
             buildMethods(PublicMethods.listVisibleMethods(type)),
             buildMethods(constructors)));
   }

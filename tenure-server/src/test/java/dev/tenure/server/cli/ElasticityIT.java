@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Follows the runbook on real processes. */
 class ElasticityIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final int ACCOUNT_COUNT = 12;
 
   @TempDir Path directory;

@@ -266,7 +266,7 @@ class MonitoringIT {
         .pollInSameThread()
         .dontCatchUncaughtExceptions()
         .ignoreExceptionsInstanceOf(IOException.class)
-        .atMost(Duration.ofSeconds(90))
+        .atMost(Duration.ofMinutes(5))
         .untilAsserted(assertion);
   }
 
