@@ -85,15 +85,15 @@ public final class AccessTable {
     return scheduler.getNowNs();
   }
 
-  /** Grants an idle {@code request}, turns it back or, if {@code canWait}, queues it. */
-  void submitRequest(ContextRequest request, boolean canWait, long nowNs) {
+  /** Grants an idle {@code request}, turns it back or queues it. */
+  void submitRequest(ContextRequest request, long nowNs) {
     ContextAccess access =
         contexts.computeIfAbsent(
             request.claims.context(), context -> new ContextAccess(this, context));
     Verdict verdict = access.evaluateRequest(request, nowNs);
     if (verdict != Verdict.WAIT) {
       applyVerdict(access, request, verdict, nowNs);
-    } else if (canWait) {
+    } else {
       enqueueRequest(access, request, nowNs);
     }
     removeIfUnused(access);
@@ -142,9 +142,9 @@ public final class AccessTable {
 
   /** A reader takes the ticket of a waiting reader, so that writers are drained once for both. */
   private long takeTicket(ContextAccess access, ContextRequest request) {
-    if (!request.claims.hasEffect()) {
+    if (request.isReader()) {
       for (ContextRequest waiter : access.waiters) {
-        if (!waiter.claims.hasEffect()) {
+        if (waiter.isReader()) {
           return waiter.ticket;
         }
       }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt's access on one shard. It takes contexts in ownership order and waits for at most
- * one.
+ * one, unless it has a rank: then it queues for all at once, so that their holders drain
+ * concurrently.
  */
 public final class Acquisition {
   /** Learns of changes that other attempts cause. */
@@ -53,17 +54,29 @@ public final class Acquisition {
     releaseAccess();
     requests = next;
     if (demand.rank() != Demand.SHARED_RANK) {
-      // An exclusively admitted event keeps later contexts even while it waits for an earlier one.
       for (ContextRequest request : next) {
-        if (request.isRetained) {
-          table.submitRequest(request, false, nowNs);
-        }
+        table.submitRequest(request, nowNs);
       }
     }
     advanceCursor(nowNs);
     for (ContextRequest request : next) {
       request.isRetained = false;
     }
+  }
+
+  /**
+   * Returns whether no holder conflicts with {@code demand}. Takes nothing, and ignores waiters.
+   */
+  public boolean isAccessFree(Demand demand) {
+    for (ContextClaims claims : demand.contexts()) {
+      ContextAccess access = table.contexts.get(claims.context());
+      if (access != null
+          && access.evaluateHolders(new ContextRequest(this, demand, claims), table.getNowNs())
+              != Verdict.GRANT) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void releaseAccess() {
@@ -125,7 +138,7 @@ public final class Acquisition {
     for (; cursor < requests.size(); cursor++) {
       ContextRequest request = requests.get(cursor);
       if (request.state == ContextRequest.State.IDLE) {
-        table.submitRequest(request, true, nowNs);
+        table.submitRequest(request, nowNs);
       }
       if (request.state == ContextRequest.State.WAITING) {
         return;

@@ -77,15 +77,18 @@ final class ContextAccess {
     }
     request.isStalled = false;
     request.blocker = request.isRetained ? null : findBlockingWaiter(request);
-    byte[] inheritedKey = request.blocker == null ? null : request.blocker.contendedKey;
     request.contendedKey =
-        inheritedKey != null && request.claims.findClaim(inheritedKey) != null
-            ? inheritedKey
-            : null;
+        request.blocker == null ? null : request.findContendedKey(request.blocker);
     if (request.blocker != null) {
       request.awaitedKey = request.blocker.awaitedKey;
       return Verdict.WAIT;
     }
+    return evaluateHolders(request, nowNs);
+  }
+
+  /** Decides whether the current holders allow {@code request}. */
+  Verdict evaluateHolders(ContextRequest request, long nowNs) {
+    indexSoleHolder();
     Verdict verdict = Verdict.GRANT;
     if (!units.isEmpty() || !ranges.isEmpty()) {
       for (Claim claim : request.claims.claims()) {
@@ -113,7 +116,7 @@ final class ContextAccess {
       }
     }
     ContextRequest first = waiters.getFirst();
-    return first != request && first.demand.rank() != Demand.SHARED_RANK;
+    return first != request && first.demand.rank() > request.demand.rank();
   }
 
   void addWaiter(ContextRequest request) {
@@ -245,8 +248,7 @@ final class ContextAccess {
   }
 
   private static boolean isStalled(Hold hold, ContextRequest waiter, long nowNs) {
-    // A holder that overtook the waiter gets more time the later it came. Otherwise, when every
-    // hold
+    // A holder that overtook the waiter gets more time the later it came. Otherwise, if every hold
     // outlasts the timeout, each overtaker would let in the next and the waiter would starve.
     long overtakenNs =
         waiter.state == ContextRequest.State.WAITING

@@ -46,7 +46,7 @@ final class ContextRequest {
 
   boolean isOutranked;
 
-  /** The unit or range for which it, or its blocker, last had to wait. Only operators use it. */
+  /** The unit or range for which it, or its blocker, last had to wait. */
   byte[] awaitedKey = UnitKeys.MIN;
 
   /** The unit on which the head of this request's queue waits to write after another writer. */
@@ -58,15 +58,43 @@ final class ContextRequest {
     this.claims = claims;
   }
 
+  /** An escrow claim without an effect writes nothing either, but it excludes exact reads. */
+  boolean isReader() {
+    for (Claim claim : claims.claims()) {
+      if (demand.getMode(claim) != AccessMode.SHARED) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean isBlockingQueue() {
     return state == State.WAITING && !isStalled;
   }
 
   boolean isQueuedBefore(ContextRequest other) {
-    if (demand.rank() != other.demand.rank()) {
-      return demand.rank() > other.demand.rank();
+    if (demand.getPriority() != other.demand.getPriority()) {
+      return demand.getPriority() > other.demand.getPriority();
     }
     return other.ticket == 0 || ticket < other.ticket;
+  }
+
+  /**
+   * Returns the unit on which this request joins a queue of writers by waiting behind {@code
+   * waiter}.
+   */
+  byte @Nullable [] findContendedKey(ContextRequest waiter) {
+    if (waiter.contendedKey != null) {
+      return claims.findClaim(waiter.contendedKey) == null ? null : waiter.contendedKey;
+    }
+    return isAssigning(waiter.awaitedKey) && waiter.isAssigning(waiter.awaitedKey)
+        ? waiter.awaitedKey
+        : null;
+  }
+
+  private boolean isAssigning(byte[] key) {
+    Claim claim = claims.findClaim(key);
+    return claim != null && demand.getMode(claim) == AccessMode.EXCLUSIVE;
   }
 
   /** Returns whether granting {@code later} could make this waiter wait longer. */

@@ -12,12 +12,28 @@ import java.util.List;
  * The access that one attempt asks of one shard.
  *
  * @param contexts in ownership order
- * @param rank {@link #SHARED_RANK}, or higher for an exclusively admitted event: the older, the
- *     higher
+ * @param rank {@link #SHARED_RANK}, or a result of {@link #computeRank}
  * @param isEscrowAllowed if false, counters are taken shared or exclusively, like other units
  */
 public record Demand(List<ContextClaims> contexts, long rank, boolean isEscrowAllowed) {
   public static final long SHARED_RANK = 0;
+
+  private static final long MIN_EXCLUSIVE_RANK = 1L << 62;
+  private static final int RANK_RANDOM_BITS = 20;
+
+  /**
+   * Returns the rank of an attempt that may wait in any order: an exclusively admitted event
+   * outranks one that is only large, and an older event a younger one. Clock skew only changes who
+   * wins.
+   */
+  public static long computeRank(boolean isExclusive, long startMs, long random) {
+    long age = ~(startMs << RANK_RANDOM_BITS | random >>> (Long.SIZE - RANK_RANDOM_BITS));
+    return (isExclusive ? MIN_EXCLUSIVE_RANK : 0) | (age & (MIN_EXCLUSIVE_RANK - 1)) | 1;
+  }
+
+  public static boolean isExclusiveRank(long rank) {
+    return rank >= MIN_EXCLUSIVE_RANK;
+  }
 
   public static Demand readFrom(ByteReader reader, int shard) {
     List<ContextClaims> contexts =
@@ -45,6 +61,13 @@ public record Demand(List<ContextClaims> contexts, long rank, boolean isEscrowAl
       }
     }
     writer.writeVarLong(rank).writeBoolean(isEscrowAllowed);
+  }
+
+  /**
+   * Returns the priority in a queue. Large attempts have none, so that they cannot starve others.
+   */
+  long getPriority() {
+    return isExclusiveRank(rank) ? rank : SHARED_RANK;
   }
 
   AccessMode getMode(Claim claim) {

@@ -2,134 +2,207 @@ package dev.tenure.core.admission;
 
 import dev.tenure.core.commit.Backlog;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Stall;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.request.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the events that a shard runs at once, queues the others, and refuses under overload.
+ * Limits the events that run at once, queues the others, and refuses under overload.
  *
  * <p>A running event costs kilobytes here and at each participant, and a queued one only its
- * request. So a small <em>window</em> of events runs, which also bounds what all coordinators
- * together can send to one slow shard. An event leaves the window once it is old, so that those
- * that wait for a lock, a worker or a failover do not hold up the others.
+ * request. So a small <em>window</em> of events runs. An event leaves the window when it stalls or
+ * grows old, so that those that wait for a lock, a worker or a failover do not delay the others.
+ * Stalled events are refused before they can reach the limit on running events.
  */
 final class AdmissionQueue {
   private static final int WINDOW_EVENTS = 128;
-
-  /** An event is in the window during the period in which it starts and the next. */
-  private static final long PERIOD_NS = 125_000_000;
-
   private static final int MAX_QUEUED_EVENTS = 16_384;
-  private static final long MAX_PAYLOAD_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
+  private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
+  private static final int TICKET_OVERHEAD_BYTES = 256;
+
+  /** Which events share a queue. */
+  enum Kind {
+    /** The unrelated events of one shard. */
+    SHARD(
+        200_000_000,
+        Backlog.DEFAULT_OVERLOAD_DELAY_NS,
+        "overloaded: shard %d receives more events than it can finish"),
+    /**
+     * The events of one contended context. Those that queue for access stay in the window, because
+     * starting more would only lengthen that queue.
+     */
+    CONTEXT(
+        2_000_000_000,
+        1_000_000_000,
+        "overloaded: a context on shard %d receives more events than it can finish");
+
+    private final long windowTimeoutNs;
+    private final long overloadDelayNs;
+    private final String refusalFormat;
+
+    Kind(long windowTimeoutNs, long overloadDelayNs, String refusalFormat) {
+      this.windowTimeoutNs = windowTimeoutNs;
+      this.overloadDelayNs = overloadDelayNs;
+      this.refusalFormat = refusalFormat;
+    }
+  }
 
   /** One accepted event. */
   final class Ticket {
-    private final int payloadLength;
+    private final int byteCount;
     private final Consumer<Ticket> starter;
-    private long sinceNs;
+    private final Consumer<EventOutcome> onRefused;
+    private @Nullable RunningEvent event;
+    private long startedNs;
+    private boolean isRunning;
 
-    private Ticket(int payloadLength, Consumer<Ticket> starter) {
-      this.payloadLength = payloadLength;
+    private Ticket(int byteCount, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
+      this.byteCount = byteCount;
       this.starter = starter;
+      this.onRefused = onRefused;
     }
 
-    /** Reports, once, that the started event has ended. */
-    void releaseTicket() {
-      runningCount--;
-      payloadBytes -= payloadLength;
-      long age = period - Math.floorDiv(sinceNs, PERIOD_NS);
-      if (age == 0) {
-        currentPeriodCount--;
-      } else if (age == 1) {
-        previousPeriodCount--;
+    void setEvent(RunningEvent started) {
+      event = isRunning ? started : null;
+    }
+
+    /**
+     * Reports that the event no longer runs here. Its request still counts against the memory
+     * limit.
+     */
+    void stopRunning() {
+      if (!isRunning) {
+        return;
       }
+      isRunning = false;
+      event = null;
+      runningCount--;
+      window.remove(this);
       if (!queue.isEmpty() && !isStartScheduled) {
         isStartScheduled = true;
         leader.runBeforeFlush(AdmissionQueue.this::startQueuedEvents);
       }
     }
+
+    /** Reports, once, that the event has ended. */
+    void releaseTicket() {
+      stopRunning();
+      totalByteCount -= byteCount;
+    }
   }
 
   private final LeaderTerm leader;
-  private final Backlog<Ticket> queue = new Backlog<>();
+  private final Kind kind;
+  private final Backlog<Ticket> queue;
+  private final LinkedHashSet<Ticket> window = new LinkedHashSet<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
-  private final EventOutcome refusal;
+  private @Nullable EventOutcome refusal;
   private int runningCount;
-  private long payloadBytes;
-  private long period;
-  private int currentPeriodCount;
-  private int previousPeriodCount;
-
+  private long totalByteCount;
   private boolean isStartScheduled;
 
-  AdmissionQueue(LeaderTerm leader) {
+  AdmissionQueue(LeaderTerm leader, Kind kind) {
     this.leader = leader;
+    this.kind = kind;
+    this.queue = new Backlog<>(kind.overloadDelayNs);
     this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         leader.getEnvironment().counters().getCounter("admission.overload_refusals");
-    this.refusal =
-        EventOutcome.createRefusal(
-            "overloaded: shard " + leader.getShard() + " receives more events than it can finish");
   }
 
   /**
-   * Runs {@code starter} now or when its turn comes, or returns false if the event has to be
-   * refused.
+   * Runs {@code starter} now or when its turn comes, or else passes a refusal to {@code onRefused}.
    */
-  boolean tryAdmit(byte[] payload, Consumer<Ticket> starter) {
+  void admitEvent(byte[] payload, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
     long nowNs = leader.getNowNs();
-    Ticket ticket = new Ticket(payload.length, starter);
-    boolean isWithinLimits =
-        payloadBytes <= MAX_PAYLOAD_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
-    boolean canStart = queue.isEmpty() && hasCapacity(nowNs);
+    Ticket ticket = new Ticket(payload.length + TICKET_OVERHEAD_BYTES, starter, onRefused);
+    boolean isWithinLimits = totalByteCount <= MAX_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
+    boolean canStart = queue.isEmpty() && hasCapacity();
     if (!isWithinLimits || !(canStart || queue.tryAdd(ticket, nowNs))) {
-      refusalCounter.increment();
-      return false;
+      refuseTicket(ticket);
+      return;
     }
-    payloadBytes += payload.length;
+    totalByteCount += ticket.byteCount;
     if (canStart) {
       startEvent(ticket, nowNs);
-      return true;
+    } else {
+      queuedCounter.increment();
+      leader.requestTick();
     }
-    queuedCounter.increment();
-    leader.requestTick();
-    return true;
-  }
-
-  EventOutcome getRefusal() {
-    return refusal;
   }
 
   boolean hasQueuedEvents() {
     return !queue.isEmpty();
   }
 
-  void startQueuedEvents() {
+  boolean isUnused() {
+    return totalByteCount == 0;
+  }
+
+  /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
+  void reviewWindow() {
+    while (!queue.isEmpty() && evictFromWindow()) {
+      startQueuedEvents();
+    }
+    while (queue.isFirstOverdue(leader.getNowNs())) {
+      Ticket overdue = queue.removeFirst();
+      overdue.releaseTicket();
+      refuseTicket(overdue);
+    }
+  }
+
+  private void refuseTicket(Ticket ticket) {
+    if (refusal == null) {
+      refusal = EventOutcome.createRefusal(kind.refusalFormat.formatted(leader.getShard()));
+    }
+    refusalCounter.increment();
+    ticket.onRefused.accept(refusal);
+  }
+
+  /** Returns whether any event left the window. */
+  private boolean evictFromWindow() {
+    int initialSize = window.size();
+    long nowNs = leader.getNowNs();
+    for (Ticket ticket : new ArrayList<>(window)) {
+      RunningEvent event = ticket.event;
+      Stall stall = event == null ? null : event.findStall();
+      if (event != null && stall != null && (kind == Kind.SHARD || stall.isShardSilent())) {
+        window.remove(ticket);
+        if (runningCount - window.size() > leader.getOptions().maxEventsInFlight() * 3 / 4) {
+          leader.incrementCounter("admission.stall_refusals");
+          event.refuseEvent(leader.getLinks().describeStall(stall));
+        }
+      } else if (nowNs - ticket.startedNs > kind.windowTimeoutNs) {
+        window.remove(ticket);
+      }
+    }
+    return window.size() < initialSize;
+  }
+
+  private void startQueuedEvents() {
     isStartScheduled = false;
     long nowNs = leader.getNowNs();
-    while (!queue.isEmpty() && hasCapacity(nowNs)) {
+    while (!queue.isEmpty() && hasCapacity()) {
       startEvent(queue.removeFirst(), nowNs);
     }
   }
 
-  private boolean hasCapacity(long nowNs) {
-    long elapsedPeriods = Math.floorDiv(nowNs, PERIOD_NS) - period;
-    if (elapsedPeriods != 0) {
-      period += elapsedPeriods;
-      previousPeriodCount = elapsedPeriods == 1 ? currentPeriodCount : 0;
-      currentPeriodCount = 0;
-    }
-    return currentPeriodCount + previousPeriodCount < WINDOW_EVENTS
-        && runningCount < leader.getOptions().maxEventsInFlight();
+  private boolean hasCapacity() {
+    return window.size() < WINDOW_EVENTS && runningCount < leader.getOptions().maxEventsInFlight();
   }
 
   private void startEvent(Ticket ticket, long nowNs) {
     runningCount++;
-    currentPeriodCount++;
-    ticket.sinceNs = nowNs;
+    window.add(ticket);
+    ticket.isRunning = true;
+    ticket.startedNs = nowNs;
     ticket.starter.accept(ticket);
   }
 }

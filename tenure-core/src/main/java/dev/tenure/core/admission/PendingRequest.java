@@ -1,5 +1,6 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.event.EventSpec;
@@ -41,6 +42,7 @@ final class PendingRequest {
   int handedToShard = -1;
 
   long handedDownNs;
+  @Nullable RetryTimer handDownTimer;
 
   PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
 

@@ -1,11 +1,16 @@
 package dev.tenure.core.admission;
 
+import java.util.UUID;
+import dev.tenure.core.request.RequestId;
+
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.RetryTimer;
+import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.environment.Address;
@@ -17,6 +22,7 @@ import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.run.EventInput;
@@ -30,9 +36,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
@@ -44,8 +50,6 @@ import java.util.function.Consumer;
  * then no longer pending, and only a pending request's outcome unit can be taken.
  */
 public final class RequestAdmission {
-  /** A handed-down request is taken back after this long, in case a message was lost. */
-  private static final long HAND_DOWN_TIMEOUT_NS = 2_000_000_000;
 
   private final LeaderTerm leader;
   private final Coordinator coordinator;
@@ -61,7 +65,7 @@ public final class RequestAdmission {
     this.coordinator = coordinator;
     this.events = events;
     this.outcomes = new OutcomeTable(leader);
-    this.queue = new AdmissionQueue(leader);
+    this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
     for (Reply.Status status : Reply.Status.values()) {
       replyCounters.add(
           leader
@@ -93,36 +97,10 @@ public final class RequestAdmission {
     }
   }
 
-  /** Coordinates a request that {@code fromShard} admitted. Its commit carries the outcome back. */
-  public void handleHandDown(Address sender, int fromShard, HandDown message) {
-    Consumer<EventOutcome> handBack =
-        outcome ->
-            leader.sendReply(
-                sender,
-                fromShard,
-                new HandBack(message.outcomeKey(), outcome.encode()),
-                Urgency.IMMEDIATE);
-
-    ContextClaims outcomeClaim = Plan.createOutcomeClaim(fromShard, message.outcomeKey());
-    long deadlineNs = PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs());
-    EventSpec spec =
-        new EventSpec(
-            EventInput.Origin.CLIENT,
-            message.payload(),
-            outcomeClaim,
-            deadlineNs,
-            false,
-            false,
-            message.contended());
-    if (!queue.tryAdmit(message.payload(), ticket -> startHandedEvent(spec, ticket, handBack))) {
-      handBack.accept(queue.getRefusal());
-    }
-  }
-
   public void handleHandBack(HandBack message) {
     PendingRequest pending = pendingRequests.get(ByteBuffer.wrap(message.outcomeKey()));
     EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
-    if (pending == null || pending.handedFor == null) {
+    if (pending == null || pending.handedFor == null || outcome.status() == Reply.Status.READY) {
       return;
     }
     if (outcome.status() == Reply.Status.NOT_LEADER) {
@@ -161,43 +139,55 @@ public final class RequestAdmission {
     }
   }
 
-  /** Takes back overdue handed-down requests, and returns whether any is handed down or queued. */
+  /**
+   * Resends and refuses handed-down requests as time requires, and returns whether any is handed
+   * down or queued.
+   */
   public boolean checkTimeouts(long nowNs) {
     for (PendingRequest pending : new ArrayList<>(handedDown)) {
-      leader.getLinks().checkSilence(pending.handedToShard, pending.handedDownNs, nowNs);
-      if (nowNs - pending.deadlineNs >= 0 && handedDown.remove(pending)) {
-        settleRequest(
-            pending,
-            EventOutcome.createRefusal(
-                "deadline exceeded, waiting for shard " + pending.handedToShard),
-            -1);
-      } else if (nowNs - pending.handedDownNs > HAND_DOWN_TIMEOUT_NS) {
-        takeBack(pending);
-      }
+      checkHandDown(pending, nowNs);
     }
     return !handedDown.isEmpty() || queue.hasQueuedEvents();
   }
 
-  public void startQueuedEvents() {
-    queue.startQueuedEvents();
+  public void reviewQueue() {
+    queue.reviewWindow();
   }
 
-  public void close() {
-    outcomes.close();
+  /** Tells the clients with pending requests to look for the next leader. */
+public void close() { outcomes.close();
+// The id is that of a probe, so the reply ends no copy: a pending request may still commit.
+RequestId probeId = new RequestId(leader.getShard(), new UUID(0, 0), 0, 0);
+Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
+pendingRequests.values().stream().flatMap(pending -> pending.copies.stream()).map(PendingRequest.Copy::client).distinct()
+.forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
   }
 
-  private void startHandedEvent(
-      EventSpec spec, AdmissionQueue.Ticket ticket, Consumer<EventOutcome> handBack) {
-    events.startEvent(
-        spec,
-        end -> {
-          ticket.releaseTicket();
-          if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
-            handBack.accept(completed.outcome());
-          } else if (end instanceof EventEnd.HandedDown) {
-            handBack.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
-          }
-        });
+  private void checkHandDown(PendingRequest pending, long nowNs) {
+    ShardLinks links = leader.getLinks();
+    int shard = pending.handedToShard;
+    if (links.checkSilence(shard, pending.handedDownNs, nowNs)
+        && links.isUnreachable(shard, pending.handedDownNs, nowNs)) {
+      refuseHandedDown(pending, ShardLinks.describeUnreachable(shard));
+    } else if (nowNs - pending.deadlineNs >= 0) {
+      refuseHandedDown(pending, "deadline exceeded, waiting for shard " + shard);
+    } else if (Objects.requireNonNull(pending.handDownTimer).pollDue(links, shard, nowNs)) {
+      leader.incrementCounter("admission.resent_hand_downs");
+      sendHandDown(pending);
+    }
+  }
+
+  private void refuseHandedDown(PendingRequest pending, String reason) {
+    if (handedDown.remove(pending)) {
+      settleRequest(pending, EventOutcome.createRefusal(reason), -1);
+    }
+  }
+
+  private void enqueueRequest(PendingRequest pending) {
+    queue.admitEvent(
+        pending.request.payload(),
+        ticket -> startRequest(pending, ticket),
+        refusal -> settleRequest(pending, refusal, -1));
   }
 
   private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {
@@ -205,7 +195,7 @@ public final class RequestAdmission {
       ticket.releaseTicket();
     } else {
       pending.ticket = ticket;
-      startEvent(pending, true);
+      ticket.setEvent(startEvent(pending));
     }
   }
 
@@ -229,22 +219,22 @@ public final class RequestAdmission {
                   + " bytes; the limit is "
                   + Request.MAX_PAYLOAD_BYTES),
           -1);
-    } else if (!queue.tryAdmit(request.payload(), ticket -> startRequest(pending, ticket))) {
-      settleRequest(pending, queue.getRefusal(), -1);
+    } else {
+      enqueueRequest(pending);
     }
   }
 
-  private void startEvent(PendingRequest pending, boolean canHandDown) {
+  private RunningEvent startEvent(PendingRequest pending) {
     Request request = pending.request;
     ContextClaims outcomeClaim = Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey);
-    events.startEvent(
+    return events.startEvent(
         new EventSpec(
             EventInput.Origin.CLIENT,
             request.payload(),
             outcomeClaim,
             pending.deadlineNs,
             request.isExclusive(),
-            canHandDown,
+            true,
             null),
         pending.trace,
         end -> handleEventEnd(pending, end));
@@ -275,20 +265,32 @@ public final class RequestAdmission {
     pending.handedFor = contended;
     pending.handedToShard = shard;
     pending.handedDownNs = leader.getNowNs();
+    pending.handDownTimer = new RetryTimer(pending.handedDownNs);
+    Objects.requireNonNull(pending.ticket).stopRunning();
     handedDown.add(pending);
-    int timeoutMs =
-        (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - pending.handedDownNs));
-    leader.sendMessage(
-        shard,
-        new HandDown(contended, pending.outcomeKey, timeoutMs, pending.request.payload()),
-        Urgency.IMMEDIATE);
+    sendHandDown(pending);
     leader.requestTick();
+  }
+
+  private void sendHandDown(PendingRequest pending) {
+    int timeoutMs =
+        (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - leader.getNowNs()));
+    leader.sendMessage(
+        pending.handedToShard,
+        new HandDown(
+            Objects.requireNonNull(pending.handedFor),
+            pending.outcomeKey,
+            timeoutMs,
+            pending.request.payload()),
+        Urgency.IMMEDIATE);
   }
 
   private void takeBack(PendingRequest pending) {
     if (handedDown.remove(pending)) {
       leader.incrementCounter("admission.take_backs");
-      startEvent(pending, leader.getNowNs() - pending.handedDownNs < HAND_DOWN_TIMEOUT_NS);
+      Objects.requireNonNull(pending.ticket).releaseTicket();
+      pending.ticket = null;
+      enqueueRequest(pending);
     }
   }
 
@@ -296,7 +298,7 @@ public final class RequestAdmission {
    * Makes an outcome that wrote nothing final, unless another attempt of the request has committed.
    */
   private void settleRequest(PendingRequest pending, EventOutcome outcome, int routingShard) {
-    if (answerFromTable(pending)) {
+    if (pending.isAnswered || answerFromTable(pending)) {
       return;
     }
     if (pending.needsLoggedOutcome

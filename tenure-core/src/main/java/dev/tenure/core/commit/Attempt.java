@@ -39,15 +39,21 @@ public final class Attempt {
    */
   private static final long WRITE_GRACE_NS = 8_000_000;
 
-  private static final long READ_GRACE_NS = 1_000_000;
+  /** The grace of a read, and of an attempt for whose access others are probably waiting. */
+  private static final long SHORT_GRACE_NS = 1_000_000;
 
   /** After this long without progress, an attempt gives up the access that others wait for. */
   private static final long STUCK_TIMEOUT_NS = 25_000_000;
 
   private static final long STUCK_TIMEOUT_PER_CONTEXT_NS = 20_000;
   private static final int MAX_STUCK_DOUBLINGS = 8;
+
+  /**
+   * Passing through a full queue of writers takes hundreds of milliseconds, and is not being stuck.
+   */
+  private static final int CONTENDED_STUCK_DOUBLINGS = 4;
+
   private static final int MAX_OWN_UNIT_LOSSES = 6;
-  private static final int LARGE_PLAN_CONTEXTS = 32;
 
   /** Receives an attempt's results. */
   public interface Listener {
@@ -110,6 +116,7 @@ public final class Attempt {
   private int stuckCount;
   private long lastProgressNs;
   private boolean hasWaited;
+  private boolean hasQueuedBehindWriters;
 
   /**
    * How many contexts have been asked for one at a time; the plan's size once all are asked for.
@@ -131,15 +138,31 @@ public final class Attempt {
     this.leader = leader;
     this.id = id;
     this.listener = listener;
-    this.isExclusive = rank != Demand.SHARED_RANK;
+    this.isExclusive = Demand.isExclusiveRank(rank);
     this.deadlineNs = deadlineNs;
     this.parts = new Parts(leader, id, rank, new LocalPart(leader, this));
-    this.isHoldingOwnUnits = isExclusive || !leader.getOptions().isEnabled(Feature.OWN_UNITS_LAST);
+    this.isHoldingOwnUnits =
+        rank != Demand.SHARED_RANK || !leader.getOptions().isEnabled(Feature.OWN_UNITS_LAST);
   }
 
   /** Returns how many shards the current plan touches, counting the coordinator's. */
   public int getShardCount() {
     return parts.countPlannedShards();
+  }
+
+  /** Returns why this attempt makes no progress, or null if it does. */
+  public @Nullable Stall findStall() {
+    Part queued = parts.local.queuedAt == null ? null : parts.local;
+    for (RemotePart part : parts.getRemoteParts()) {
+      if (part.queuedAt != null) {
+        queued = part;
+      } else if (part.state == Part.State.PENDING && leader.getLinks().isSilent(part.shard)) {
+        return new Stall(part.shard, true);
+      }
+    }
+    return queued != null && leader.getNowNs() - lastProgressNs > STUCK_TIMEOUT_NS
+        ? new Stall(queued.shard, false)
+        : null;
   }
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
@@ -167,12 +190,10 @@ public final class Attempt {
    * trip.
    */
   public void releaseOwnUnits() {
-    if (!isHoldingOwnUnits && parts.local.state != Part.State.IDLE) {
+    if (!shouldHoldOwnUnits() && parts.local.state != Part.State.IDLE) {
       leader.incrementCounter("coordinator.own_unit_losses");
-      isHoldingOwnUnits =
-          ++ownUnitLossCount >= MAX_OWN_UNIT_LOSSES
-              || plan.contexts().size() >= LARGE_PLAN_CONTEXTS;
-      if (!isHoldingOwnUnits) {
+      isHoldingOwnUnits = ++ownUnitLossCount >= MAX_OWN_UNIT_LOSSES;
+      if (!shouldHoldOwnUnits()) {
         parts.local.releaseAccess();
       }
     }
@@ -359,6 +380,7 @@ public final class Attempt {
     }
     part.queuedAt = wait;
     hasWaited = true;
+    hasQueuedBehindWriters |= wait.contendedKey() != null;
     listener.onWaiting(wait);
     advanceAttempt();
   }
@@ -415,9 +437,14 @@ public final class Attempt {
     if (isRoundTripPending) {
       releaseOwnUnits();
     }
-    if (isHoldingOwnUnits) {
+    if (shouldHoldOwnUnits()) {
       requestPart(parts.local);
     }
+  }
+
+  /** Units that are only read are held after one loss, because readers share the round trip. */
+  private boolean shouldHoldOwnUnits() {
+    return isHoldingOwnUnits || (ownUnitLossCount > 0 && !Plan.hasAnyEffect(parts.local.planned));
   }
 
   private void requestPart(Part part) {
@@ -430,17 +457,28 @@ public final class Attempt {
 
   /** Asks for the coordinator's own units, and returns whether they are granted. */
   private boolean takeOwnUnits() {
-    if (isHoldingOwnUnits || !parts.local.tryGrantInstantly()) {
+    if (isHoldingOwnUnits
+        || !parts.local.tryGrantInstantly(parts.createDemand(parts.local.planned))) {
       parts.requestPlanned(parts.local);
     }
     return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
   }
 
   private void startGraceIfWaiting() {
-    if (graceTimer == null && parts.findFrontier() != null) {
-      graceTimer =
-          leader.scheduleTask(plan.hasEffect() ? WRITE_GRACE_NS : READ_GRACE_NS, this::endGrace);
+    Part frontier = graceTimer == null ? parts.findFrontier() : null;
+    if (frontier == null) {
+      return;
     }
+    boolean isDoublyContended = hasQueuedBehindWriters && frontier == parts.local;
+    if (isDoublyContended) {
+      // Taking own units last would win one queue only to lose the other, so take both in order.
+      isHoldingOwnUnits = true;
+      stuckCount = Math.max(stuckCount, CONTENDED_STUCK_DOUBLINGS);
+    }
+    boolean isUrgent = isDoublyContended || Objects.requireNonNull(frontier.queuedAt).isOutranked();
+    graceTimer =
+        leader.scheduleTask(
+            plan.hasEffect() && !isUrgent ? WRITE_GRACE_NS : SHORT_GRACE_NS, this::endGrace);
   }
 
   private void endGrace() {

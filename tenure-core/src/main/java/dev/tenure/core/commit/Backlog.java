@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
  * queue that does not drain is overload, and then only what will start soon is worth accepting.
  */
 public final class Backlog<T> {
-  /** How long the queue must stay non-empty to count as overload. */
-  private static final long OVERLOAD_DELAY_NS = 3_000_000_000L;
+  /** Long enough for the backlog of a failover to drain on a busy cluster. */
+  public static final long DEFAULT_OVERLOAD_DELAY_NS = 3_000_000_000L;
 
   /** Under overload, arrivals are refused while the oldest element has waited this long. */
   private static final long OVERLOAD_WAIT_NS = 100_000_000;
@@ -21,8 +21,17 @@ public final class Backlog<T> {
   private record Queued<T>(T element, long sinceNs) {}
 
   private final ArrayDeque<Queued<T>> queue = new ArrayDeque<>(1);
+  private final long overloadDelayNs;
   private long lastEmptyNs;
   private long overloadedUntilNs = Long.MIN_VALUE;
+
+  /**
+   * Creates a queue that counts as overloaded once it has been non-empty for {@code
+   * overloadDelayNs}.
+   */
+  public Backlog(long overloadDelayNs) {
+    this.overloadDelayNs = overloadDelayNs;
+  }
 
   public int getSize() {
     return queue.size();
@@ -37,11 +46,18 @@ public final class Backlog<T> {
     if (queue.isEmpty()) {
       lastEmptyNs = nowNs;
     } else if (nowNs - queue.getFirst().sinceNs() > OVERLOAD_WAIT_NS
-        && (nowNs - lastEmptyNs > OVERLOAD_DELAY_NS || nowNs < overloadedUntilNs)) {
+        && (nowNs - lastEmptyNs > overloadDelayNs || nowNs < overloadedUntilNs)) {
       overloadedUntilNs = nowNs + RECOVERY_DELAY_NS;
       return false;
     }
     return queue.add(new Queued<>(element, nowNs));
+  }
+
+  /**
+   * Returns whether the oldest element has waited for twice the overload delay, so it was no burst.
+   */
+  public boolean isFirstOverdue(long nowNs) {
+    return !queue.isEmpty() && nowNs - queue.getFirst().sinceNs() > 2 * overloadDelayNs;
   }
 
   public T removeFirst() {

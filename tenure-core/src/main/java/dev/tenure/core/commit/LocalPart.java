@@ -3,7 +3,6 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
-import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 
 /** The coordinator's own shard's part, which needs no message and no prepare record. */
@@ -29,19 +28,14 @@ final class LocalPart extends Part implements AttemptAccess {
   }
 
   /**
-   * Grants the planned access without entering it in the table, if nobody else uses its contexts
-   * and it is valid. That is sound only if the attempt is decided before the current task ends.
+   * Grants {@code demand}, the planned access, without entering it in the table, if it is valid and
+   * no holder conflicts with it. That is sound only if the attempt is decided before the current
+   * task ends. Access that lasts no time delays nobody, so it overtakes every waiter.
    */
-  boolean tryGrantInstantly() {
-    if (state != State.IDLE) {
-      return false;
-    }
-    for (ContextClaims claims : planned) {
-      if (!leader.getAccessTable().isUnused(claims.context())) {
-        return false;
-      }
-    }
-    if (!ShardUnits.validateClaims(leader, planned, true).isEmpty()) {
+  boolean tryGrantInstantly(Demand demand) {
+    if (state != State.IDLE
+        || !acquisition.isAccessFree(demand)
+        || !ShardUnits.validateClaims(leader, planned, true).isEmpty()) {
       return false;
     }
     leader.getAccessTable().reportClaims(planned);

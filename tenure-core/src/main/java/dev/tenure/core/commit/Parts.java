@@ -86,7 +86,7 @@ final class Parts {
     OwnershipOrder earliest = null;
     for (Part part : all) {
       Wait wait = part.queuedAt;
-      // An exclusively admitted event may wait in any order, since those in its way give up.
+      // An attempt with a rank may wait in any order, since those in its way give up.
       if (wait != null
           && (rank == Demand.SHARED_RANK || wait.isOutranked())
           && (earliest == null || wait.position().compareTo(earliest) < 0)) {
@@ -170,9 +170,14 @@ final class Parts {
       part.releaseAccess();
       return;
     }
+    part.requestAccess(createDemand(contexts), needsLoggedGrant);
+  }
+
+  Demand createDemand(List<ContextClaims> contexts) {
     // Escrow can be turned back, and an exclusively admitted event must keep what it takes.
     boolean isEscrowAllowed =
-        rank == Demand.SHARED_RANK && leader.getOptions().isEnabled(ProtocolOptions.Feature.ESCROW);
-    part.requestAccess(new Demand(contexts, rank, isEscrowAllowed), needsLoggedGrant);
+        !Demand.isExclusiveRank(rank)
+            && leader.getOptions().isEnabled(ProtocolOptions.Feature.ESCROW);
+    return new Demand(contexts, rank, isEscrowAllowed);
   }
 }

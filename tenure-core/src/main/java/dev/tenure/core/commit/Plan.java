@@ -22,6 +22,8 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect) {
    */
   private static final Effect WRITE_OUTCOME = new Effect.Put(new byte[0]);
 
+  private static final int MIN_LARGE_CONTEXTS = 32;
+
   /** Creates a plan from {@code contexts}, which it sorts and keeps. */
   public static Plan of(List<ContextClaims> contexts) {
     contexts.sort(OwnershipOrder.CLAIM_ORDER);
@@ -30,6 +32,11 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect) {
 
   public static Plan of(ContextClaims claims) {
     return new Plan(List.of(claims), claims.hasEffect());
+  }
+
+  /** Returns whether waiting for its contexts one after another would block others for too long. */
+  public boolean isLarge() {
+    return contexts.size() >= MIN_LARGE_CONTEXTS;
   }
 
   public static boolean hasAnyEffect(List<ContextClaims> contexts) {

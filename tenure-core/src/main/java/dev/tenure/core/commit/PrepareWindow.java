@@ -17,7 +17,7 @@ public final class PrepareWindow {
 
   private final Scheduler scheduler;
   private final int capacity;
-  private final Backlog<Runnable> backlog = new Backlog<>();
+  private final Backlog<Runnable> backlog = new Backlog<>(Backlog.DEFAULT_OVERLOAD_DELAY_NS);
   private int unansweredCount;
   private boolean isResumeScheduled;
 

@@ -3,14 +3,14 @@ package dev.tenure.core.commit;
 /**
  * Says when to send a message again. A change of leader triggers a resend anyway, so it backs off.
  */
-final class RetryTimer {
+public final class RetryTimer {
   static final long INITIAL_INTERVAL_NS = 300_000_000;
   static final long MAX_INTERVAL_NS = 1_200_000_000;
 
   private long intervalNs;
   private long dueNs;
 
-  RetryTimer(long nowNs) {
+  public RetryTimer(long nowNs) {
     restart(nowNs);
   }
 
@@ -20,7 +20,7 @@ final class RetryTimer {
   }
 
   /** Returns whether a resend to {@code shard} is due and allowed, and if so schedules the next. */
-  boolean pollDue(ShardLinks links, int shard, long nowNs) {
+  public boolean pollDue(ShardLinks links, int shard, long nowNs) {
     if (nowNs - dueNs < 0 || !links.tryResend(shard, dueNs, nowNs)) {
       return false;
     }

@@ -69,6 +69,23 @@ public final class ShardLinks {
         : "overloaded: shard " + shard + " receives more prepares than it can answer";
   }
 
+  /**
+   * Returns the reason for refusing an event with {@code stall} because too many events are
+   * stalled.
+   */
+  public String describeStall(Stall stall) {
+    return stall.isShardSilent()
+        ? describeBacklog(stall.shard())
+        : "overloaded: too many events wait for access on shard " + stall.shard();
+  }
+
+  /**
+   * Returns whether {@link #checkSilence} has found {@code shard} silent since its last message.
+   */
+  public boolean isSilent(int shard) {
+    return links[shard].isSilent;
+  }
+
   /** Notes a message from the leader of {@code shard}. */
   public void recordContact(int shard) {
     links[shard].lastHeardNs = environment.scheduler().getNowNs();
@@ -98,7 +115,7 @@ public final class ShardLinks {
    * Returns whether to refuse an event that has waited for a silent {@code shard} since {@code
    * sinceNs}.
    */
-  boolean isUnreachable(int shard, long sinceNs, long nowNs) {
+  public boolean isUnreachable(int shard, long sinceNs, long nowNs) {
     return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
         && nowNs - sinceNs > MIN_WAIT_NS;
   }
@@ -126,7 +143,7 @@ public final class ShardLinks {
     return true;
   }
 
-  static String describeUnreachable(int shard) {
+  public static String describeUnreachable(int shard) {
     return "no majority: shard " + shard + " has no reachable leader";
   }
 

@@ -73,7 +73,7 @@ public sealed interface ShardMessage {
 
   /**
    * Returns the outcome of a handed-down event that wrote nothing; NOT_LEADER if its context has
-   * moved.
+   * moved, and READY if it is still running.
    */
   record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
 

@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextKey;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ final class Colocation {
   private static final int WAIT_THRESHOLD = 16;
 
   private static final long PERIOD_NS = 250_000_000;
+
+  private static final long RETRY_DELAY_NS = 10_000_000_000L;
 
   private record Pair(ContextKey local, ContextKey remote) {}
 
@@ -63,6 +66,16 @@ final class Colocation {
             true,
             false,
             null),
-        _ -> isMoving = false);
+        this::endMove);
+  }
+
+  /**
+   * A move that fails, because the context is too large for example, would block it again at once.
+   */
+  private void endMove(EventEnd end) {
+    boolean hasFailed =
+        !(end instanceof EventEnd.Completed completed
+            && completed.outcome().status() == Reply.Status.COMMITTED);
+    events.leader.scheduleTask(hasFailed ? RETRY_DELAY_NS : 0, () -> isMoving = false);
   }
 }

@@ -8,6 +8,8 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.ShardLinks;
+import dev.tenure.core.commit.Stall;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.request.Reply;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping
  * the access that it has. Only the last, validated run counts. Event loop only.
  */
-final class Event implements Attempt.Listener {
+final class Event implements Attempt.Listener, RunningEvent {
   /** An event that writes moves to exclusive admission after this many stale plans. */
   private static final int MAX_STALE_PLANS = 16;
 
@@ -41,6 +43,7 @@ final class Event implements Attempt.Listener {
   private final Planner planner;
   private final EventTrace trace;
   private boolean isExclusive;
+  private boolean isLarge;
   private Attempt attempt;
   private @Nullable ExclusiveAdmission admission;
   private @Nullable Recalls recalls;
@@ -48,6 +51,9 @@ final class Event implements Attempt.Listener {
   private @Nullable Plan plan;
   private int stalePlanCount;
   private boolean isSuperseded;
+
+  /** The shard for whose {@code PrepareWindow} the event waits, or -1. */
+  private int deferringShard = -1;
 
   Event(EventCoordinator events, EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
     this.events = events;
@@ -77,6 +83,23 @@ final class Event implements Attempt.Listener {
     } else {
       planEvent();
     }
+  }
+
+  @Override
+  public @Nullable Stall findStall() {
+    if (planner.isFinished()) {
+      return null;
+    }
+    int silentShard =
+        deferringShard >= 0 && leader.getLinks().isSilent(deferringShard)
+            ? deferringShard
+            : planner.findSilentShard();
+    return silentShard >= 0 ? new Stall(silentShard, true) : attempt.findStall();
+  }
+
+  @Override
+  public void refuseEvent(String reason) {
+    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
   }
 
   @Override
@@ -169,22 +192,29 @@ final class Event implements Attempt.Listener {
   @Override
   public void onFailed(Attempt.Failure failure, String reason) {
     switch (failure) {
-      case REFUSED ->
-          refuseEvent(
-              run instanceof RunResult.LimitExceeded exceeded
-                  ? reason + ": " + exceeded.reason()
-                  : reason);
+      case REFUSED -> refuseEvent(explainRefusal(reason));
       case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
     }
   }
 
+  private String explainRefusal(String reason) {
+    if (deferringShard >= 0) {
+      return leader.getLinks().describeBacklog(deferringShard);
+    }
+    return run instanceof RunResult.LimitExceeded exceeded
+        ? reason + ": " + exceeded.reason()
+        : reason;
+  }
+
   private Attempt startAttempt() {
+
     Attempt started =
         events.coordinator.startAttempt(
-            isExclusive ? planner.computeRank() : Demand.SHARED_RANK, spec.deadlineNs(), this);
+            isExclusive || isLarge ? planner.computeRank(isExclusive) : Demand.SHARED_RANK, spec.deadlineNs(), this);
     events.reportAttempt(started, spec);
     return started;
+
   }
 
   private void restartEvent() {
@@ -217,7 +247,18 @@ final class Event implements Attempt.Listener {
 
     } else {
       trace.enterPhase(Phase.PREPARING);
+      rankIfLarge(plan);
       prepareWithinWindows(plan);
+    }
+  }
+
+  /** Continues with an attempt that queues for all its contexts at once. */
+  private void rankIfLarge(Plan next) {
+    if (next.isLarge() && !isLarge && !isExclusive) {
+      leader.incrementCounter("event.large_plans");
+      isLarge = true;
+      attempt.abortAttempt();
+      attempt = startAttempt();
     }
   }
 
@@ -238,15 +279,29 @@ final class Event implements Attempt.Listener {
     }
     // A later plan already holds access, and must not make others wait for a window too.
     int shard = stalePlanCount == 0 ? findShardWithFullWindow(next) : -1;
+    deferringShard = shard;
     if (shard < 0) {
       attempt.preparePlan(next);
-    } else if (leader
-        .getLinks()
-        .getPrepareWindow(shard)
-        .tryDefer(() -> prepareWithinWindows(next))) {
+    } else {
+      deferPlan(next, shard);
+    }
+  }
+
+  private void deferPlan(Plan next, int shard) {
+    ShardLinks links = leader.getLinks();
+    long deferredNs = leader.getNowNs();
+    Runnable resumption =
+        () -> {
+          if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
+            refuseEvent(ShardLinks.describeUnreachable(shard));
+          } else {
+            prepareWithinWindows(next);
+          }
+        };
+    if (links.getPrepareWindow(shard).tryDefer(resumption)) {
       leader.incrementCounter("event.deferred_prepares");
     } else {
-      refuseEvent(leader.getLinks().describeBacklog(shard));
+      refuseEvent(links.describeBacklog(shard));
     }
   }
 
@@ -290,10 +345,6 @@ final class Event implements Attempt.Listener {
         events.nodeState.getCache().applyEffects(claims);
       }
     }
-  }
-
-  private void refuseEvent(String reason) {
-    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
   }
 
   private void endEvent(EventEnd end) {

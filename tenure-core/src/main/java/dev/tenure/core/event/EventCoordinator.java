@@ -51,9 +51,9 @@ public final class EventCoordinator {
    * Coordinates an event. {@code onEnd} runs at most once, possibly before this method returns. It
    * does not run if leadership ends after the decision is appended and before it is committed.
    */
-  public void startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
+  public RunningEvent startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
     EventTrace trace = leader.getEnvironment().tracer().startTrace(spec.getInvocation());
-    startEvent(
+    return startEvent(
         spec,
         trace,
         end -> {
@@ -66,8 +66,10 @@ public final class EventCoordinator {
   }
 
   /** Coordinates an event as a part of {@code trace}, which the caller ends. */
-  public void startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
-    new Event(this, spec, trace, onEnd).start();
+  public RunningEvent startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
+    Event event = new Event(this, spec, trace, onEnd);
+    event.start();
+    return event;
   }
 
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.access.Demand;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.UnitCache;
@@ -12,6 +13,7 @@ import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class Planner implements Fetcher.Listener {
   private long stepBudget = EVENT_LOOP_STEPS;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
+  private Set<Integer> fetchedShards = Set.of();
   private boolean isFinished;
 
   Planner(EventCoordinator events, EventSpec spec, Consumer<String> onFailure) {
@@ -103,14 +106,8 @@ final class Planner implements Fetcher.Listener {
     return true;
   }
 
-  /**
-   * Returns a rank that orders exclusively admitted events by age. Clock skew only changes who
-   * wins.
-   */
-  long computeRank() {
-    int randomBits = 20;
-    return Math.max(
-        1, Long.MAX_VALUE - (timeMs << randomBits | randomSeed >>> (Long.SIZE - randomBits)));
+  long computeRank(boolean isExclusive) {
+    return Demand.computeRank(isExclusive, timeMs, randomSeed);
   }
 
   int getRoutingShard() {
@@ -181,10 +178,23 @@ final class Planner implements Fetcher.Listener {
     return view == null;
   }
 
+  /** Returns a silent shard from which the planner is fetching, or -1. */
+  int findSilentShard() {
+    if (isFetching()) {
+      for (int shard : fetchedShards) {
+        if (events.leader.getLinks().isSilent(shard)) {
+          return shard;
+        }
+      }
+    }
+    return -1;
+  }
+
   private void fetchMisses(PlanningView runView, Runnable next) {
     continuation = next;
     view = null;
     Map<Integer, List<RangeRead>> reads = runView.collectMisses();
+    fetchedShards = reads.keySet();
     if (reads.isEmpty()) {
       events.leader.scheduleTask(RERUN_DELAY_NS, this::onFetched);
     } else {

@@ -1,5 +1,6 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.admission.HandedEvents;
 import dev.tenure.core.admission.Outbox;
 import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.cache.ReadAhead;
@@ -48,6 +49,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final Fetcher fetcher;
   private final ReadAhead readAhead;
   private final EventCoordinator events;
+  private final HandedEvents handedEvents;
   private final Outbox outbox;
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
   private long lastTimeoutCheckNs;
@@ -63,6 +65,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
         new EventCoordinator(
             leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
     this.admission = new RequestAdmission(leader, coordinator, events);
+    this.handedEvents = new HandedEvents(leader, events);
     this.outbox = new Outbox(leader, events);
     this.lastTimeoutCheckNs = leader.getNowNs();
   }
@@ -94,12 +97,13 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   @Override
   public boolean onTick(long nowNs) {
     leader.getAccessTable().reviewWaiters();
-    admission.startQueuedEvents();
+    admission.reviewQueue();
+    boolean isPending = handedEvents.reviewQueues();
     if (nowNs - lastTimeoutCheckNs < TIMEOUT_CHECK_INTERVAL_NS) {
       return true;
     }
     lastTimeoutCheckNs = nowNs;
-    boolean isPending = participant.checkTimeouts(nowNs);
+    isPending |= participant.checkTimeouts(nowNs);
     isPending |= coordinator.checkTimeouts(nowNs);
     isPending |= fetcher.checkTimeouts(nowNs);
     isPending |= admission.checkTimeouts(nowNs);
@@ -134,7 +138,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Confirm confirm -> participant.handleConfirm(sender, confirm);
       case Confirmed confirmed -> coordinator.handleConfirmed(fromShard, confirmed);
       case Inquire inquiry -> coordinator.handleInquiry(sender, fromShard, inquiry);
-      case HandDown handDown -> admission.handleHandDown(sender, fromShard, handDown);
+      case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case HandBack handBack -> admission.handleHandBack(handBack);
       case NotLeader _ ->
           throw new IllegalArgumentException("NotLeader is for the host, not for a shard");

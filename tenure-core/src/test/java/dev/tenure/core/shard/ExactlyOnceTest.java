@@ -92,7 +92,7 @@ class ExactlyOnceTest {
             run -> isRejecting[0] ? run.addBelowLimit(local, 0, 0) : run.incrementField(remote, 0));
     cluster.clock.runFor(10);
     isRejecting[0] = true;
-    cluster.clock.runFor(2_500);
+    handDown.stopHolding();
     assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.REJECTED);
 
     isRejecting[0] = false;

@@ -100,6 +100,40 @@ class HotUnitTest {
     assertThat(reader.awaitResult()).isEqualTo("1");
   }
 
+  @Test
+  void exactReadIsNotStarvedByEventsThatOnlyCompareTheCounter() {
+    Script compare = run -> run.requireNonNegative(hot, 0) + run.addBelowLimit(student, 0, 1_000);
+    submitEveryMillisecond(10, compare);
+    Call reader = cluster.submitEvent(2, run -> run.readField(hot, 0));
+    submitEveryMillisecond(15, compare);
+
+    assertThat(reader.replies).hasSize(1);
+  }
+
+  @Test
+  void readersOfAFrequentlyAssignedUnitDoNotAlternateWithItsWriters() {
+    List<Call> calls = new ArrayList<>();
+    for (int elapsedMs = 0; elapsedMs < 300; elapsedMs++) {
+      calls.add(cluster.submitEvent(1, run -> run.incrementField(hot, 0)));
+      calls.addAll(
+          submitFromEveryShard(
+              4, run -> run.addBelowLimit(student, (int) run.readField(hot, 0), 1_000)));
+      cluster.clock.runFor(1);
+    }
+    cluster.clock.runFor(15);
+
+    assertThat(calls).allMatch(call -> call.replies.size() == 1);
+    assertThat(cluster.getCount("admission.hand_downs")).isGreaterThan(800);
+    assertThat(cluster.getCount("event.runs")).isLessThan(5L * calls.size());
+  }
+
+  private void submitEveryMillisecond(int count, Script script) {
+    for (int index = 0; index < count; index++) {
+      cluster.submitEvent(0, script);
+      cluster.clock.runFor(1);
+    }
+  }
+
   private void obtainStandingAccess() {
     for (int index = 0; index < ProtocolOptions.DEFAULT.standingReadThreshold(); index++) {
       readHotFromStudent().awaitResult();

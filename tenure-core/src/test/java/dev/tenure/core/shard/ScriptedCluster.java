@@ -257,6 +257,10 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   @Override
   public RunResult runEvent(EventInput input, StateView view) {
     ScriptedRun run = new ScriptedRun(view);
+    if (input.origin() == EventInput.Origin.SYSTEM) {
+      // Scripted contexts cannot move.
+      return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);
+    }
     try {
       String result = String.valueOf(findCall(input).script.apply(run));
       return new RunResult.Planned(

@@ -65,6 +65,15 @@ final class ScriptedRun {
     return 0;
   }
 
+  /** Compares the field with zero under escrow, and adds nothing. */
+  long requireNonNegative(ContextKey context, int field) {
+    byte[] key = UnitKeys.createFieldKey(field);
+    touchContext(context)
+        .claims()
+        .put(key, new Claim(key, new Guard.Interval(0, Long.MAX_VALUE), Effect.NONE));
+    return 0;
+  }
+
   /** Creates the context, or changes its level. */
   long setLevel(ContextKey context, long level) {
     replaceEffect(

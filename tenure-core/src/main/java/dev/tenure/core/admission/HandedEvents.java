@@ -1,0 +1,110 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.ShardMessage.HandBack;
+import dev.tenure.core.commit.ShardMessage.HandDown;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.unit.ContextKey;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Coordinates the requests that other shards admitted and handed down to this one. Event loop only.
+ *
+ * <p>Each contended context has its own {@link AdmissionQueue}, so that its overload delays neither
+ * the shard's own requests nor those of another context. A commit carries the outcome back, and any
+ * other end is handed back.
+ */
+public final class HandedEvents {
+  /** Further contexts share one queue. */
+  private static final int MAX_CONTEXT_QUEUES = 16;
+
+  /** Identifies a request at the leader that handed it down, which may resend it. */
+  private record Origin(Address node, int shard, ByteBuffer outcomeKey) {}
+
+  private final LeaderTerm leader;
+  private final EventCoordinator events;
+  private final Map<ContextKey, AdmissionQueue> contextQueues = new LinkedHashMap<>();
+  private final AdmissionQueue sharedQueue;
+  private final Set<Origin> acceptedOrigins = new HashSet<>();
+
+  public HandedEvents(LeaderTerm leader, EventCoordinator events) {
+    this.leader = leader;
+    this.events = events;
+    this.sharedQueue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+  }
+
+  public void handleHandDown(Address sender, int fromShard, HandDown message) {
+    Origin origin = new Origin(sender, fromShard, ByteBuffer.wrap(message.outcomeKey()));
+    if (!acceptedOrigins.add(origin)) {
+      // Without an answer, the sender would take a long event for a silent shard.
+      handBack(origin, EventOutcome.ofStatus(Reply.Status.READY));
+      return;
+    }
+    EventSpec spec =
+        new EventSpec(
+            EventInput.Origin.CLIENT,
+            message.payload(),
+            Plan.createOutcomeClaim(fromShard, message.outcomeKey()),
+            PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs()),
+            false,
+            false,
+            message.contended());
+    selectQueue(message.contended())
+        .admitEvent(
+            message.payload(),
+            ticket ->
+                ticket.setEvent(events.startEvent(spec, end -> endEvent(origin, ticket, end))),
+            refusal -> {
+              acceptedOrigins.remove(origin);
+              handBack(origin, refusal);
+            });
+  }
+
+  /** Reviews every queue's window, and returns whether any event is running or queued. */
+  public boolean reviewQueues() {
+    contextQueues.values().removeIf(AdmissionQueue::isUnused);
+    new ArrayList<>(contextQueues.values()).forEach(AdmissionQueue::reviewWindow);
+    sharedQueue.reviewWindow();
+    return !acceptedOrigins.isEmpty();
+  }
+
+  private AdmissionQueue selectQueue(ContextKey context) {
+    return contextQueues.size() < MAX_CONTEXT_QUEUES
+        ? contextQueues.computeIfAbsent(
+            context, _ -> new AdmissionQueue(leader, AdmissionQueue.Kind.CONTEXT))
+        : contextQueues.getOrDefault(context, sharedQueue);
+  }
+
+  private void endEvent(Origin origin, AdmissionQueue.Ticket ticket, EventEnd end) {
+    ticket.releaseTicket();
+    acceptedOrigins.remove(origin);
+    if (end instanceof EventEnd.Completed completed && !completed.isLogged()) {
+      handBack(origin, completed.outcome());
+    } else if (end instanceof EventEnd.HandedDown moved) {
+      // The two shards disagree about the context's home, and either cache may be the stale one.
+      events.forgetContext(moved.shard(), moved.context());
+      handBack(origin, EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+    }
+  }
+
+  private void handBack(Origin origin, EventOutcome outcome) {
+    leader.sendReply(
+        origin.node(),
+        origin.shard(),
+        new HandBack(origin.outcomeKey().array(), outcome.encode()),
+        Urgency.IMMEDIATE);
+  }
+}

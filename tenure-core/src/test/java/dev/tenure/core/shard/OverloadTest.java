@@ -1,0 +1,208 @@
+package dev.tenure.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.shard.ScriptedCluster.Call;
+import dev.tenure.core.shard.ScriptedCluster.Gate;
+import dev.tenure.core.shard.ScriptedCluster.Script;
+import dev.tenure.core.unit.ContextKey;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Admission queues, prepare windows and resends, under overload and beside a silent shard. */
+class OverloadTest {
+  /** With this many shards a prepare window holds 64 prepares, fewer than an admission window. */
+  private final ScriptedCluster cluster = new ScriptedCluster(128, ProtocolOptions.DEFAULT);
+
+  private final ContextKey local = cluster.createContext(0, 1);
+  private final ContextKey first = cluster.createContext(1, 2);
+  private final ContextKey second = cluster.createContext(2, 3);
+
+  @AfterEach
+  void assertNothingLeaked() {
+    cluster.assertNothingLeaked();
+  }
+
+  @Test
+  void burstIsQueuedBehindBothWindowsAndNotRefused() {
+    cluster.submitEvent(0, addTo(first)).awaitResult();
+    long initialRunCount = cluster.getCount("event.runs");
+    cluster.sentEnvelopes.clear();
+    Gate answers = cluster.holdMessages(1, 0, ShardMessage.Granted.class);
+    List<Call> calls = submitEvents(3_000, 0, addTo(first));
+    cluster.clock.runFor(50);
+
+    assertThat(cluster.getCount("event.runs") - initialRunCount).isEqualTo(128);
+    assertThat(countMessages(ShardMessage.Prepare.class)).isEqualTo(64);
+    answers.deliverMessages();
+    calls.forEach(Call::awaitResult);
+  }
+
+  @Test
+  void fetchesFromASilentShardDelayNoOtherEvent() {
+    assertSilentShardIsIsolated(0, addTo(first), addTo(second));
+  }
+
+  @Test
+  void preparesForASilentShardDelayNoOtherEvent() {
+    cluster.submitEvent(0, addTo(first)).awaitResult();
+    assertSilentShardIsIsolated(0, addTo(first), addTo(second));
+  }
+
+  @Test
+  void handDownsToASilentShardDelayNoOtherEvent() {
+    makeContended(first);
+    assertSilentShardIsIsolated(0, increment(first), addTo(local));
+  }
+
+  @Test
+  void handedEventsThatNeedASilentShardDelayNoOtherEventOfTheirContext() {
+    // The third mark lasts 16 s.
+    for (int expiryMs : List.of(1_100, 4_100, 0)) {
+      makeContended(second);
+      cluster.clock.runFor(expiryMs);
+    }
+    Script needsBoth =
+        run -> run.incrementField(second, 0) + run.addBelowLimit(first, 0, Integer.MAX_VALUE);
+    cluster.submitEvent(0, needsBoth).awaitResult();
+    assertSilentShardIsIsolated(2, needsBoth, increment(second));
+  }
+
+  @Test
+  void eventsQueuedForOneUnitCannotFillTheShard() {
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    cluster.submitEvent(1, increment(local)).awaitResult();
+    List<Call> blocked = runBesideProbes(1_500, increment(local), addTo(second));
+    decision.deliverMessages();
+
+    assertThat(listRefusals(blocked))
+        .hasSizeBetween(1_000, 1_500)
+        .allMatch(reason -> reason.startsWith("overloaded"));
+  }
+
+  @Test
+  void overloadedContextKeepsItsGoodputAndRefusesTheExcess() {
+    Script incrementBoth = run -> run.incrementField(first, 0) + run.incrementField(second, 0);
+    ContextKey neighbor = cluster.createContext(1, 2);
+    List<Call> calls = new ArrayList<>();
+    long previousCount = 0;
+    for (int elapsedSeconds = 0; elapsedSeconds < 12; elapsedSeconds++) {
+      calls.addAll(runBesideProbes(1_000, incrementBoth, addTo(neighbor)));
+      long committedCount =
+          calls.stream()
+              .flatMap(call -> call.replies.stream())
+              .filter(reply -> reply.status() == Reply.Status.COMMITTED)
+              .count();
+      // A unit held for two replication rounds allows at most 454 events a second, and fewer while
+      // both shards coordinate some of them.
+      assertThat(committedCount - previousCount)
+          .as("goodput in second %d", elapsedSeconds)
+          .isGreaterThan(90);
+      previousCount = committedCount;
+    }
+    cluster.clock.runFor(1_000);
+
+    assertThat(listRefusals(calls).stream().distinct())
+        .isNotEmpty()
+        .allMatch(reason -> reason.startsWith("overloaded"));
+  }
+
+  @Test
+  void slowHandedEventIsNeitherRunAgainNorTakenForSilence() {
+    makeContended(first);
+    Gate decision = cluster.holdMessages(2, 1, ShardMessage.Commit.class);
+    cluster.submitEvent(2, increment(first)).awaitResult();
+    Call call = cluster.submitEvent(0, increment(first));
+    cluster.clock.runFor(100);
+    long runCount = cluster.getCount("event.runs");
+    cluster.clock.runFor(6_000);
+
+    assertThat(cluster.getCount("admission.resent_hand_downs")).isPositive();
+    assertThat(cluster.getCount("event.runs")).isEqualTo(runCount);
+    decision.deliverMessages();
+    assertThat(call.awaitResult()).isEqualTo("12");
+  }
+
+  @Test
+  void preparesAreResentInBulkOnlyOnceALaterOneIsAnswered() {
+    cluster.submitEvent(0, addTo(first)).awaitResult();
+    Gate loss = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    List<Call> calls = submitEvents(60, 0, addTo(first));
+    cluster.clock.runFor(400);
+    assertThat(cluster.getCount("coordinator.resent_requests")).isBetween(1L, 25L);
+
+    loss.stopHolding();
+    cluster.submitEvent(0, addTo(first)).awaitResult();
+    cluster.clock.runFor(60);
+    assertThat(cluster.getCount("coordinator.resent_requests")).isEqualTo(60);
+    calls.forEach(Call::awaitResult);
+  }
+
+  private void assertSilentShardIsIsolated(int coordinator, Script dependent, Script independent) {
+    cluster.clock.runFor(150);
+    Gate partition = cluster.holdMessages(coordinator, 1, ShardMessage.class);
+    List<Call> blocked = runBesideProbes(6_000, dependent, independent);
+    cluster.clock.runFor(8_500);
+    partition.stopHolding();
+
+    List<String> reasons = listRefusals(blocked);
+    assertThat(reasons).hasSameSizeAs(blocked);
+    assertThat(reasons.stream().distinct()).allMatch(reason -> reason.contains("shard 1 "));
+    assertThat(reasons.getLast()).startsWith("no majority");
+  }
+
+  /**
+   * Submits 2,000 {@code load} events a second to shard 0, and asserts that each {@code probe}
+   * between them commits within 100 ms.
+   */
+  private List<Call> runBesideProbes(int durationMs, Script load, Script probe) {
+    List<Call> calls = new ArrayList<>();
+    for (int startMs = 0; startMs < durationMs; startMs += 100) {
+      Call probeCall = cluster.submitEvent(0, probe);
+      for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+        calls.addAll(submitEvents(2, 0, load));
+        cluster.clock.runFor(1);
+      }
+      assertThat(probeCall.replies).as("replies to the probe at %d ms", startMs).isNotEmpty();
+      probeCall.awaitResult();
+    }
+    return calls;
+  }
+
+  private void makeContended(ContextKey context) {
+    submitEvents(10, 0, increment(context)).forEach(Call::awaitResult);
+  }
+
+  private List<Call> submitEvents(int count, int shard, Script script) {
+    return IntStream.range(0, count).mapToObj(_ -> cluster.submitEvent(shard, script)).toList();
+  }
+
+  private long countMessages(Class<? extends ShardMessage> type) {
+    return cluster.sentEnvelopes.stream()
+        .filter(envelope -> type.isInstance(envelope.message()))
+        .count();
+  }
+
+  private static List<String> listRefusals(List<Call> calls) {
+    return calls.stream()
+        .map(Call::awaitReply)
+        .filter(reply -> reply.status() == Reply.Status.REFUSED)
+        .map(reply -> new String(reply.body(), StandardCharsets.UTF_8))
+        .toList();
+  }
+
+  private static Script addTo(ContextKey context) {
+    return run -> run.addBelowLimit(context, 0, Integer.MAX_VALUE);
+  }
+
+  private static Script increment(ContextKey context) {
+    return run -> run.incrementField(context, 0);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tenure.testkit.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Events that take numbers from two sequences on different shards. */
+@TenureTest(value = ColocationTest.Issuer.class, nodeCount = 5, placement = PlacementPolicy.SCATTER)
+class ColocationTest {
+  private static final Ref<Issuer> ISSUER = Ref.of(Issuer.class, "issuer");
+  private static final Ref<Sequence> FIRST = Ref.of(Sequence.class, "first");
+  private static final Ref<Sequence> SECOND = Ref.of(Sequence.class, "other");
+
+  /** A counter whose exact value every event reads. */
+  @Context
+  public static class Sequence {
+    @Id final String id;
+    long count;
+
+    Sequence(String id) {
+      this.id = id;
+    }
+  }
+
+  /** The owner of both sequences. */
+  @Context
+  public static class Issuer {
+    @Id final String id;
+    private final Sequence first;
+    private final Sequence second;
+
+    public Issuer(String id) {
+      this.id = id;
+      this.first = new Sequence("first");
+      this.second = new Sequence("other");
+    }
+
+    public long takeNumbers() {
+      return ++first.count + ++second.count;
+    }
+  }
+
+  @BeforeEach
+  void createContexts(SimulatedCluster cluster) {
+    cluster.getClient().create(Issuer::new, ISSUER.getId());
+    assertThat(cluster.findHomeShard(FIRST)).isNotEqualTo(cluster.findHomeShard(SECOND));
+  }
+
+  @Test
+  void contendedSequencesMoveToOneShard(SimulatedCluster cluster) {
+    takeNumbers(cluster, 2_000, Duration.ofMillis(1));
+    assertThat(cluster.findHomeShard(FIRST)).isEqualTo(cluster.findHomeShard(SECOND));
+  }
+
+  @Test
+  void uncontendedSequencesStayApart(SimulatedCluster cluster) {
+    takeNumbers(cluster, 100, Duration.ofMillis(50));
+    assertThat(cluster.findHomeShard(FIRST)).isNotEqualTo(cluster.findHomeShard(SECOND));
+  }
+
+  private static void takeNumbers(SimulatedCluster cluster, int eventCount, Duration interval) {
+    List<CompletableFuture<Outcome<Long>>> outcomes = new ArrayList<>();
+    for (int index = 0; index < eventCount; index++) {
+      outcomes.add(cluster.getClient().submit(ISSUER, Issuer::takeNumbers));
+      cluster.runFor(interval);
+    }
+    assertThat(outcomes.stream().map(outcome -> cluster.await(outcome).getOrThrow()))
+        .doesNotHaveDuplicates()
+        .contains(2L * eventCount);
+    cluster.checkInvariants();
+  }
+}
