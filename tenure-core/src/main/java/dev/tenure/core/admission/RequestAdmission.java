@@ -1,8 +1,5 @@
 package dev.tenure.core.admission;
 
-import java.util.UUID;
-import dev.tenure.core.request.RequestId;
-
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.Attempt;
@@ -25,6 +22,7 @@ import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -38,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -155,12 +154,16 @@ public final class RequestAdmission {
   }
 
   /** Tells the clients with pending requests to look for the next leader. */
-public void close() { outcomes.close();
-// The id is that of a probe, so the reply ends no copy: a pending request may still commit.
-RequestId probeId = new RequestId(leader.getShard(), new UUID(0, 0), 0, 0);
-Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
-pendingRequests.values().stream().flatMap(pending -> pending.copies.stream()).map(PendingRequest.Copy::client).distinct()
-.forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
+  public void close() {
+    outcomes.close();
+    // The id is that of a probe, so the reply ends no copy: a pending request may still commit.
+    RequestId probeId = new RequestId(leader.getShard(), new UUID(0, 0), 0, 0);
+    Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
+    pendingRequests.values().stream()
+        .flatMap(pending -> pending.copies.stream())
+        .map(PendingRequest.Copy::client)
+        .distinct()
+        .forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
   }
 
   private void checkHandDown(PendingRequest pending, long nowNs) {

@@ -211,10 +211,11 @@ final class Event implements Attempt.Listener, RunningEvent {
 
     Attempt started =
         events.coordinator.startAttempt(
-            isExclusive || isLarge ? planner.computeRank(isExclusive) : Demand.SHARED_RANK, spec.deadlineNs(), this);
+            isExclusive || isLarge ? planner.computeRank(isExclusive) : Demand.SHARED_RANK,
+            spec.deadlineNs(),
+            this);
     events.reportAttempt(started, spec);
     return started;
-
   }
 
   private void restartEvent() {

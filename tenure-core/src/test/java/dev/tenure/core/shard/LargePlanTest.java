@@ -36,7 +36,7 @@ class LargePlanTest {
     writers.addAll(submitWriters(10));
 
     assertThat(audit.replies).hasSize(1);
-    assertThat(Long.parseLong(audit.awaitResult())).isEqualTo(10 * contexts.size());
+    assertThat(Long.parseLong(audit.awaitResult())).isEqualTo(10L * contexts.size());
     writers.forEach(Call::awaitResult);
   }
 
