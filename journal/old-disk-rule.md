@@ -22,6 +22,7 @@ dead one has been replaced.
 | A joiner asks everyone too | The member that it replaces is dead | A non-voter needs only a majority if the voter count is odd; if it is even, the dead voter leaves first |
 | Founders skip the rule | A wiped founder is indistinguishable from a new one | A new group starts through the same queries |
 | The marker is a frame number | Two copies of a directory can diverge and reach the same number | It includes the frame's chained checksum |
+| A checksum identifies a history | Two starts from one copy write equal first frames, so the marker of one proves a later copy of the other ([simulator.md](simulator.md)) | Each start logs a random number |
 
 ## A deadlock that reasoning missed
 Two of 4,000 random seeds (3926 and 4026, on the generator of commit d682f49) never elected a leader. In the

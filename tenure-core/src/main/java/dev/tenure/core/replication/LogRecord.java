@@ -12,27 +12,46 @@ sealed interface LogRecord extends Message {
   enum Kind {
     STATE,
     APPEND,
-    REMOVAL
+    REMOVAL,
+    RESTART
   }
-
-  int group();
 
   static LogRecord readFrom(ByteReader reader) {
     Kind kind = reader.readEnum(Kind.values());
-    int group = (int) reader.readSignedVarLong();
+
     return switch (kind) {
       case STATE ->
           new State(
-              group,
+              readGroup(reader),
               reader.readVarLong(),
               reader.readBoolean() ? Address.readFrom(reader) : null,
               reader.readBoolean(),
               Checkpoint.readFrom(reader));
       case APPEND ->
           new Append(
-              group, LogPosition.readFrom(reader), reader.readVarLong(), Entry.readFrom(reader));
-      case REMOVAL -> new Removal(group);
+              readGroup(reader),
+              LogPosition.readFrom(reader),
+              reader.readVarLong(),
+              Entry.readFrom(reader));
+      case REMOVAL -> new Removal(readGroup(reader));
+      case RESTART -> new Restart(reader.readLong());
     };
+  }
+
+  private static int readGroup(ByteReader reader) {
+    return (int) reader.readSignedVarLong();
+  }
+
+  /**
+   * Makes the first frame of each process unique. Two starts from one copy of a directory would
+   * otherwise write equal frames, and the boot marker of one history would prove a copy of the
+   * other.
+   */
+  record Restart(long nonce) implements LogRecord {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Kind.RESTART).writeLong(nonce);
+    }
   }
 
   /** Everything durable about a replica except its entries. The last such record counts. */

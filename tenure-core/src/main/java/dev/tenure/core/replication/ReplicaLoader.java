@@ -49,6 +49,7 @@ final class ReplicaLoader {
       LOGGER.warn("The log is damaged; the missing entries will be copied from other replicas");
       host.incrementCounter("log.gaps_found");
     }
+    host.sharedLog().appendRecord(new LogRecord.Restart(host.environment().random().nextLong()));
     groups.values().forEach(this::checkCompleteness);
     deleteUnreferencedSnapshots();
   }
@@ -74,7 +75,7 @@ final class ReplicaLoader {
         switch (LogRecord.readFrom(records)) {
           case LogRecord.State state -> states.put(state.group(), state);
           case LogRecord.Removal removal -> states.remove(removal.group());
-          case LogRecord.Append _ -> {}
+          case LogRecord.Append _, LogRecord.Restart _ -> {}
         }
       }
     });
@@ -83,11 +84,11 @@ final class ReplicaLoader {
 
   private void replayEntries(long sequence, ByteReader records) {
     while (records.hasRemaining()) {
-      LogRecord record = LogRecord.readFrom(records);
-      RaftGroup group = groups.get(record.group());
-      if (record instanceof LogRecord.Append append
-          && group != null
-          && sequence >= group.store.getCheckpoint().firstSequence()) {
+      if (!(LogRecord.readFrom(records) instanceof LogRecord.Append append)) {
+        continue;
+      }
+      RaftGroup group = groups.get(append.group());
+      if (group != null && sequence >= group.store.getCheckpoint().firstSequence()) {
         group.log.replayRecord(append);
         group.applier.applyCommittedEntries();
         group.applier.limitCachedBytes(RETAINED_BYTES);

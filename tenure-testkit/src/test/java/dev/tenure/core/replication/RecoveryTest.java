@@ -49,6 +49,28 @@ final class RecoveryTest extends ThreeVoterScenario {
   }
 
   @Test
+  void bootMarkerOfOneRestartDoesNotProveAnotherRestartFromTheSameCopy() {
+    second.losePower();
+    SimulatedDisk.Image commonCopy = second.disk.copyImage();
+    second.restartProcess();
+    cluster.awaitConvergence(GROUP);
+    cluster.runForMs(500);
+    SimulatedDisk.Image verifiedCopy = second.disk.copyImage();
+    cluster.isolateNode(third);
+    cluster.commitValue(GROUP);
+    cluster.isolateNode(second);
+
+    for (SimulatedDisk.Image copy : List.of(commonCopy, verifiedCopy)) {
+      second.process.crash();
+      cluster.runForMs(10);
+      second.disk.restoreImage(copy);
+      second.restartProcess();
+      cluster.runForMs(200);
+      assertThat(getStatus(second).isRecovering()).isTrue();
+    }
+  }
+
+  @Test
   void bootMarkerLetsAKilledReplicaVoteWithoutTheThirdMember() {
     leader.process.crash();
     second.restartProcess();

@@ -1,0 +1,77 @@
+# The simulator: what it found, and what it failed to find
+
+## Problem
+The four guarantees have to hold under every combination of faults, and a failing run has to replay. The simulator
+runs the real `Node` and the real client in one thread. The question was where to spend its CPU time.
+
+## Decisions
+| choice | alternative | reason |
+| --- | --- | --- |
+| Short, contended bursts, with faults starting inside them | Steady traffic | An event takes a few ms and a failover 400 ms, so most steady traffic would be far from any fault |
+| Each seed enables a few kinds of fault | All kinds in every seed | The worst bug below needs the same fault three times on one node |
+| A search for a serial order, against a model | Invariants on the final state | It also checks every read and every rejection, such as a refused cycle. It limits a seed to ten sessions |
+| Real outcome retention; some seeds idle for 10 simulated minutes | A shorter epoch | The client's bound on an epoch's age would no longer hold, so correct look-ups would report `expired` |
+
+A seed has about 200 operations. A profile of `lists` was flat: the largest single method, the task queue, took 3%.
+So we did not optimize the simulator. The trace hashes of 150 seeds of each workload were equal in two JVMs with
+different identity hash functions and thread counts.
+
+## Passing seeds meant less than we guessed
+The first version passed 20,000 seeds, and its counters showed that every recovery path had run. We took that for
+coverage. Then we removed 26 safety rules, one at a time, and ran 500 seeds each: **13 removals passed**. A path that runs
+is not the race that the path exists for. We changed the faults in two steps:
+
+- **B**: delay and duplicate by message type, for a whole seed; slow disks; leader handovers, which take milliseconds; bursts that
+  start at an election; a damaged disk combined with one lagging and one cut-off replica.
+- **C**: keep routing messages to a deposed leader. Routers learn of a new leader so quickly that the old one was hardly ever
+  asked. For stale reads it must get reads only, since one write that cannot commit blocks every later read.
+
+Failing seeds of 500. An empty cell was not run again.
+
+| rule removed | first | B | C |
+| --- | --- | --- | --- |
+| Retries and look-ups log their outcome | 491 | | |
+| A grant is durable before it is answered | 169 | | |
+| A leader commits in its own term before it serves | 47 | | |
+| Acknowledged requests are not admitted again | 43 | | |
+| Effects are durable before "applied" | 28 | | |
+| Escrow counts pending deltas | 17 | | |
+| Votes compare logs | 16 | | |
+| Requests below the watermark are not admitted | 7 | | |
+| Writers recall standing access | 6 | | |
+| A deposed leader undoes uncommitted writes | 6 | 51 | |
+| One vote per term | 1 | | |
+| A recovering replica withholds its vote | 1 | 8 | |
+| A follower syncs before it acknowledges | 1 | 0 | |
+| Late prepares are ignored | 0 | 68 | |
+| A commit names its grant | 0 | 34 | |
+| Late releases are ignored | 0 | 32 | |
+| The boot marker is checked | 0 | 9 | |
+| A read checks that its access was held throughout | 0 | 3 | |
+| A leader counts only what it has synced | 0 | 2 | |
+| A deposed participant does not answer "applied" | 0 | 0 | 4 |
+| A deposed coordinator does not answer "aborted" | 0 | 0 | 3 |
+| Reads confirm the term | 0 | 0 | 4 of 1,000 |
+| The client ignores an unlogged outcome while another copy is live | 0 | 0 | 3, on `registration` instead of `lists` |
+| No unlogged answer while an attempt holds the outcome unit | 0 | 0 | 0 |
+| A stored outcome is answered only once it is committed | 0 | 0 | 0 |
+| Escrow keeps the guards of earlier holders | 0 | 0 | 0 |
+
+Random seeds give no evidence for the last three, and little for any row below ten. Those rules depend on scripted tests.
+
+## Bugs found
+**A boot marker proved the wrong disk, and a committed entry was lost.** 3 of 100,000 seeds, with the faults of step C.
+The marker holds a frame's number and chained checksum, which we believed to identify a history. But a node that starts
+twice from the same old copy writes the same first frame both times. If it crashes after that frame in the second history,
+and then gets a later copy from the first history, the marker matches. The replica then voted with its old term and log,
+and two leaders committed different entries at one index. The seeds failed only the progress check: the diverged replicas
+rejected appends forever. Each start now logs a random number.
+`bootMarkerOfOneRestartDoesNotProveAnotherRestartFromTheSameCopy` fails without it.
+
+**A full cache starved events.** 78 of the first 800 seeds failed the progress check, with a cache of 4 KiB in those that we examined.
+A run is repeated after each fetch, and each fetch evicted what the one before had brought, so no run completed and a
+healthy cluster refused the event at its deadline. With a real cache, a footprint larger than the cache would do the same. What is
+fetched for an event is now pinned until the event ends.
+
+**One false alarm.** Replicas differed in 16 of 200 `registration` seeds. The checker compared them while the leader had
+writes that it appends lazily. It now waits until no log has grown for 200 ms.
