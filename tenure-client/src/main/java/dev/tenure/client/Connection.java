@@ -14,9 +14,13 @@ import java.util.function.Consumer;
  * Carries a {@link TenureClient}'s encoded requests to a cluster, over sockets or in a simulation.
  */
 public interface Connection {
-  /** Connects over TCP to the cluster that {@code seed} belongs to. */
+  /**
+   * Connects over TCP to the cluster that {@code seed} belongs to. It waits for no shard, so an
+   * unavailable one cannot add to the time of the first request.
+   */
   static Connection open(Address seed, Credentials credentials) throws IOException {
-    return SocketConnection.open(List.of(seed), credentials, seed.toString());
+    return SocketConnection.open(
+        List.of(seed), credentials, seed.toString(), /* probesShards= */ false);
   }
 
   /** Submits an event, and calls {@code callback} exactly once. */

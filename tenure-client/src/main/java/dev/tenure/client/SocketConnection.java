@@ -51,13 +51,18 @@ final class SocketConnection implements Connection {
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
-    return open(descriptor.getAddresses(), credentials, descriptorFile.toString());
+    return open(
+        descriptor.getAddresses(),
+        credentials,
+        descriptorFile.toString(),
+        /* probesShards= */ true);
   }
 
-  static SocketConnection open(List<Address> seeds, Credentials credentials, String origin)
+  static SocketConnection open(
+      List<Address> seeds, Credentials credentials, String origin, boolean probesShards)
       throws IOException {
     SocketConnection connection = new SocketConnection();
-    connection.loop.execute(() -> connection.connectToSeeds(seeds, credentials));
+    connection.loop.execute(() -> connection.connectToSeeds(seeds, credentials, probesShards));
     try {
       connection.protocol.join();
       return connection;
@@ -106,7 +111,7 @@ final class SocketConnection implements Connection {
     }
   }
 
-  private void connectToSeeds(List<Address> seeds, Credentials credentials) {
+  private void connectToSeeds(List<Address> seeds, Credentials credentials, boolean probesShards) {
     // Session ids must not collide among all clients that ever connect.
     RandomGenerator random = new SecureRandom();
     Counters counters = new Counters();
@@ -129,7 +134,11 @@ final class SocketConnection implements Connection {
       ClientProtocol created =
           new ClientProtocol(
               loop, network, random, counters, router, router.getMap().getShardCount());
-      created.probeShards(() -> protocol.complete(created));
+      if (probesShards) {
+        created.probeShards(() -> protocol.complete(created));
+      } else {
+        protocol.complete(created);
+      }
     });
   }
 

@@ -41,6 +41,10 @@ public final class SliceReader {
   }
 
   private void answerRead(RangeRead read) {
+    if (overlapsFieldsWithoutHeader(read)) {
+      // Only the header guards a final field, so the cache needs both from one incarnation.
+      addSlice(new RangeRead(read.context(), UnitKeys.HEADER, UnitKeys.DOMINANCE, false, 1));
+    }
     Slice slice = addSlice(widenToSmallCollection(read));
     for (int depth = 0; depth < MAX_OWNER_DEPTH; depth++) {
       ContextKey owner = findLocalOwner(slice);
@@ -49,6 +53,12 @@ public final class SliceReader {
       }
       slice = addSlice(RangeRead.ofSummary(owner));
     }
+  }
+
+  private static boolean overlapsFieldsWithoutHeader(RangeRead read) {
+    return !read.context().isSystem()
+        && UnitKeys.compare(UnitKeys.HEADER, read.from()) < 0
+        && UnitKeys.compare(read.from(), UnitKeys.OWNERS) < 0;
   }
 
   private RangeRead widenToSmallCollection(RangeRead read) {

@@ -83,7 +83,7 @@ public final class UnitCache {
     Header header = slice.findHeader();
     if (cached != null && header != null) {
       byte[] fetchedHeader = slice.units().getFirst().value();
-      if (!Arrays.equals(fetchedHeader, cached.getValue(UnitKeys.HEADER, fetchedHeader))) {
+      if (!Arrays.equals(fetchedHeader, cached.getValue(UnitKeys.HEADER, null))) {
         removeContext(cached);
         cached = null;
       }

@@ -110,9 +110,11 @@ public final class ClientProtocol {
     } else {
       UUID keyHash = hashIdempotencyKey(idempotencyKey);
       int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+      // A request that is never sent keeps this epoch, and a look-up with too old a one is expired.
+      RequestId id = new RequestId(shard, keyHash, 0, shards[shard].getContact().getEpoch());
       addRequest(
           shard,
-          PendingRequest.createKeyedEvent(submission, shard, keyHash, submittedNs, countedCallback),
+          PendingRequest.createKeyedEvent(submission, id, submittedNs, countedCallback),
           payloadSize,
           nowNs);
     }

@@ -10,7 +10,6 @@ import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +70,8 @@ final class PendingRequest {
   }
 
   static PendingRequest createKeyedEvent(
-      Submission submission, int shard, UUID keyHash, long nowNs, Consumer<Completion> callback) {
-    return new PendingRequest(
-        Request.Kind.RETRY, new RequestId(shard, keyHash, 0, 0), submission, nowNs, callback);
+      Submission submission, RequestId id, long nowNs, Consumer<Completion> callback) {
+    return new PendingRequest(Request.Kind.RETRY, id, submission, nowNs, callback);
   }
 
   static PendingRequest createLookUp(RequestId id, long nowNs, Consumer<Completion> callback) {

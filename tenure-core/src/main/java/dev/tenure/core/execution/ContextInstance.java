@@ -5,7 +5,6 @@ import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.execution.OwnershipCheck.Status;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
-import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
@@ -172,11 +171,11 @@ final class ContextInstance implements ContextState, CollectionHost {
   @Override
   public void addMember(ContextKey memberKey) {
     ContextInstance member = table.getInstance(memberKey);
-    OwnershipGraph graph = table.beginGraphChange();
     if (earlyMembers != null) {
+      table.beginGraphChange();
       earlyMembers.add(memberKey);
     } else {
-      graph.addReference(getUnits(), member.getUnits());
+      table.addReference(this, member);
     }
     member.status = Status.OWNED;
   }

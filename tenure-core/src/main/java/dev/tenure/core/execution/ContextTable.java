@@ -32,6 +32,9 @@ final class ContextTable implements ContextResolver {
   private @Nullable OwnershipGraph graph;
   private @Nullable ContextInstance target;
 
+  /** The references that {@link #flushFinalValues} has yet to add, or null outside that method. */
+  private @Nullable List<Runnable> deferredAdditions;
+
   ContextTable(
       ApplicationCatalog catalog,
       Transaction transaction,
@@ -174,6 +177,16 @@ final class ContextTable implements ContextResolver {
     return graph;
   }
 
+  void addReference(ContextInstance owner, ContextInstance member) {
+    OwnershipGraph changedGraph = beginGraphChange();
+    Runnable addition = () -> changedGraph.addReference(owner.getUnits(), member.getUnits());
+    if (deferredAdditions == null) {
+      addition.run();
+    } else {
+      deferredAdditions.add(addition);
+    }
+  }
+
   boolean hasGraphChanges() {
     for (ContextInstance instance : instances) {
       if (instance.isDiscarded()) {
@@ -181,6 +194,18 @@ final class ContextTable implements ContextResolver {
       }
     }
     return graph != null;
+  }
+
+  /**
+   * Flushes after the code has returned, when any exception rejects the event. The order of changes
+   * in place is unknown, so edges are added after all removals and only a final cycle is refused.
+   */
+  void flushFinalValues() {
+    List<Runnable> additions = new ArrayList<>();
+    deferredAdditions = additions;
+    flushMutableValues();
+    deferredAdditions = null;
+    additions.forEach(Runnable::run);
   }
 
   void flushMutableValues() {

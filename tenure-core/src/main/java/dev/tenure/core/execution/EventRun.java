@@ -139,7 +139,7 @@ final class EventRun implements RunHandler {
       returned = Tenure.getRef(returned);
     }
     byte[] encoded = method.encodeResult(returned, table);
-    table.flushMutableValues();
+    table.flushFinalValues();
     if (table.hasGraphChanges()) {
       new GraphCompletion(catalog, table).completeChanges(outbox);
     }

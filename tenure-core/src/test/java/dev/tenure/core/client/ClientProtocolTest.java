@@ -211,6 +211,19 @@ class ClientProtocolTest {
   }
 
   @Test
+  void unsentRequestWithAnIdempotencyKeyHasTheLastKnownEpoch() {
+    client.probeShards(() -> {});
+    cluster.advanceMs(1_000);
+    cluster.isAnsweringProbes = false;
+    submitKeyedEvent("key");
+    cluster.advanceMs(9_500);
+    assertThat(cluster.sent).isEmpty();
+    assertThat(completions)
+        .extracting(completion -> completion.id().epoch())
+        .containsExactly(cluster.epoch);
+  }
+
+  @Test
   void homeShardHintRoutesLaterRequests() {
     int homeShard = (SHARD + 1) % SHARD_COUNT;
     submitEvent();

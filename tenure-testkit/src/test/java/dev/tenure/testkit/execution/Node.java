@@ -71,6 +71,12 @@ public class Node {
     }
   }
 
+  /** Replaces the edge from {@code owner} to {@code member}, if any, by the opposite one. */
+  public void reverseListEdge(Node member, Node owner) {
+    owner.mutableList.remove(member);
+    member.mutableList.add(owner);
+  }
+
   public void toggleLeaf(Leaf leaf) {
     if (!leaves.remove(leaf)) {
       leaves.add(leaf);

@@ -39,6 +39,27 @@ class OwnershipTest {
   }
 
   @Test
+  void edgeInAMutableValueCanBeReversedInOneEvent() {
+    createChain("root", "a");
+    createChain("b");
+    client.call(getRef("a"), Node::toggleListMember, getNode("b"));
+    client.call(getRef("root"), Node::reverseListEdge, getNode("b"), getNode("a"));
+    assertThatThrownBy(() -> addEdge("a", "b")).hasMessageContaining("Node/a -> Node/b -> Node/a");
+    cluster.advanceTime(Duration.ZERO);
+    cluster.checkOwnershipGraph();
+  }
+
+  @Test
+  void reversingOneOfTwoReferencesIsACycle() {
+    createChain("a", "b");
+    client.call(getRef("a"), Node::toggleListMember, getNode("b"));
+    assertThatThrownBy(
+            () -> client.call(getRef("a"), Node::reverseListEdge, getNode("b"), getNode("a")))
+        .hasMessageContaining("Node/b -> Node/a -> Node/b");
+    cluster.checkOwnershipGraph();
+  }
+
+  @Test
   void caughtCycleExceptionKeepsOtherWritesAndAddsNoEdge() {
     createChain("a", "b");
     assertThat(client.call(getRef("b"), Node::tryAddChild, getNode("a"))).isFalse();
