@@ -7,20 +7,22 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>While the loop sleeps here it is not blocked on its sockets, so senders pay for no wake-up,
  * and the next iteration shares its writes and its log sync among all the input that accumulated.
- * The delay applies only while the measured message rate would fill a batch.
+ * The delay is zero at low message rates, and then grows in proportion to the rate, up to a
+ * maximum.
  */
 final class IterationPacer {
   private static final long RATE_WINDOW_NS = 20_000_000;
-  private static final int MIN_MESSAGES_PER_DELAY = 4;
+  private static final double MIN_MESSAGES_PER_SECOND = 2_000;
+  private static final double FULL_DELAY_MESSAGES_PER_SECOND = 15_000;
 
-  private final long delayNs;
+  private final long maxDelayNs;
   private long windowStartNs = System.nanoTime();
   private long iterationStartNs = windowStartNs;
   private long windowMessageCount;
-  private boolean isUnderLoad;
+  private long delayNs;
 
-  IterationPacer(long delayNs) {
-    this.delayNs = delayNs;
+  IterationPacer(long maxDelayNs) {
+    this.maxDelayNs = maxDelayNs;
   }
 
   void countMessage() {
@@ -28,7 +30,7 @@ final class IterationPacer {
   }
 
   void awaitNextIteration() {
-    if (delayNs > 0) {
+    if (maxDelayNs > 0) {
       LockSupport.parkNanos(computeSleepNs(System.nanoTime()));
     }
   }
@@ -37,12 +39,18 @@ final class IterationPacer {
   long computeSleepNs(long nowNs) {
     long windowNs = nowNs - windowStartNs;
     if (windowNs >= RATE_WINDOW_NS) {
-      isUnderLoad = windowMessageCount * delayNs >= MIN_MESSAGES_PER_DELAY * windowNs;
+      delayNs = computeDelayNs(windowMessageCount * 1e9 / windowNs);
       windowStartNs = nowNs;
       windowMessageCount = 0;
     }
-    long sleepNs = isUnderLoad ? Math.clamp(iterationStartNs + delayNs - nowNs, 0, delayNs) : 0;
+    long sleepNs = Math.clamp(iterationStartNs + delayNs - nowNs, 0, delayNs);
     iterationStartNs = nowNs + sleepNs;
     return sleepNs;
+  }
+
+  private long computeDelayNs(double messagesPerSecond) {
+    return messagesPerSecond < MIN_MESSAGES_PER_SECOND
+        ? 0
+        : (long) (maxDelayNs * Math.min(1, messagesPerSecond / FULL_DELAY_MESSAGES_PER_SECOND));
   }
 }

@@ -68,6 +68,18 @@ class EventLoopTest {
     assertThat(pacer.computeSleepNs(nowNs + 60_300_000)).isZero();
   }
 
+  @Test
+  void scalesTheDelayWithTheMessageRate() {
+    IterationPacer pacer = new IterationPacer(1_000_000);
+    long nowNs = System.nanoTime() + 1_000_000_000;
+    assertThat(pacer.computeSleepNs(nowNs)).isZero();
+    for (int index = 0; index < 150; index++) {
+      pacer.countMessage();
+    }
+    assertThat(pacer.computeSleepNs(nowNs + 20_000_000)).isZero();
+    assertThat(pacer.computeSleepNs(nowNs + 20_300_000)).isEqualTo(200_000);
+  }
+
   private void resubmitTask() {
     loop.execute(this::resubmitTask);
   }

@@ -33,6 +33,14 @@ import picocli.CommandLine.Option;
         "Starts a cluster, or those of its nodes that are down, and waits until it serves.",
     sortOptions = false)
 final class ClusterStartCommand implements Callable<Integer> {
+  /**
+   * From this many nodes on, syncs and wake-ups limit one machine; see journal/cpu-per-event.md.
+   */
+  private static final int MIN_BATCHING_NODE_COUNT = 16;
+
+  private static final Map<String, String> BATCHING_OPTIONS =
+      Map.of("--batching-delay-us", "2500", "--sync-pause-percent", "100");
+
   @Option(
       names = "--nodes",
       required = true,
@@ -111,7 +119,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     Files.writeString(digestFile, bundle.getDigest());
   }
 
-  /** Returns the settings that are fixed when the cluster is created. */
+  /** Returns the founding options and the defaults of a new cluster. */
   private LaunchSettings createInitialSettings() {
     List<Address> placeholderSeeds = List.of(NodeCommand.DEFAULT_ADDRESS);
     NodeConfig config = options.createConfigBuilder(placeholderSeeds, nodeCount).build();
@@ -121,7 +129,11 @@ final class ClusterStartCommand implements Callable<Integer> {
             "--placement", plan.policy().name().toLowerCase(Locale.ROOT),
             "--shards", String.valueOf(plan.shardCount()),
             "--replicas", String.valueOf(plan.replicationFactor()));
-    return new LaunchSettings(nodeCount, foundingOptions, jvmOptions, usesTls, true);
+    Map<String, String> nodeOptions = new HashMap<>(foundingOptions);
+    if (nodeCount >= MIN_BATCHING_NODE_COUNT) {
+      nodeOptions.putAll(BATCHING_OPTIONS);
+    }
+    return new LaunchSettings(nodeCount, nodeOptions, jvmOptions, usesTls, true);
   }
 
   private LaunchSettings applyGivenOptions(LaunchSettings saved) {

@@ -79,7 +79,7 @@ final class NodeOptions {
       names = "--batching-delay-us",
       paramLabel = "MICROSECONDS",
       description =
-          "The minimum duration of an event loop iteration under load. It saves CPU and adds"
+          "The minimum duration of an event loop iteration at high load. It saves CPU and adds"
               + " latency. Default: ${DEFAULT-VALUE}.")
   long batchingDelayUs;
 
