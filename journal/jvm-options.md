@@ -69,3 +69,17 @@ Choosing by pause length alone was the wrong guess. The concurrent collectors sw
 so they pay page faults and cache misses, and their threads compete for cores that are already taken. G1
 equals Serial and avoids its full collections, so the `latency` profile is now G1 with the cheaper C2.
 On a machine that runs one node for weeks, default inlining may be faster in the end; that was not measured.
+
+## Profiles in the AOT cache
+A rolling restart under load showed seconds of backlog whenever a new JVM took over a busy shard. The test:
+3 nodes restarted on imported data, idle for 6 s, then a step to 5,000 requests/s. Two alternating runs on a
+busy machine; p99 in ms for the first four seconds:
+
+| cache | first run | second run |
+| --- | --- | --- |
+| classes of a start only | 1914, 1373, 886, 207 | 1694, 1105, 691, 47 |
+| recorded under 8 s of traffic, with method profiles | 837, 298, 13, 25 | 1069, 484, 32, 21 |
+
+The `latency` cache is now recorded under the registration example's traffic, which adds about 20 s to a
+build. The hope was that the JVM would compile the recorded methods while idle. It does not: the gain comes
+from classes that are already linked and from profiling that is skipped.
