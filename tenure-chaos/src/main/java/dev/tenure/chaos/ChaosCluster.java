@@ -1,7 +1,6 @@
 package dev.tenure.chaos;
-
+import dev.tenure.core.environment.Address;
 import static java.util.Objects.requireNonNull;
-
 import dev.tenure.Ref;
 import dev.tenure.chaos.application.Cell;
 import dev.tenure.client.Outcome;
@@ -152,20 +151,11 @@ public final class ChaosCluster implements AutoCloseable {
 
   /** Returns the gauges of each node that answers within {@code timeout}. Thread-safe. */
   Map<LocalNode, Map<Gauge, Long>> sampleGauges(Duration timeout) {
-    Map<LocalNode, CompletableFuture<AdminResult>> results = new LinkedHashMap<>();
-    for (LocalNode node : processes.getNodes()) {
-      results.put(
-          node,
-          session.sendToNode(
-              node.getAddress(), NodeInspection.SAMPLE_GAUGES, AdminClient.NO_ARGUMENTS, timeout));
-    }
-    Map<LocalNode, Map<Gauge, Long>> samples = new LinkedHashMap<>();
-    results.forEach((node, result) -> {
-      if (result.join().isSuccess()) {
-        samples.put(node, readGauges(new ByteReader(result.join().body())));
-      }
-    });
-    return samples;
+    List<Address> addresses = processes.getDescriptor().getAddresses();
+ Map<LocalNode, Map<Gauge, Long>> samples = new LinkedHashMap<>();
+ session.runOnNodes(addresses, NodeInspection.SAMPLE_GAUGES, AdminClient.NO_ARGUMENTS, timeout).forEach((address, result) -> {
+ if (result.isSuccess()) { samples.put(processes.getNode(address), readGauges(new ByteReader(result.body()))); } });
+ return samples;
   }
 
   NodeStatus fetchNodeStatus(LocalNode node) throws IOException {

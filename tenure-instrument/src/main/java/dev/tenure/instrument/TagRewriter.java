@@ -55,7 +55,7 @@ final class TagRewriter {
       if (flow.frames()[index] != null) {
         Edit edit = new Edit(instructions[index], flow.frames()[index]);
         rewriteInstruction(edit);
-        edit.apply();
+        edit.applyChanges();
       }
     }
     insertPrologue();
@@ -287,7 +287,7 @@ final class TagRewriter {
       return Bytecode.describeSite(owner, method, instruction);
     }
 
-    void apply() {
+    void applyChanges() {
       method.instructions.insertBefore(instruction, before.build());
       method.instructions.insert(instruction, after.build());
       if (isReplacement) {

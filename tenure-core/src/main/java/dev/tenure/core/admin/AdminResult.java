@@ -1,7 +1,6 @@
 package dev.tenure.core.admin;
-
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
@@ -73,6 +72,14 @@ public record AdminResult(Status status, byte[] body) {
 
   public boolean isSuccess() {
     return status == Status.SUCCEEDED;
+  }
+
+  /** Returns the body of a success, or throws with the reason for any other result. */
+  public byte[] getBodyOrThrow() throws IOException {
+    if (!isSuccess()) {
+      throw new IOException(getText());
+    }
+    return body;
   }
 
   /** Returns the body as text. */

@@ -4,7 +4,7 @@ import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.FoundingPlan;
-import dev.tenure.server.Deployments;
+import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.storage.FileLocks;

@@ -1,7 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.server.Deployments;
+import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -48,7 +48,7 @@ public final class NodeInspection {
   }
 
   private AdminResult sampleGauges() {
-    Collection<LeaderTerm> leaders = getLeaders().values();
+    Collection<LeaderTerm> leaders = getLeaders();
     ByteWriter writer = new ByteWriter();
     for (Gauge gauge : Gauge.values()) {
       writer.writeVarLong(readGauge(gauge, leaders));
@@ -90,7 +90,8 @@ public final class NodeInspection {
   }
 
   private AdminResult locateContexts(ByteReader arguments) {
-    LeaderTerm leader = getLeaders().get(arguments.readVarInt());
+    int shard = arguments.readVarInt();
+ LeaderTerm leader = getLeaders().stream().filter(term -> term.getShard() == shard).findAny().orElse(null);
     if (leader == null) {
       return AdminResult.ofNotLeader();
     }
@@ -107,17 +108,7 @@ public final class NodeInspection {
         : leader.getShard();
   }
 
-  private Map<Integer, LeaderTerm> getLeaders() {
-    Map<Integer, LeaderTerm> leaders = new TreeMap<>();
-    ShardHost host = node.getShardHost();
-    if (host != null) {
-      for (int shard : host.getStores().keySet()) {
-        ShardLeader leader = host.getLeader(shard);
-        if (leader != null) {
-          leaders.put(shard, leader.getLeaderTerm());
-        }
-      }
-    }
-    return leaders;
-  }
+  private List<LeaderTerm> getLeaders() {
+ ShardHost host = node.getShardHost();
+ return host == null ? List.of() : host.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList(); }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.server.local;
-
+import java.util.Objects;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
@@ -61,22 +62,16 @@ final class ReadinessProbe {
   }
 
   private static Map<LocalNode, String> queryProblems(AdminSession session, List<LocalNode> nodes) {
-    List<CompletableFuture<AdminResult>> results =
-        nodes.stream()
-            .map(node ->
-                session.sendToNode(
-                    node.getAddress(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, QUERY_TIMEOUT))
-            .toList();
+    Map<Address, AdminResult> results = session.runOnNodes(nodes.stream().map(LocalNode::getAddress).toList(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, QUERY_TIMEOUT);
     Map<LocalNode, String> problems = new LinkedHashMap<>();
-    for (int index = 0; index < nodes.size(); index++) {
-      AdminResult result = results.get(index).join();
+    for (LocalNode node : nodes) { AdminResult result = Objects.requireNonNull(results.get(node.getAddress()));
       if (!result.isSuccess()) {
-        problems.put(nodes.get(index), result.getText());
+        problems.put(node, result.getText());
         continue;
       }
       NodeStatus status = NodeStatus.readFrom(new ByteReader(result.body()));
       if (!status.isReady() && !status.isDrained()) {
-        problems.put(nodes.get(index), status.problem());
+        problems.put(node, status.problem());
       }
     }
     return problems;

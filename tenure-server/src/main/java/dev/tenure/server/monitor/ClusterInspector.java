@@ -39,12 +39,7 @@ public final class ClusterInspector {
     List<String> problems = new ArrayList<>();
     List<Address> nodes = session.awaitMap().members().stream().map(Member::address).toList();
     Map<Address, HotReport> reports =
-        awaitResults(
-            sendToNodes(
-                nodes,
-                InspectionCommands.PROFILE,
-                request,
-                TIMEOUT.plusMillis(request.durationMs())),
+        queryNodes(nodes, InspectionCommands.PROFILE, request, TIMEOUT.plusMillis(request.durationMs()),
             HotReport.class,
             problems);
     List<HotContext> contexts =
@@ -62,8 +57,7 @@ public final class ClusterInspector {
 
     NameQuery query = createNameQuery(units);
     Collection<Names> names =
-        awaitResults(
-                sendToNodes(reports.keySet(), InspectionCommands.RESOLVE_NAMES, query, TIMEOUT),
+        queryNodes(reports.keySet(), InspectionCommands.RESOLVE_NAMES, query, TIMEOUT,
                 Names.class,
                 problems)
             .values();
@@ -81,30 +75,14 @@ public final class ClusterInspector {
         session
             .sendToLeader(shard, InspectionCommands.DESCRIBE_CONTEXT, context::writeTo, TIMEOUT)
             .join();
-    if (!result.isSuccess()) {
-      throw new IOException(result.getText());
-    }
-    return Neighborhood.decode(result.body());
+    return Neighborhood.decode(result.getBodyOrThrow());
   }
 
-  private Map<Address, CompletableFuture<AdminResult>> sendToNodes(
-      Collection<Address> nodes, String command, Object argument, Duration timeout) {
-    byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
-    Map<Address, CompletableFuture<AdminResult>> calls = new LinkedHashMap<>();
-    for (Address node : nodes) {
-      calls.put(
-          node, session.sendToNode(node, command, writer -> writer.writeBytes(json), timeout));
-    }
-    return calls;
-  }
-
-  private static <T> Map<Address, T> awaitResults(
-      Map<Address, CompletableFuture<AdminResult>> calls,
-      Class<T> resultType,
-      List<String> problems) {
-    Map<Address, T> results = new LinkedHashMap<>();
-    calls.forEach((node, call) -> {
-      AdminResult result = call.join();
+  /** Returns the nodes' answers, and adds each failure to {@code problems}. */
+ private <T> Map<Address, T> queryNodes(Collection<Address> nodes, String command, Object argument, Duration timeout, Class<T> resultType, List<String> problems) {
+ byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
+ Map<Address, T> results = new LinkedHashMap<>();
+ session.runOnNodes(nodes, command, writer -> writer.writeBytes(json), timeout).forEach((node, result) -> {
       if (result.isSuccess()) {
         results.put(node, JsonCodec.MAPPER.readValue(result.body(), resultType));
       } else {

@@ -24,7 +24,7 @@ record EventName(String method, String target) {
         return new EventName("system event", target);
       }
       MethodModel method = application.code().getSchema().findMethod(invocation.methodId());
-      return new EventName(method == null ? "unknown method" : formatMethod(method), target);
+      return new EventName(method == null ? "unknown method" : method.toString(), target);
     } catch (MalformedDataException _) {
       return new EventName("malformed request", "");
     }
@@ -35,9 +35,5 @@ record EventName(String method, String target) {
     return target.isEmpty() ? method : method + " on " + target;
   }
 
-  private static String formatMethod(MethodModel method) {
-    return method.getDeclaringClass().getSimpleName()
-        + "."
-        + (method.isConstructor() ? "new" : method.getName());
-  }
+  
 }

@@ -29,7 +29,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Blocking work that returns the task to run on the loop after its success. */
   private interface Operation {
-    Runnable perform() throws IOException;
+    Runnable performOperation() throws IOException;
   }
 
   private final Scheduler scheduler;
@@ -173,7 +173,7 @@ public final class FileDisk implements Disk, Closeable {
       ExecutorService queue, Consumer<IOException> onFailure, Operation operation) {
     queue.execute(() -> {
       try {
-        scheduler.execute(operation.perform());
+        scheduler.execute(operation.performOperation());
       } catch (IOException e) {
         scheduler.execute(() -> onFailure.accept(e));
       }

@@ -1,5 +1,6 @@
 package dev.tenure.server.topology;
-
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.environment.Address;
@@ -73,6 +74,15 @@ public final class AdminSession implements AutoCloseable {
   public CompletableFuture<AdminResult> sendToNode(
       Address node, String name, Message arguments, Duration timeout) {
     return startCall(callback -> client.sendToNode(node, name, arguments, timeout, callback));
+  }
+
+  /** Sends a command to all {@code nodes} at once, and returns their results in the same order. */
+  public Map<Address, AdminResult> runOnNodes(Collection<Address> nodes, String name, Message arguments, Duration timeout) {
+    Map<Address, CompletableFuture<AdminResult>> calls = new LinkedHashMap<>();
+    nodes.forEach(node -> calls.put(node, sendToNode(node, name, arguments, timeout)));
+    Map<Address, AdminResult> results = new LinkedHashMap<>();
+    calls.forEach((node, call) -> results.put(node, call.join()));
+    return results;
   }
 
   /** Runs an idempotent command on the leader of {@code shard}. */

@@ -99,7 +99,7 @@ public final class ClusterOperator {
    * to {@code shard}. Returns how many contexts moved.
    */
   public int moveContext(String name, int shard, int maxDescendants) throws IOException {
-    AdminResult key =
+    byte[] key =
         awaitSuccess(
             session.sendToLeader(
                 shard,
@@ -108,11 +108,10 @@ public final class ClusterOperator {
                 COMMAND_TIMEOUT));
     ContextMoveRequest request =
         new ContextMoveRequest(
-            ContextKey.readFrom(new ByteReader(key.body())), shard, maxDescendants);
+            ContextKey.readFrom(new ByteReader(key)), shard, maxDescendants);
     return SystemEvents.decodeMovedCount(
         awaitSuccess(
-                session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT))
-            .body());
+                session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
   }
 
   /** Carries out {@code plan}, which can lose acknowledged events. */
@@ -128,15 +127,9 @@ public final class ClusterOperator {
 
   private Map<Address, NodeStatus> queryMembers(List<Member> members) {
     Duration timeout = QUERY_TIMEOUT.plus(QUERY_TIMEOUT_PER_NODE.multipliedBy(members.size()));
-    List<CompletableFuture<AdminResult>> results =
-        members.stream()
-            .map(member ->
-                session.sendToNode(
-                    member.address(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout))
-            .toList();
-    Map<Address, NodeStatus> nodes = new TreeMap<>();
-    results.stream()
-        .map(CompletableFuture::join)
+    List<Address> addresses = members.stream().map(Member::address).toList();
+ Map<Address, NodeStatus> nodes = new TreeMap<>();
+ session.runOnNodes(addresses, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout).values().stream()
         .filter(AdminResult::isSuccess)
         .map(result -> NodeStatus.readFrom(new ByteReader(result.body())))
         .forEach(node -> nodes.put(node.address(), node));
@@ -161,12 +154,5 @@ public final class ClusterOperator {
         .orElse(knownMap);
   }
 
-  private static AdminResult awaitSuccess(CompletableFuture<AdminResult> future)
-      throws IOException {
-    AdminResult result = future.join();
-    if (!result.isSuccess()) {
-      throw new IOException(result.getText());
-    }
-    return result;
-  }
+  private static byte[] awaitSuccess(CompletableFuture<AdminResult> result) throws IOException { return result.join().getBodyOrThrow(); }
 }

@@ -1,5 +1,6 @@
-package dev.tenure.server;
-
+package dev.tenure.server.topology;
+import dev.tenure.core.placement.Member;
+import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
@@ -8,7 +9,6 @@ import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.instrument.ApplicationLoader;
-import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,12 +48,7 @@ public final class Deployments {
       ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
       // This updates the HTTP endpoints at once. A node that does not answer loads the version by
       // itself.
-      map.members().stream()
-          .map(member ->
-              session.sendToNode(
-                  member.address(), DeploymentService.LOAD_COMMAND, _ -> {}, LOAD_TIMEOUT))
-          .toList()
-          .forEach(CompletableFuture::join);
+      session.runOnNodes(map.members().stream().map(Member::address).toList(), DeploymentService.LOAD_COMMAND, AdminClient.NO_ARGUMENTS, LOAD_TIMEOUT);
       return version;
     } catch (CompletionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
