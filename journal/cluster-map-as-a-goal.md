@@ -66,9 +66,9 @@ A simulated cluster grows from 4 to 8 nodes, restarts each, and drains to 5, at 
   loading its snapshot, again left at least 10 failing. It had not yet been verified under the
   old-disk rule. A follower now reports both states, and is neither promoted nor handed a shard in
   them. Of 120 seeds, one then had a request over 100 ms: 103 ms, sent 2 ms before a handover.
-  The old leader cannot answer a request that it has logged, so a client with no other traffic to the
-  shard waits for its 100 ms suspicion timeout. The test's bound was 200 ms for a while. It is now that
-  timeout, the client's 20 ms tick and one retry: 130 ms, which 150 seeds meet.
+  The test's bound was raised to 200 ms, which hid a defect. The old leader cannot answer a request that
+  it has logged, so a client with no other traffic to the shard waited for its 100 ms suspicion timeout.
+  A leader that steps down now notifies such clients, and the bound is 100 ms again.
 - **Two handovers per move.** A leaving leader handed over to any remaining voter, which later handed
   over to the preferred one. It now tries the preferred one first.
 - **A client that knew only dead nodes.** The router fetched a map only when a leader was suspected. A

@@ -31,8 +31,8 @@ final class ProgramGenerator {
       """;
 
   // In a template, #I is an int expression, #L a long one, #B a condition and #S a statement; #i
-  // and
-  // #l are assignable; #R is a relational operator; and #N is a name that is new in each expansion.
+  // and #l are assignable; #R is a relational operator; and #N is a name that is new in each
+  // expansion.
   private static final Map<Character, List<String>> LEAF_TEMPLATES =
       Map.of(
           'i', List.of("a", "b", "x", "p"),

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * survive a crash at any moment, so it has no other way to stop.
  */
 public final class NodeServer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDOVER_TIMEOUT_SECONDS = 3;
 
   private final NodeSettings settings;
@@ -93,10 +93,10 @@ public final class NodeServer {
     if (httpAddress != null) {
       startHttpEndpoint(httpAddress);
     }
-    LOGGER.info("Node {} is starting from {}", settings.address(), settings.dataDirectory());
+    LOG.info("Node {} is starting from {}", settings.address(), settings.dataDirectory());
     loop.execute(() -> {
       node.start();
-      node.runWhenReady(() -> LOGGER.info("Node {} is ready", settings.address()));
+      node.runWhenReady(() -> LOG.info("Node {} is ready", settings.address()));
     });
   }
 
@@ -105,7 +105,7 @@ public final class NodeServer {
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     loop.execute(() -> node.handOverLeadership(() -> completion.complete(true)));
     completion.completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-    LOGGER.info("Node {} is stopping", settings.address());
+    LOG.info("Node {} is stopping", settings.address());
   }
 
   private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {
@@ -117,7 +117,7 @@ public final class NodeServer {
     if (!settings.isFaultInjectionEnabled()) {
       return new Node(environment, disk, settings.config(), runner);
     }
-    LOGGER.warn("Node {} accepts commands that inject faults", settings.address());
+    LOG.warn("Node {} accepts commands that inject faults", settings.address());
     FaultInjection faults = new FaultInjection(environment, disk);
     Node faultyNode =
         new Node(faults.getEnvironment(), faults.getDisk(), settings.config(), runner);

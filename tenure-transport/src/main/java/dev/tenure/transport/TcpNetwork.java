@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * methods may be called on any thread; closing the {@link EventLoop} closes the network.
  */
 public final class TcpNetwork implements Network {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
+  private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
   private static final long MAX_TOTAL_BACKLOG_BYTES = 48 << 20;
   private static final long ERROR_LOG_INTERVAL_NS = 1_000_000_000;
   private static final int MAX_LOGGED_REASON_LENGTH = 400;
@@ -210,7 +210,7 @@ public final class TcpNetwork implements Network {
     if (loop.getNowNs() - nextErrorLogNs >= 0) {
       nextErrorLogNs = loop.getNowNs() + ERROR_LOG_INTERVAL_NS;
       String excerpt = reason.substring(0, Math.min(reason.length(), MAX_LOGGED_REASON_LENGTH));
-      LOGGER.warn("Connection with {}: {}", remoteAddress, excerpt.replaceAll("\\p{Cntrl}", "?"));
+      LOG.warn("Connection with {}: {}", remoteAddress, excerpt.replaceAll("\\p{Cntrl}", "?"));
     }
   }
 

@@ -1,11 +1,13 @@
 package dev.tenure.core.admin;
-import java.io.IOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.value.ExceptionCodec;
+import java.io.IOException;
 
 /**
  * The answer to an administrative command.

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * succeeds.
  */
 public final class SharedLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
   private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FAILURE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -235,7 +235,7 @@ public final class SharedLog {
     syncTimeNs.add(getPendingNs());
     pacer.recordSync(sealedAtNs, scheduler.getNowNs());
     if (lastFailure != null) {
-      LOGGER.info("The log is writable again; this node resumes acknowledging");
+      LOG.info("The log is writable again; this node resumes acknowledging");
       counters.increment("log.write_recoveries");
       lastFailure = null;
     }
@@ -258,7 +258,7 @@ public final class SharedLog {
 
   private void scheduleRetry(IOException failure) {
     if (lastFailure == null) {
-      LOGGER.error("Cannot write the log; this node stops acknowledging: {}", failure.toString());
+      LOG.error("Cannot write the log; this node stops acknowledging: {}", failure.toString());
     }
     counters.increment("log.write_failures");
     lastFailure = failure;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * Writes one snapshot file on the background queue. After a failure or an abort, no callback runs.
  */
 public final class SnapshotWriter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotWriter.class);
 
   /** Bounds the dirty data that a log sync can find ahead of it in the device's queue. */
   private static final int SYNC_INTERVAL_BYTES = 512 << 10;
@@ -85,7 +85,7 @@ public final class SnapshotWriter {
       if (failure == null) {
         nextStep.run();
       } else {
-        LOGGER.warn("Cannot write {}: {}", name, failure.toString());
+        LOG.warn("Cannot write {}: {}", name, failure.toString());
         counters.increment("log.snapshot_write_failures");
         abortFile();
       }

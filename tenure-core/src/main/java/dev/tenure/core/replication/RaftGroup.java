@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 final class RaftGroup {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
   /** Puts a forced membership beyond any term that the lost majority plausibly reached. */
   private static final long FORCED_TERM_INCREMENT = 1_000;
@@ -150,7 +150,7 @@ final class RaftGroup {
   }
 
   void becomeLeader() {
-    LOGGER.debug("Group {} elected this node in term {}", id, store.getTerm());
+    LOG.debug("Group {} elected this node in term {}", id, store.getTerm());
     host.incrementCounter("replication.elections_won");
     election.onLeaderKnown();
     leader = new Leader(this);
@@ -186,7 +186,7 @@ final class RaftGroup {
 
   /** Continues as a replica with an empty disk, because the snapshot is unreadable. */
   void discardState(IOException cause) {
-    LOGGER.warn(
+    LOG.warn(
         "Group {} discards its local state and will copy it from its leader: {}",
         id,
         cause.toString());
@@ -204,7 +204,7 @@ final class RaftGroup {
     if (store.isVerified() && log.getMembership().voters().equals(sole.voters())) {
       return;
     }
-    LOGGER.warn(
+    LOG.warn(
         "Group {} is forced to continue from this replica alone, at index {}",
         id,
         log.getLastIndex());

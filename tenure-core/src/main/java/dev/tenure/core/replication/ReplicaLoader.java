@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * log.
  */
 final class ReplicaLoader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLoader.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoader.class);
 
   /** The applied entries that stay cached, to spare a slightly slower follower a snapshot. */
   private static final long RETAINED_BYTES = 256 << 10;
@@ -46,7 +46,7 @@ final class ReplicaLoader {
     }
     recovered.replayFrames(this::replayEntries);
     if (recovered.hasGap()) {
-      LOGGER.warn("The log is damaged; the missing entries will be copied from other replicas");
+      LOG.warn("The log is damaged; the missing entries will be copied from other replicas");
       host.incrementCounter("log.gaps_found");
     }
     host.sharedLog().appendRecord(new LogRecord.Restart(host.environment().random().nextLong()));
@@ -102,7 +102,7 @@ final class ReplicaLoader {
       host.incrementCounter("replication.verified_by_marker");
       return;
     }
-    LOGGER.info(
+    LOG.info(
         "Group {} may have lost acknowledged data; it counts again once its other members have answered",
         group.id);
     host.incrementCounter("replication.unverified_restarts");

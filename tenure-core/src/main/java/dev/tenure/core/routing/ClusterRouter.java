@@ -191,8 +191,7 @@ public final class ClusterRouter implements ShardRouter {
     }
     Route route = getRoute(reply.shard());
     // A lower term is normally a deposed leader's. But the forced recovery of a shard can lose
-    // terms,
-    // so it is accepted once a long search has found nothing better.
+    // terms, so it is accepted once a long search has found nothing better.
     if (reply.term() == LeaderReply.NOT_LEADING
         || (reply.term() < route.term && !isSearchLong(route))) {
       return;

@@ -20,8 +20,7 @@ public final class ContextKey implements Comparable<ContextKey> {
   private final int placementHash;
 
   // The id's UTF-8 bytes. The first 16 are inline, big-endian and padded with zeros, so that most
-  // keys
-  // are one object and a comparison costs one cache miss.
+  // keys are one object and a comparison costs one cache miss.
   private final int length;
   private final long firstWord;
   private final long secondWord;

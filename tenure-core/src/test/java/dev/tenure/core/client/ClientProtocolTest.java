@@ -36,14 +36,14 @@ class ClientProtocolTest {
     assertThat(cluster.getRequest(0).kind()).isEqualTo(Kind.ONLY_COPY);
     cluster.replyUnlogged(0, Reply.Status.REJECTED);
     assertStatuses(REJECTED);
-    cluster.advanceMs(100);
+    cluster.runFor(100);
     assertThat(cluster.hasScheduledTasks()).isFalse();
   }
 
   @Test
   void unloggedRefusalOfARetryIsIgnoredWhileTheFirstCopyIsLive() {
     submitEvent();
-    cluster.advanceMs(600);
+    cluster.runFor(600);
     assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
     cluster.replyUnlogged(1, Reply.Status.REFUSED);
     assertStatuses();
@@ -69,7 +69,7 @@ class ClientProtocolTest {
     submitEvent();
     cluster.replyUnlogged(0, Reply.Status.NOT_LEADER);
     assertThat(cluster.suspicionCount).isPositive();
-    cluster.advanceMs(50);
+    cluster.runFor(50);
     assertThat(cluster.sent).hasSize(2);
     assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.ONLY_COPY);
   }
@@ -78,18 +78,18 @@ class ClientProtocolTest {
   void silentLeaderIsSuspectedAfter100Milliseconds() {
     submitEvent();
     cluster.isAnsweringProbes = false;
-    cluster.advanceMs(90);
+    cluster.runFor(90);
     assertThat(cluster.suspicionCount).isZero();
-    cluster.advanceMs(30);
+    cluster.runFor(30);
     assertThat(cluster.suspicionCount).isPositive();
   }
 
   @Test
   void slowRequestIsResentWithBackoffAndEndsAsUnknown() {
     submitEvent();
-    cluster.advanceMs(490);
+    cluster.runFor(490);
     assertThat(cluster.sent).hasSize(1);
-    cluster.advanceMs(9_000);
+    cluster.runFor(9_000);
     assertThat(cluster.sent)
         .extracting(copy -> copy.request().timeoutMs())
         .containsExactly(8_000, 7_500, 6_500, 4_500, 500);
@@ -99,11 +99,11 @@ class ClientProtocolTest {
   @Test
   void slowRefusalsOfEveryCopyEndAsARefusal() {
     submitEvent();
-    cluster.advanceMs(3_000);
+    cluster.runFor(3_000);
     cluster.replyUnlogged(0, Reply.Status.REFUSED);
-    cluster.advanceMs(500);
+    cluster.runFor(500);
     cluster.replyUnlogged(1, Reply.Status.REFUSED);
-    cluster.advanceMs(1_000);
+    cluster.runFor(1_000);
     cluster.replyUnlogged(2, Reply.Status.REFUSED);
     assertStatuses(REFUSED);
   }
@@ -111,9 +111,9 @@ class ClientProtocolTest {
   @Test
   void timeInTheLoopsQueueCountsAgainstTheDeadline() {
     long submittedNs = cluster.getNowNs();
-    cluster.advanceMs(3_000);
+    cluster.runFor(3_000);
     client.submit(new Submission(CONTEXT, new byte[0], false, null), submittedNs, completions::add);
-    cluster.advanceMs(6_500);
+    cluster.runFor(6_500);
     assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(5_000);
     assertStatuses(UNKNOWN);
   }
@@ -122,9 +122,9 @@ class ClientProtocolTest {
   void requestAfterContactIsLostIsHeldAndThenRefused() {
     submitEvent();
     cluster.isAnsweringProbes = false;
-    cluster.advanceMs(500);
+    cluster.runFor(500);
     submitEvent();
-    cluster.advanceMs(9_000);
+    cluster.runFor(9_000);
     assertThat(cluster.sent).hasSize(1);
     assertStatuses(REFUSED, UNKNOWN);
     assertThat(completions.getFirst().getReason()).startsWith("no majority");
@@ -134,14 +134,14 @@ class ClientProtocolTest {
   void heldRequestIsSentWithAFreshEpochWhenContactReturns() {
     submitEvent();
     cluster.replyLogged(0, Reply.Status.COMMITTED);
-    cluster.advanceMs(600_000);
+    cluster.runFor(600_000);
     cluster.epoch = 99;
     cluster.isAnsweringProbes = false;
     submitEvent();
-    cluster.advanceMs(3_000);
+    cluster.runFor(3_000);
     assertThat(cluster.sent).hasSize(1);
     cluster.isAnsweringProbes = true;
-    cluster.advanceMs(120);
+    cluster.runFor(120);
     assertThat(cluster.getRequest(1).id().epoch()).isEqualTo(99);
   }
 
@@ -162,7 +162,7 @@ class ClientProtocolTest {
   @Test
   void unknownOutcomeIsNeverAcknowledgedAndCanBeLookedUp() {
     submitEvent();
-    cluster.advanceMs(9_500);
+    cluster.runFor(9_500);
     RequestId id = completions.getFirst().id();
     cluster.sent.clear();
 
@@ -182,7 +182,7 @@ class ClientProtocolTest {
   void expiredOrForeignRequestIdStaysUnknown() {
     client.lookUpOutcome(new RequestId(SHARD, new UUID(1, 2), 3, 1), completions::add);
     client.lookUpOutcome(new RequestId(SHARD_COUNT, new UUID(1, 2), 3, 1), completions::add);
-    cluster.advanceMs(0);
+    cluster.runFor(0);
     cluster.replyUnlogged(0, Reply.Status.EXPIRED);
     assertStatuses(UNKNOWN, UNKNOWN);
   }
@@ -206,17 +206,17 @@ class ClientProtocolTest {
   void requestWithAnIdempotencyKeyIsNeverRefusedByTheClient() {
     cluster.isAnsweringProbes = false;
     submitKeyedEvent("another client may have sent this");
-    cluster.advanceMs(9_500);
+    cluster.runFor(9_500);
     assertStatuses(UNKNOWN);
   }
 
   @Test
   void unsentRequestWithAnIdempotencyKeyHasTheLastKnownEpoch() {
     client.probeShards(() -> {});
-    cluster.advanceMs(1_000);
+    cluster.runFor(1_000);
     cluster.isAnsweringProbes = false;
     submitKeyedEvent("key");
-    cluster.advanceMs(9_500);
+    cluster.runFor(9_500);
     assertThat(cluster.sent).isEmpty();
     assertThat(completions)
         .extracting(completion -> completion.id().epoch())
@@ -262,7 +262,7 @@ class ClientProtocolTest {
 
   private void submitKeyedEvent(String idempotencyKey) {
     client.submit(new Submission(CONTEXT, new byte[] {1}, false, idempotencyKey), completions::add);
-    cluster.advanceMs(0);
+    cluster.runFor(0);
   }
 
   private void assertStatuses(Completion.Status... expected) {

@@ -1,29 +1,23 @@
 package dev.tenure.core.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
-import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.routing.ShardRouter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 
 /** Everything around one client, in virtual time. It answers probes; tests answer the requests. */
-final class ScriptedCluster implements Scheduler, Network, ShardRouter {
+final class ScriptedCluster extends VirtualClock implements Network, ShardRouter {
   record Sent(Address destination, Request request) {}
-
-  private record Task(long dueNs, long order, Runnable action) {}
 
   /** The requests other than probes, in the order in which they were sent. */
   final List<Sent> sent = new ArrayList<>();
@@ -32,26 +26,12 @@ final class ScriptedCluster implements Scheduler, Network, ShardRouter {
   long epoch = 7;
   int suspicionCount;
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::order));
   private Address leader = new Address("node", 1);
   private Handler handler;
   private IntConsumer leaderListener;
-  private long nowNs = -123_456_789;
-  private long taskCount;
 
-  void advanceMs(long durationMs) {
-    long endNs = nowNs + MILLISECONDS.toNanos(durationMs);
-    while (!tasks.isEmpty() && tasks.peek().dueNs() <= endNs) {
-      Task task = tasks.remove();
-      nowNs = task.dueNs();
-      task.action().run();
-    }
-    nowNs = endNs;
-  }
-
-  boolean hasScheduledTasks() {
-    return !tasks.isEmpty();
+  ScriptedCluster() {
+    super(/* startNs= */ -123_456_789);
   }
 
   Request getRequest(int index) {
@@ -86,7 +66,7 @@ final class ScriptedCluster implements Scheduler, Network, ShardRouter {
   Address changeLeader(int shard) {
     leader = new Address("node", leader.port() + 1);
     leaderListener.accept(shard);
-    advanceMs(0);
+    runFor(0);
     return leader;
   }
 
@@ -111,30 +91,8 @@ final class ScriptedCluster implements Scheduler, Network, ShardRouter {
   }
 
   @Override
-  public long getNowNs() {
-    return nowNs;
-  }
-
-  @Override
   public long getWallClockMs() {
     throw new AssertionError("the client must not depend on the wall clock");
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
-  }
-
-  @Override
-  public Cancellable schedule(long delayNs, Runnable action) {
-    Task task = new Task(nowNs + delayNs, taskCount++, action);
-    tasks.add(task);
-    return () -> tasks.remove(task);
-  }
-
-  @Override
-  public void runBeforeFlush(Runnable task) {
-    execute(task);
   }
 
   @Override

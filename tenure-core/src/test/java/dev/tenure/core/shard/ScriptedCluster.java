@@ -12,6 +12,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.environment.Workers;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -122,7 +123,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     }
   }
 
-  final VirtualClock clock = new VirtualClock();
+  final VirtualClock clock = new VirtualClock(0);
   final List<Envelope> sentEnvelopes = new ArrayList<>();
 
   private final ProtocolOptions options;

@@ -1,8 +1,8 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

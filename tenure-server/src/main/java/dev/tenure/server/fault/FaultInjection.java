@@ -28,7 +28,7 @@ public final class FaultInjection {
    */
   public static final String COMMAND = "set-faults";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjection.class);
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjection.class);
 
   private final Set<NodeFault> faults = EnumSet.noneOf(NodeFault.class);
   private final FaultyNetwork network;
@@ -80,7 +80,7 @@ public final class FaultInjection {
   private void setFaults(ByteReader arguments, Consumer<AdminResult> callback) {
     List<NodeFault> newFaults =
         arguments.readList(reader -> NodeFault.valueOf(reader.readString()));
-    LOGGER.warn("The injected faults are now {}", newFaults);
+    LOG.warn("The injected faults are now {}", newFaults);
     boolean addsFault = !faults.containsAll(newFaults);
     faults.clear();
     faults.addAll(newFaults);

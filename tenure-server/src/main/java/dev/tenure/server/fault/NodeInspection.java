@@ -15,8 +15,6 @@ import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The read-only admin commands with which a fault injector finds targets and observes effects. */
@@ -91,7 +89,8 @@ public final class NodeInspection {
 
   private AdminResult locateContexts(ByteReader arguments) {
     int shard = arguments.readVarInt();
- LeaderTerm leader = getLeaders().stream().filter(term -> term.getShard() == shard).findAny().orElse(null);
+    LeaderTerm leader =
+        getLeaders().stream().filter(term -> term.getShard() == shard).findAny().orElse(null);
     if (leader == null) {
       return AdminResult.ofNotLeader();
     }
@@ -109,6 +108,9 @@ public final class NodeInspection {
   }
 
   private List<LeaderTerm> getLeaders() {
- ShardHost host = node.getShardHost();
- return host == null ? List.of() : host.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList(); }
+    ShardHost host = node.getShardHost();
+    return host == null
+        ? List.of()
+        : host.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList();
+  }
 }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * loop for any state of the node.
  */
 public final class HttpEndpoint implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int MAX_CONNECTIONS = 1024;
   private static final int MAX_BODY_BYTES_IN_FLIGHT = 4 * RouteRequest.MAX_BODY_BYTES;
 
@@ -145,7 +145,7 @@ public final class HttpEndpoint implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       return RouteResponse.ofError(HttpStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
     } catch (RuntimeException | StackOverflowError e) {
-      LOGGER.error("The request for {} failed", exchange.getRequestURI().getRawPath(), e);
+      LOG.error("The request for {} failed", exchange.getRequestURI().getRawPath(), e);
       return RouteResponse.ofError(HttpStatus.INTERNAL_SERVER_ERROR, "see the node's log");
     }
   }

@@ -1,9 +1,9 @@
 package dev.tenure.server.local;
-import java.util.Objects;
-import dev.tenure.core.environment.Address;
+
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 
 /** Waits for launched nodes to serve, and explains a failure with the node's own report. */
@@ -62,9 +62,15 @@ final class ReadinessProbe {
   }
 
   private static Map<LocalNode, String> queryProblems(AdminSession session, List<LocalNode> nodes) {
-    Map<Address, AdminResult> results = session.runOnNodes(nodes.stream().map(LocalNode::getAddress).toList(), NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, QUERY_TIMEOUT);
+    Map<Address, AdminResult> results =
+        session.runOnNodes(
+            nodes.stream().map(LocalNode::getAddress).toList(),
+            NodeStatus.COMMAND,
+            AdminClient.NO_ARGUMENTS,
+            QUERY_TIMEOUT);
     Map<LocalNode, String> problems = new LinkedHashMap<>();
-    for (LocalNode node : nodes) { AdminResult result = Objects.requireNonNull(results.get(node.getAddress()));
+    for (LocalNode node : nodes) {
+      AdminResult result = Objects.requireNonNull(results.get(node.getAddress()));
       if (!result.isSuccess()) {
         problems.put(node, result.getText());
         continue;

@@ -19,7 +19,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -39,7 +38,11 @@ public final class ClusterInspector {
     List<String> problems = new ArrayList<>();
     List<Address> nodes = session.awaitMap().members().stream().map(Member::address).toList();
     Map<Address, HotReport> reports =
-        queryNodes(nodes, InspectionCommands.PROFILE, request, TIMEOUT.plusMillis(request.durationMs()),
+        queryNodes(
+            nodes,
+            InspectionCommands.PROFILE,
+            request,
+            TIMEOUT.plusMillis(request.durationMs()),
             HotReport.class,
             problems);
     List<HotContext> contexts =
@@ -57,7 +60,11 @@ public final class ClusterInspector {
 
     NameQuery query = createNameQuery(units);
     Collection<Names> names =
-        queryNodes(reports.keySet(), InspectionCommands.RESOLVE_NAMES, query, TIMEOUT,
+        queryNodes(
+                reports.keySet(),
+                InspectionCommands.RESOLVE_NAMES,
+                query,
+                TIMEOUT,
                 Names.class,
                 problems)
             .values();
@@ -79,16 +86,24 @@ public final class ClusterInspector {
   }
 
   /** Returns the nodes' answers, and adds each failure to {@code problems}. */
- private <T> Map<Address, T> queryNodes(Collection<Address> nodes, String command, Object argument, Duration timeout, Class<T> resultType, List<String> problems) {
- byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
- Map<Address, T> results = new LinkedHashMap<>();
- session.runOnNodes(nodes, command, writer -> writer.writeBytes(json), timeout).forEach((node, result) -> {
-      if (result.isSuccess()) {
-        results.put(node, JsonCodec.MAPPER.readValue(result.body(), resultType));
-      } else {
-        problems.add("node " + node + ": " + result.getText());
-      }
-    });
+  private <T> Map<Address, T> queryNodes(
+      Collection<Address> nodes,
+      String command,
+      Object argument,
+      Duration timeout,
+      Class<T> resultType,
+      List<String> problems) {
+    byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
+    Map<Address, T> results = new LinkedHashMap<>();
+    session
+        .runOnNodes(nodes, command, writer -> writer.writeBytes(json), timeout)
+        .forEach((node, result) -> {
+          if (result.isSuccess()) {
+            results.put(node, JsonCodec.MAPPER.readValue(result.body(), resultType));
+          } else {
+            problems.add("node " + node + ": " + result.getText());
+          }
+        });
     return results;
   }
 

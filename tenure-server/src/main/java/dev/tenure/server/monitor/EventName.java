@@ -34,6 +34,4 @@ record EventName(String method, String target) {
   public String toString() {
     return target.isEmpty() ? method : method + " on " + target;
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package dev.tenure.server.topology;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.environment.Address;
@@ -16,6 +15,8 @@ import dev.tenure.transport.TcpNetwork;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +78,8 @@ public final class AdminSession implements AutoCloseable {
   }
 
   /** Sends a command to all {@code nodes} at once, and returns their results in the same order. */
-  public Map<Address, AdminResult> runOnNodes(Collection<Address> nodes, String name, Message arguments, Duration timeout) {
+  public Map<Address, AdminResult> runOnNodes(
+      Collection<Address> nodes, String name, Message arguments, Duration timeout) {
     Map<Address, CompletableFuture<AdminResult>> calls = new LinkedHashMap<>();
     nodes.forEach(node -> calls.put(node, sendToNode(node, name, arguments, timeout)));
     Map<Address, AdminResult> results = new LinkedHashMap<>();

@@ -107,11 +107,10 @@ public final class ClusterOperator {
                 writer -> writer.writeString(name),
                 COMMAND_TIMEOUT));
     ContextMoveRequest request =
-        new ContextMoveRequest(
-            ContextKey.readFrom(new ByteReader(key)), shard, maxDescendants);
+        new ContextMoveRequest(ContextKey.readFrom(new ByteReader(key)), shard, maxDescendants);
     return SystemEvents.decodeMovedCount(
         awaitSuccess(
-                session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
+            session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
   }
 
   /** Carries out {@code plan}, which can lose acknowledged events. */
@@ -128,8 +127,11 @@ public final class ClusterOperator {
   private Map<Address, NodeStatus> queryMembers(List<Member> members) {
     Duration timeout = QUERY_TIMEOUT.plus(QUERY_TIMEOUT_PER_NODE.multipliedBy(members.size()));
     List<Address> addresses = members.stream().map(Member::address).toList();
- Map<Address, NodeStatus> nodes = new TreeMap<>();
- session.runOnNodes(addresses, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout).values().stream()
+    Map<Address, NodeStatus> nodes = new TreeMap<>();
+    session
+        .runOnNodes(addresses, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout)
+        .values()
+        .stream()
         .filter(AdminResult::isSuccess)
         .map(result -> NodeStatus.readFrom(new ByteReader(result.body())))
         .forEach(node -> nodes.put(node.address(), node));
@@ -154,5 +156,7 @@ public final class ClusterOperator {
         .orElse(knownMap);
   }
 
-  private static byte[] awaitSuccess(CompletableFuture<AdminResult> result) throws IOException { return result.join().getBodyOrThrow(); }
+  private static byte[] awaitSuccess(CompletableFuture<AdminResult> result) throws IOException {
+    return result.join().getBodyOrThrow();
+  }
 }

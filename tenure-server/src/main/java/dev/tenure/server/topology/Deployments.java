@@ -1,5 +1,5 @@
 package dev.tenure.server.topology;
-import dev.tenure.core.placement.Member;
+
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.ApplicationVersion;
@@ -8,6 +8,7 @@ import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.placement.Member;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,7 +49,11 @@ public final class Deployments {
       ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
       // This updates the HTTP endpoints at once. A node that does not answer loads the version by
       // itself.
-      session.runOnNodes(map.members().stream().map(Member::address).toList(), DeploymentService.LOAD_COMMAND, AdminClient.NO_ARGUMENTS, LOAD_TIMEOUT);
+      session.runOnNodes(
+          map.members().stream().map(Member::address).toList(),
+          DeploymentService.LOAD_COMMAND,
+          AdminClient.NO_ARGUMENTS,
+          LOAD_TIMEOUT);
       return version;
     } catch (CompletionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);

@@ -1,2 +1,5 @@
-/** The operator's side of placement: inspecting a cluster, and changing its members and shards. */
+/**
+ * The operator's side of a cluster: inspecting it, and changing its members, shards and
+ * application.
+ */
 package dev.tenure.server.topology;

@@ -29,11 +29,8 @@ final class Clusters {
   /** The longest latency that the failure of a node may cause. */
   static final Duration FAILOVER_LATENCY = Duration.ofSeconds(1);
 
-  /**
-   * The longest latency that a planned change may cause: the client's suspicion timeout of 100 ms,
-   * its tick of 20 ms, and one retry.
-   */
-  static final Duration HANDOVER_LATENCY = Duration.ofMillis(130);
+  /** The longest latency that a planned change may cause. It leaves no room for a timeout. */
+  static final Duration HANDOVER_LATENCY = Duration.ofMillis(100);
 
   static final ApplicationCode APPLICATION = ApplicationLoader.loadClasses(TreeNode.class);
 

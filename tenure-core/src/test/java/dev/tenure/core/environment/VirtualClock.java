@@ -1,12 +1,11 @@
-package dev.tenure.core.shard;
+package dev.tenure.core.environment;
 
-import dev.tenure.core.environment.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /** One event loop for every node of a scripted cluster, on virtual time. */
-final class VirtualClock implements Scheduler {
+public class VirtualClock implements Scheduler {
   private record Task(long dueNs, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -14,7 +13,15 @@ final class VirtualClock implements Scheduler {
   private long nowNs;
   private long taskCount;
 
-  void runFor(long millis) {
+  public VirtualClock(long startNs) {
+    nowNs = startNs;
+  }
+
+  public boolean hasScheduledTasks() {
+    return !tasks.isEmpty();
+  }
+
+  public void runFor(long millis) {
     long endNs = nowNs + TimeUnit.MILLISECONDS.toNanos(millis);
     while (!tasks.isEmpty() && tasks.peek().dueNs() <= endNs) {
       Task task = tasks.poll();
