@@ -1,6 +1,7 @@
 package dev.tenure.chaos;
-import dev.tenure.core.environment.Address;
+
 import static java.util.Objects.requireNonNull;
+
 import dev.tenure.Ref;
 import dev.tenure.chaos.application.Cell;
 import dev.tenure.client.Outcome;
@@ -8,6 +9,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.instrument.ApplicationLoader;
@@ -152,10 +154,15 @@ public final class ChaosCluster implements AutoCloseable {
   /** Returns the gauges of each node that answers within {@code timeout}. Thread-safe. */
   Map<LocalNode, Map<Gauge, Long>> sampleGauges(Duration timeout) {
     List<Address> addresses = processes.getDescriptor().getAddresses();
- Map<LocalNode, Map<Gauge, Long>> samples = new LinkedHashMap<>();
- session.runOnNodes(addresses, NodeInspection.SAMPLE_GAUGES, AdminClient.NO_ARGUMENTS, timeout).forEach((address, result) -> {
- if (result.isSuccess()) { samples.put(processes.getNode(address), readGauges(new ByteReader(result.body()))); } });
- return samples;
+    Map<LocalNode, Map<Gauge, Long>> samples = new LinkedHashMap<>();
+    session
+        .runOnNodes(addresses, NodeInspection.SAMPLE_GAUGES, AdminClient.NO_ARGUMENTS, timeout)
+        .forEach((address, result) -> {
+          if (result.isSuccess()) {
+            samples.put(processes.getNode(address), readGauges(new ByteReader(result.body())));
+          }
+        });
+    return samples;
   }
 
   NodeStatus fetchNodeStatus(LocalNode node) throws IOException {

@@ -6,6 +6,7 @@ import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
