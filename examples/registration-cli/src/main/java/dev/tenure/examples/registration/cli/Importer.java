@@ -35,7 +35,7 @@ import java.util.stream.Gatherers;
  * then adopted. Quotas, courses and sections are created by their owner, and so can live with it.
  */
 final class Importer {
-  private static final int MAX_PENDING_COUNT = 1024;
+  private static final int MAX_PENDING_COUNT = 4096;
   private static final int STUDENTS_PER_BATCH = 200;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
   private static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
