@@ -66,12 +66,18 @@ twice from the same old copy writes the same first frame both times. If it crash
 and then gets a later copy from the first history, the marker matches. The replica then voted with its old term and log,
 and two leaders committed different entries at one index. The seeds failed only the progress check: the diverged replicas
 rejected appends forever. Each start now logs a random number.
-`bootMarkerOfOneRestartDoesNotProveAnotherRestartFromTheSameCopy` fails without it.
+`bootMarkerOfOneRestartDoesNotProveAnotherRestartFromTheSameCopy` fails without it. After the fix, 25,000 seeds each of `timers`
+and `registration` passed.
 
 **A full cache starved events.** 78 of the first 800 seeds failed the progress check, with a cache of 4 KiB in those that we examined.
 A run is repeated after each fetch, and each fetch evicted what the one before had brought, so no run completed and a
 healthy cluster refused the event at its deadline. With a real cache, a footprint larger than the cache would do the same. What is
-fetched for an event is now pinned until the event ends.
+fetched for an event is now pinned until the event ends. The first fix left out corrected headers, which one later seed of 1,000
+showed: an event that created an existing id lost the correction each time, and assumed again that the id was free.
+
+**A storm of hand-downs.** One `graph` seed of the first 1,000 did not finish in a minute. A shard that disagrees about a
+context's home declines a hand-down, and every such answer, duplicates included, made the sender plan and hand down again.
+A declined request is now coordinated where it was admitted.
 
 **One false alarm.** Replicas differed in 16 of 200 `registration` seeds. The checker compared them while the leader had
 writes that it appends lazily. It now waits until no log has grown for 200 ms.

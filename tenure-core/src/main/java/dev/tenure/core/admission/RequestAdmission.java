@@ -104,6 +104,7 @@ public final class RequestAdmission {
     }
     if (outcome.status() == Reply.Status.NOT_LEADER) {
       events.forgetContext(pending.handedToShard, pending.handedFor);
+      pending.wasDeclined = true;
       takeBack(pending);
     } else if (handedDown.remove(pending)) {
       settleRequest(pending, outcome, -1);
@@ -237,7 +238,7 @@ public final class RequestAdmission {
             outcomeClaim,
             pending.deadlineNs,
             request.isExclusive(),
-            true,
+            !pending.wasDeclined,
             null),
         pending.trace,
         end -> handleEventEnd(pending, end));

@@ -140,6 +140,7 @@ final class Event implements Attempt.Listener, RunningEvent {
       } else if (correction.kind() == Correction.Kind.HEADER) {
         cache.forgetContext(shard, context);
         cache.putValue(shard, context, UnitKeys.HEADER, correction.value());
+        planner.getPins().pinContext(shard, context);
       } else if (correction.kind() == Correction.Kind.RANGE) {
         cache.forgetRange(
             shard, context, correction.key(), Objects.requireNonNull(correction.value()));
