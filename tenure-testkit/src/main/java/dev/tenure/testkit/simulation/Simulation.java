@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * so a seed replays identically. Simulations share nothing, and may run on parallel threads.
  */
 public final class Simulation {
+  /** Turns a storm of messages into a failure with a stack trace, before it exhausts the heap. */
+  private static final int MAX_PENDING_TASKS = 1_000_000;
+
   private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private final SplittableRandom random;
   private final long seed;
@@ -71,6 +74,10 @@ public final class Simulation {
     Task task =
         new Task(nowNs + Math.clamp(delayNs, 0, Long.MAX_VALUE - nowNs), submittedCount++, action);
     tasks.add(task);
+    if (tasks.size() > MAX_PENDING_TASKS) {
+      throw new IllegalStateException(
+          "more than " + MAX_PENDING_TASKS + " tasks are pending at " + this);
+    }
     return task;
   }
 

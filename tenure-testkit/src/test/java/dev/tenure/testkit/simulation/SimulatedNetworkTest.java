@@ -1,6 +1,7 @@
 package dev.tenure.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -98,6 +99,13 @@ class SimulatedNetworkTest {
     right.process.resume();
     simulation.runFor(SECOND);
     assertThat(right.received).containsExactly(0);
+  }
+
+  @Test
+  void unboundedGrowthOfTheTaskQueueFails() {
+    assertThatThrownBy(
+            () -> IntStream.range(0, 2_000_000).forEach(_ -> simulation.schedule(1, () -> {})))
+        .hasMessageContaining("tasks are pending");
   }
 
   @Test
