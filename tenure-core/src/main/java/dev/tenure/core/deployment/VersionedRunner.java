@@ -1,6 +1,7 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.run.RunResult;
@@ -62,9 +63,22 @@ public final class VersionedRunner implements EventRunner {
 
   @Override
   public RunResult runEvent(EventInput input, StateView view) {
-    if (DeploymentEvents.isDeploymentEvent(input)) {
-      return deploymentEvents.runEvent(input, view);
+    try {
+      return DeploymentEvents.isDeploymentEvent(input)
+          ? deploymentEvents.runEvent(input, view)
+          : runApplicationEvent(input, view);
+    } catch (CacheMissException _) {
+      // A run on a worker can outlast this node's leadership, and then its own shard is remote.
+      return RunResult.Incomplete.CACHE_MISS;
     }
+  }
+
+  @Override
+  public @Nullable ContextKey findDominator(EventInput input, StateView view) {
+    return latest.application.runner().findDominator(input, view);
+  }
+
+  private RunResult runApplicationEvent(EventInput input, StateView view) {
     byte[] version =
         view.readUnit(
             view.getCoordinatorShard(), SystemContexts.APPLICATION, ApplicationKeys.VERSION);
@@ -78,11 +92,6 @@ public final class VersionedRunner implements EventRunner {
     return input.isOnEventLoop()
         ? RunResult.Incomplete.NEEDS_WORKER
         : loadAndRunEvent(version, input, view);
-  }
-
-  @Override
-  public @Nullable ContextKey findDominator(EventInput input, StateView view) {
-    return latest.application.runner().findDominator(input, view);
   }
 
   private RunResult loadAndRunEvent(byte[] version, EventInput input, StateView view) {

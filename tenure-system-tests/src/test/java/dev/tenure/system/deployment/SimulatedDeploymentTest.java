@@ -3,6 +3,8 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.codec.ByteReader;
@@ -13,6 +15,8 @@ import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.system.deployment.first.Journal;
@@ -55,6 +59,14 @@ class SimulatedDeploymentTest {
   @Test
   void versionChangesAtomicallyUnderAllFaultsIfALostNodeReturns() {
     runSeeds(seed -> runSeed(seed, List.of(Fault.values()), SimulatedNode::restart));
+  }
+
+  @Test
+  void runOnWorkerReportsCacheMissAfterLeadershipIsLost() {
+    NodeState withoutLedShards = new NodeState(1, false, 1 << 20);
+    EventInput input = new EventInput(EventInput.Origin.CLIENT, new byte[0], 0, 0, 1 << 20, false);
+    assertThat(createRunner(FIRST).runEvent(input, new PlanningView(withoutLedShards, 0)))
+        .isEqualTo(RunResult.Incomplete.CACHE_MISS);
   }
 
   @Test
