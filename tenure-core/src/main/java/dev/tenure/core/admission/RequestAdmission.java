@@ -36,7 +36,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -158,7 +157,7 @@ public final class RequestAdmission {
   public void close() {
     outcomes.close();
     // The id is that of a probe, so the reply ends no copy: a pending request may still commit.
-    RequestId probeId = new RequestId(leader.getShard(), new UUID(0, 0), 0, 0);
+    RequestId probeId = RequestId.createAnonymous(leader.getShard());
     Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
     pendingRequests.values().stream()
         .flatMap(pending -> pending.copies.stream())

@@ -9,7 +9,6 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ShardRouter;
-import java.util.UUID;
 
 /**
  * A client's failure detector for the leader of one shard.
@@ -119,7 +118,7 @@ final class LeaderContact {
     isConfirmed = isFresh(nowNs);
     nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
     denialBackoffNs = Math.min(denialBackoffNs * 2, SUSPICION_TIMEOUT_NS);
-    RequestId id = new RequestId(shard, new UUID(0, 0), 0, 0);
+    RequestId id = RequestId.createAnonymous(shard);
     sendRequest(new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]));
   }
 }

@@ -20,6 +20,11 @@ import java.util.UUID;
 public record RequestId(int shard, UUID session, long sequence, long epoch) {
   public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
 
+  /** Returns the id of messages about {@code shard} that concern no request, such as probes. */
+  public static RequestId createAnonymous(int shard) {
+    return new RequestId(shard, new UUID(0, 0), 0, 0);
+  }
+
   public static RequestId readFrom(ByteReader reader) {
     return new RequestId(
         reader.readVarInt(),

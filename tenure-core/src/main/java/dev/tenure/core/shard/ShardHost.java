@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +118,7 @@ public final class ShardHost {
    * unknown.
    */
   public void submitSystemEvent(int shard, byte[] payload, Consumer<Reply> callback) {
-    RequestId id = new RequestId(shard, new UUID(0, 0), 0, 0);
+    RequestId id = RequestId.createAnonymous(shard);
     Consumer<EventOutcome> onOutcome =
         outcome ->
             environment

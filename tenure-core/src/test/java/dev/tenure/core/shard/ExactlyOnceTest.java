@@ -145,6 +145,113 @@ class ExactlyOnceTest {
         .isEqualTo(Reply.Status.EXPIRED);
   }
 
+  @Test
+  void rejectionIsLoggedIfASecondCopyJoinedTheFirst() {
+    Call call =
+        cluster.submitEvent(0, run -> run.addBelowLimit(remote, 0, 0)).sendCopy(Request.Kind.RETRY);
+
+    assertThat(call.awaitReply().isLogged()).isTrue();
+  }
+
+  @Test
+  void handedDownRequestIsNotRefusedWhileItMayHaveCommitted() {
+    int count = makeRemoteUnitContended();
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(remote, 0));
+    cluster.clock.runFor(9_000);
+
+    assertThat(call.replies).isEmpty();
+    decision.deliverMessages();
+    assertThat(call.awaitResult()).isEqualTo(String.valueOf(count + 1));
+  }
+
+  @Test
+  void leaderThatStepsDownDoesNotReportThatAHandedDownRequestDidNothing() {
+    int count = makeRemoteUnitContended();
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    boolean[] isTakenBack = {false};
+    Call call =
+        cluster.submitEvent(0, run -> run.incrementField(isTakenBack[0] ? local : remote, 0));
+    cluster.clock.runFor(10);
+    isTakenBack[0] = true;
+    cluster.replaceLeader(1, false);
+    cluster.clock.runFor(10);
+    cluster.replaceLeader(0, false).stateMachine.onLeadershipLost();
+
+    assertThat(call.replies).isEmpty();
+    decision.stopHolding();
+    assertThat(call.sendCopy(Request.Kind.LOOK_UP).awaitResult())
+        .isEqualTo(String.valueOf(count + 1));
+  }
+
+  @Test
+  void delayedHandDownDoesNotCommitWhileTheRequestsOutcomeIsReplicating() {
+    int count = makeRemoteUnitContended();
+    Gate handDown = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
+    Call call =
+        cluster.createCall(0, run -> run.incrementField(remote, 0)).sendCopy(Request.Kind.RETRY);
+    cluster.getLeaderNode(0).stallReplication();
+    cluster.clock.runFor(9_000);
+    handDown.deliverMessages();
+    cluster.clock.runFor(10);
+    cluster.getLeaderNode(0).resumeReplication();
+
+    assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
+    cluster.clock.runFor(10);
+    assertThat(cluster.readField(remote, 0)).isEqualTo(count);
+  }
+
+  @Test
+  void runningCopyDoesNotCommitOnceItsOutcomeMayHaveBeenCompacted() {
+    Gate prepare = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(remote, 0));
+    for (int index = 0; index < 300; index++) {
+      cluster
+          .createCall(0, run -> run.incrementField(local, 0))
+          .acknowledgeEarlierCalls()
+          .sendCopy(Request.Kind.ONLY_COPY)
+          .awaitResult();
+    }
+    prepare.deliverMessages();
+
+    assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.EXPIRED);
+    assertThat(cluster.readField(remote, 0)).isZero();
+  }
+
+  @Test
+  void attemptThatAnEarlierLeaderHandedDownCannotTakeTheOutcomeOfARetry() {
+    int count = makeRemoteUnitContended();
+    Gate handDown = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(remote, 0));
+    cluster.clock.runFor(10);
+    cluster.replaceLeader(0, false);
+    Gate fetch = cluster.holdMessages(0, 1, ShardMessage.Fetch.class);
+    call.sendCopy(Request.Kind.RETRY);
+    handDown.deliverMessages();
+    cluster.clock.runFor(10);
+
+    assertThat(cluster.readField(remote, 0)).isEqualTo(count);
+    fetch.deliverMessages();
+    assertThat(call.awaitResult()).isEqualTo(String.valueOf(count + 1));
+  }
+
+  @Test
+  void lookUpWaitsUntilTheOutcomeThatItFindsIsCommitted() {
+    makeRemoteUnitContended();
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(remote, 0));
+    cluster.clock.runFor(10);
+    cluster.getLeaderNode(0).stallReplication();
+    decision.deliverMessages();
+    String result = call.awaitResult();
+    call.sendCopy(Request.Kind.LOOK_UP);
+    cluster.clock.runFor(10);
+
+    assertThat(call.replies).isEmpty();
+    cluster.getLeaderNode(0).resumeReplication();
+    assertThat(call.awaitResult()).isEqualTo(result);
+  }
+
   private List<Unit> listOutcomeUnits() {
     return cluster.getLeaderNode(0).host.getStore(0).getAllUnits(SystemContexts.OUTCOMES);
   }

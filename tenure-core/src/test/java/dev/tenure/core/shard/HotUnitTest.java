@@ -127,6 +127,54 @@ class HotUnitTest {
     assertThat(cluster.getCount("event.runs")).isLessThan(5L * calls.size());
   }
 
+  @Test
+  void planOnACopyIsStaleOnceTheCopyIsRecalled() {
+    obtainStandingAccess();
+    ContextKey section = cluster.createContext(3, 3);
+    Gate prepare = cluster.holdMessages(0, 3, ShardMessage.Prepare.class);
+    Call reader =
+        cluster.submitEvent(0, run -> run.addBelowLimit(section, 0, 10) + run.readField(hot, 0));
+    cluster.clock.runFor(5);
+    cluster.submitEvent(2, run -> run.incrementField(hot, 0)).awaitResult();
+    prepare.deliverMessages();
+
+    assertThat(reader.awaitResult()).isEqualTo("1");
+  }
+
+  @Test
+  void unitThatChangedSinceItWasReadIsNotCopied() {
+    for (int index = 1; index < ProtocolOptions.DEFAULT.standingReadThreshold(); index++) {
+      readHotFromStudent().awaitResult();
+    }
+    Call lastRead = readHotFromStudent();
+    cluster.clock.runFor(1);
+    Gate grantRequest = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    lastRead.awaitResult();
+    cluster.submitEvent(1, run -> run.incrementField(hot, 0)).awaitResult();
+    grantRequest.deliverMessages();
+    cluster.clock.runFor(10);
+
+    assertThat(readHotFromStudent().awaitResult()).isEqualTo("1");
+  }
+
+  @Test
+  void readDoesNotReuseAGrantWhoseGuardIsWiderThanItsOwn() {
+    ContextKey limit = cluster.createContext(2, 3);
+    cluster.submitEvent(0, run -> run.readField(hot, 0) + run.readField(limit, 0)).awaitResult();
+    cluster
+        .submitEvent(3, run -> run.incrementField(hot, 0) + run.incrementField(limit, 0))
+        .awaitResult();
+
+    Call read =
+        cluster.submitEvent(
+            0,
+            run ->
+                run.readField(limit, 0) == 0
+                    ? run.requireNonNegative(hot, 0)
+                    : run.readField(hot, 0));
+    assertThat(read.awaitResult()).isEqualTo("1");
+  }
+
   private void submitEveryMillisecond(int count, Script script) {
     for (int index = 0; index < count; index++) {
       cluster.submitEvent(0, script);

@@ -184,6 +184,98 @@ class StaleMessageTest {
     assertThat(cluster.getCount("coordinator.orphaned_grants")).isEqualTo(1);
   }
 
+  @Test
+  void latePrepareDoesNotReplaceTheGrantOfALaterPlan() {
+    makeCacheStale(first);
+    Gate prepare = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    Gate decision = cluster.holdMessages(0, 1, ShardMessage.Commit.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(first, 0));
+    cluster.clock.runFor(1);
+    prepare.deliverMessages();
+    call.awaitResult();
+    prepare.deliverMessages();
+    decision.deliverMessages();
+
+    assertThat(cluster.readField(first, 0)).isEqualTo(2);
+  }
+
+  @Test
+  void lateAnswerDoesNotStandForAccessThatWasGivenUp() {
+    Gate blocker = holdExclusively(first);
+    Gate answer = cluster.holdMessages(2, 0, ShardMessage.Granted.class);
+    Call call = cluster.submitEvent(0, this::incrementBoth);
+    cluster.clock.runFor(15);
+    Gate prepare = cluster.holdMessages(0, 2, ShardMessage.Prepare.class);
+    blocker.deliverMessages();
+    cluster.clock.runFor(5);
+    answer.deliverMessages();
+    cluster.clock.runFor(10);
+
+    assertThat(call.replies).isEmpty();
+    prepare.deliverMessages();
+    assertThat(call.awaitResult()).isEqualTo("3");
+  }
+
+  @Test
+  void duplicatePrepareAtTheNextLeaderDoesNotConfirmALostGrant() {
+    Gate slowPrepare = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    Call read =
+        cluster.submitEvent(0, run -> List.of(run.readField(first, 0), run.readField(second, 0)));
+    cluster.clock.runFor(5);
+    Envelope duplicate =
+        cluster.sentEnvelopes.stream()
+            .filter(envelope -> envelope.toShard() == 2)
+            .toList()
+            .getLast();
+    cluster.replaceLeader(2, false);
+    cluster.submitEvent(3, this::incrementBoth).awaitResult();
+    cluster.sendMessage(cluster.getLeader(0), cluster.getLeader(2), Channel.COMMIT, duplicate);
+    slowPrepare.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[1, 1]");
+  }
+
+  @Test
+  void participantWithoutAMajorityNeitherConfirmsNorGrants() {
+    cluster.getLeaderNode(1).stallReplication();
+    Call read = cluster.submitEvent(0, run -> run.readField(first, 1));
+    cluster.clock.runFor(10);
+    Call write = cluster.submitEvent(0, run -> run.incrementField(first, 0));
+    cluster.clock.runFor(10);
+
+    assertThat(read.replies).isEmpty();
+    assertThat(write.replies).isEmpty();
+    cluster.replaceLeader(1, false);
+    assertThat(List.of(read.awaitResult(), write.awaitResult())).containsExactly("0", "1");
+  }
+
+  @Test
+  void readGrantSurvivesAFailoverOnceALaterPlanWrites() {
+    makeCacheStale(second);
+    Gate answer = cluster.holdMessages(2, 0, ShardMessage.Granted.class);
+    Call call =
+        cluster.submitEvent(
+            0,
+            run ->
+                run.readField(first, 0) == run.readField(second, 0)
+                    ? 0
+                    : run.incrementField(second, 0));
+    cluster.clock.runFor(10);
+    cluster.replaceLeader(1, false);
+    Call conflicting = cluster.submitEvent(1, run -> run.incrementField(first, 0));
+    cluster.clock.runFor(5);
+
+    assertThat(conflicting.replies).isEmpty();
+    answer.deliverMessages();
+    assertThat(List.of(call.awaitResult(), conflicting.awaitResult())).containsExactly("2", "1");
+  }
+
+  /** Caches the value 0 at shard 0, and then makes it 1. */
+  private void makeCacheStale(ContextKey context) {
+    cluster.submitEvent(0, run -> run.readField(context, 0)).awaitResult();
+    cluster.submitEvent(3, run -> run.incrementField(context, 0)).awaitResult();
+  }
+
   private long incrementBoth(ScriptedRun run) {
     return run.incrementField(first, 0) + run.incrementField(second, 0);
   }

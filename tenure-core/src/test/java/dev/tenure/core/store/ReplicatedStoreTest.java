@@ -44,6 +44,15 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
     assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
   }
 
+  @Test
+  void snapshotOmitsTheLeadersUncommittedWrites() {
+    leader.onLeadershipAcquired(this, 1);
+    log.writeUnit(new ContextKey(1000, "c"), new byte[1], new byte[1]);
+    follower.restoreChunk(leader.openSnapshot().readChunk());
+
+    assertThat(listUnits(follower)).isEmpty();
+  }
+
   private void runSteps() {
     for (int step = 0; step < 200; step++) {
       int choice = random.nextInt(100);
