@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Stalled events are refused before they can reach the limit on running events.
  */
 final class AdmissionQueue {
-  private static final int WINDOW_EVENTS = 128;
+  private static final int MIN_WINDOW_EVENTS = 128;
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
   private static final int TICKET_OVERHEAD_BYTES = 256;
@@ -29,25 +29,25 @@ final class AdmissionQueue {
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
-    SHARD(
-        200_000_000,
+    SHARD(MIN_WINDOW_EVENTS, 200_000_000,
         Backlog.DEFAULT_OVERLOAD_DELAY_NS,
         "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue.
+     * starting more would only lengthen that queue. While few do, the window grows, since it carries the whole cluster's events for that context.
      */
-    CONTEXT(
-        2_000_000_000,
+    CONTEXT(512, 2_000_000_000,
         1_000_000_000,
         "overloaded: a context on shard %d receives more events than it can finish");
 
-    private final long windowTimeoutNs;
+    private final int maxWindowEvents;
+private final long windowTimeoutNs;
     private final long overloadDelayNs;
     private final String refusalFormat;
 
-    Kind(long windowTimeoutNs, long overloadDelayNs, String refusalFormat) {
-      this.windowTimeoutNs = windowTimeoutNs;
+    Kind(int maxWindowEvents, long windowTimeoutNs, long overloadDelayNs, String refusalFormat) {
+      this.maxWindowEvents = maxWindowEvents;
+this.windowTimeoutNs = windowTimeoutNs;
       this.overloadDelayNs = overloadDelayNs;
       this.refusalFormat = refusalFormat;
     }
@@ -104,7 +104,8 @@ final class AdmissionQueue {
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
   private @Nullable EventOutcome refusal;
-  private int runningCount;
+  private int windowCapacity = MIN_WINDOW_EVENTS;
+private int runningCount;
   private long totalByteCount;
   private boolean isStartScheduled;
 
@@ -148,6 +149,7 @@ final class AdmissionQueue {
 
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
   void reviewWindow() {
+if (!queue.isEmpty()) { resizeWindow(); startQueuedEvents(); }
     while (!queue.isEmpty() && evictFromWindow()) {
       startQueuedEvents();
     }
@@ -166,7 +168,13 @@ final class AdmissionQueue {
     ticket.onRefused.accept(refusal);
   }
 
-  /** Returns whether any event left the window. */
+  private void resizeWindow() {
+long stalledCount = window.stream().filter(ticket -> ticket.event != null && ticket.event.findStall() != null).count();
+int capacity = stalledCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + MIN_WINDOW_EVENTS / 2;
+windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, kind.maxWindowEvents);
+}
+
+/** Returns whether any event left the window. */
   private boolean evictFromWindow() {
     int initialSize = window.size();
     long nowNs = leader.getNowNs();
@@ -195,7 +203,7 @@ final class AdmissionQueue {
   }
 
   private boolean hasCapacity() {
-    return window.size() < WINDOW_EVENTS && runningCount < leader.getOptions().maxEventsInFlight();
+    return window.size() < windowCapacity && runningCount < leader.getOptions().maxEventsInFlight();
   }
 
   private void startEvent(Ticket ticket, long nowNs) {
