@@ -29,25 +29,30 @@ final class AdmissionQueue {
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
-    SHARD(MIN_WINDOW_EVENTS, 200_000_000,
+    SHARD(
+        MIN_WINDOW_EVENTS,
+        200_000_000,
         Backlog.DEFAULT_OVERLOAD_DELAY_NS,
         "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue. While few do, the window grows, since it carries the whole cluster's events for that context.
+     * starting more would only lengthen that queue. While few do, the window grows, since it
+     * carries the whole cluster's events for that context.
      */
-    CONTEXT(512, 2_000_000_000,
+    CONTEXT(
+        512,
+        2_000_000_000,
         1_000_000_000,
         "overloaded: a context on shard %d receives more events than it can finish");
 
     private final int maxWindowEvents;
-private final long windowTimeoutNs;
+    private final long windowTimeoutNs;
     private final long overloadDelayNs;
     private final String refusalFormat;
 
     Kind(int maxWindowEvents, long windowTimeoutNs, long overloadDelayNs, String refusalFormat) {
       this.maxWindowEvents = maxWindowEvents;
-this.windowTimeoutNs = windowTimeoutNs;
+      this.windowTimeoutNs = windowTimeoutNs;
       this.overloadDelayNs = overloadDelayNs;
       this.refusalFormat = refusalFormat;
     }
@@ -105,7 +110,7 @@ this.windowTimeoutNs = windowTimeoutNs;
   private final Counters.Counter refusalCounter;
   private @Nullable EventOutcome refusal;
   private int windowCapacity = MIN_WINDOW_EVENTS;
-private int runningCount;
+  private int runningCount;
   private long totalByteCount;
   private boolean isStartScheduled;
 
@@ -149,7 +154,10 @@ private int runningCount;
 
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
   void reviewWindow() {
-if (!queue.isEmpty()) { resizeWindow(); startQueuedEvents(); }
+    if (!queue.isEmpty()) {
+      resizeWindow();
+      startQueuedEvents();
+    }
     while (!queue.isEmpty() && evictFromWindow()) {
       startQueuedEvents();
     }
@@ -169,12 +177,18 @@ if (!queue.isEmpty()) { resizeWindow(); startQueuedEvents(); }
   }
 
   private void resizeWindow() {
-long stalledCount = window.stream().filter(ticket -> ticket.event != null && ticket.event.findStall() != null).count();
-int capacity = stalledCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + MIN_WINDOW_EVENTS / 2;
-windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, kind.maxWindowEvents);
-}
+    long stalledCount =
+        window.stream()
+            .filter(ticket -> ticket.event != null && ticket.event.findStall() != null)
+            .count();
+    int capacity =
+        stalledCount > window.size() / 8
+            ? windowCapacity / 2
+            : windowCapacity + MIN_WINDOW_EVENTS / 2;
+    windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, kind.maxWindowEvents);
+  }
 
-/** Returns whether any event left the window. */
+  /** Returns whether any event left the window. */
   private boolean evictFromWindow() {
     int initialSize = window.size();
     long nowNs = leader.getNowNs();

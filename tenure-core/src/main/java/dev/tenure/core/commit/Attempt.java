@@ -39,10 +39,13 @@ public final class Attempt {
    */
   private static final long WRITE_GRACE_NS = 8_000_000;
 
-  /** The grace of a wait for own units that the attempt has lost before, if its other units were free. */
-private static final long LONG_GRACE_NS = 64_000_000;
+  /**
+   * The grace of a wait for own units that the attempt has lost before, if its other units were
+   * free.
+   */
+  private static final long LONG_GRACE_NS = 64_000_000;
 
-/** The grace of a read, and of an attempt for whose access others are probably waiting. */
+  /** The grace of a read, and of an attempt for whose access others are probably waiting. */
   private static final long SHORT_GRACE_NS = 1_000_000;
 
   /** After this long without progress, an attempt gives up the access that others wait for. */
@@ -479,9 +482,15 @@ private static final long LONG_GRACE_NS = 64_000_000;
       stuckCount = Math.max(stuckCount, CONTENDED_STUCK_DOUBLINGS);
     }
     boolean isUrgent = isDoublyContended || Objects.requireNonNull(frontier.queuedAt).isOutranked();
-    // If the local queue is longer than the grace, every writer would lose until it holds its units.
-long graceNs = frontier == parts.local && ownUnitLossCount > 0 && !hasWaited ? LONG_GRACE_NS : WRITE_GRACE_NS;
-graceTimer = leader.scheduleTask(plan.hasEffect() && !isUrgent ? graceNs : SHORT_GRACE_NS, this::endGrace);
+    // If the local queue is longer than the grace, every writer would lose until it holds its
+    // units.
+    long graceNs =
+        frontier == parts.local && ownUnitLossCount > 0 && !hasWaited
+            ? LONG_GRACE_NS
+            : WRITE_GRACE_NS;
+    graceTimer =
+        leader.scheduleTask(
+            plan.hasEffect() && !isUrgent ? graceNs : SHORT_GRACE_NS, this::endGrace);
   }
 
   private void endGrace() {

@@ -115,20 +115,21 @@ class OverloadTest {
   }
 
   @Test
-void contextWindowGrowsWhileItsEventsAreSlowButNotQueued() {
-makeContended(first);
-long initialRunCount = cluster.getCount("event.runs");
-cluster.getLeaderNode(0).stallReplication();
-List<Call> calls = submitEvents(1_000, 0, increment(first));
-cluster.clock.runFor(60);
+  void contextWindowGrowsWhileItsEventsAreSlowButNotQueued() {
+    makeContended(first);
+    long initialRunCount = cluster.getCount("event.runs");
+    cluster.getLeaderNode(0).stallReplication();
+    List<Call> calls = submitEvents(1_000, 0, increment(first));
+    cluster.clock.runFor(60);
 
-long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
-assertThat(handedRunCount).isBetween(256L, 512L);
-cluster.getLeaderNode(0).resumeReplication();
-calls.forEach(Call::awaitResult);
-}
+    long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
+    assertThat(handedRunCount).isBetween(256L, 512L);
+    cluster.getLeaderNode(0).resumeReplication();
+    calls.forEach(Call::awaitResult);
+  }
 
-@Test void slowHandedEventIsNeitherRunAgainNorTakenForSilence() {
+  @Test
+  void slowHandedEventIsNeitherRunAgainNorTakenForSilence() {
     makeContended(first);
     Gate decision = cluster.holdMessages(2, 1, ShardMessage.Commit.class);
     cluster.submitEvent(2, increment(first)).awaitResult();

@@ -1,12 +1,7 @@
-package dev.tenure.core.shard;
+package dev.tenure.core.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.access.AccessTable;
-import dev.tenure.core.access.Acquisition;
-import dev.tenure.core.access.Correction;
-import dev.tenure.core.access.Demand;
-import dev.tenure.core.access.GuardValidator;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
@@ -16,6 +11,7 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.environment.VirtualClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
