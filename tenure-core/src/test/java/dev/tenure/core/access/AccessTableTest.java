@@ -3,6 +3,7 @@ package dev.tenure.core.access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
@@ -11,7 +12,6 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
-import dev.tenure.core.environment.VirtualClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ class AccessTableTest implements Acquisition.Listener {
           Effect.NONE);
 
   private final UnitStore store = new UnitStore();
-  private final AccessTable table = new AccessTable(store, new VirtualClock(), new Counters());
+  private final AccessTable table = new AccessTable(store, new VirtualClock(0), new Counters());
 
   @Test
   void writeWaitsForTheReaderOfARangeThatContainsIt() {
