@@ -41,12 +41,8 @@ final class PendingRequest {
   /** The shard whose answer it awaits, or -1. */
   int handedToShard = -1;
 
-  /**
-   * Whether a shard has declined to coordinate it. It is then not handed down again, or each
-   * duplicate of that answer would start another hand-down, and their number would grow
-   * exponentially.
-   */
-  boolean wasDeclined;
+  /** How often a shard has declined to coordinate it. */
+  int declineCount;
 
   long handedDownNs;
   @Nullable RetryTimer handDownTimer;

@@ -49,6 +49,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class RequestAdmission {
 
+  /**
+   * A request follows a moving context only so often, or duplicated answers would multiply its
+   * hand-downs without bound.
+   */
+  private static final int MAX_DECLINES = 4;
+
   private final LeaderTerm leader;
   private final Coordinator coordinator;
   private final EventCoordinator events;
@@ -103,7 +109,7 @@ public final class RequestAdmission {
     }
     if (outcome.status() == Reply.Status.NOT_LEADER) {
       events.forgetContext(pending.handedToShard, pending.handedFor);
-      pending.wasDeclined = true;
+      pending.declineCount++;
       takeBack(pending);
     } else if (handedDown.remove(pending)) {
       settleRequest(pending, outcome, -1);
@@ -237,7 +243,7 @@ public final class RequestAdmission {
             outcomeClaim,
             pending.deadlineNs,
             request.isExclusive(),
-            !pending.wasDeclined,
+            pending.declineCount < MAX_DECLINES,
             null),
         pending.trace,
         end -> handleEventEnd(pending, end));
