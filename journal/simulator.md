@@ -79,5 +79,14 @@ showed: an event that created an existing id lost the correction each time, and 
 context's home declines a hand-down, and every such answer, duplicates included, made the sender plan and hand down again.
 A declined request is now coordinated where it was admitted.
 
+**Two corrections erased each other.** 1 of 6,000 `graph` seeds. An event created an id that existed on the shard where the new
+context would go. The home's correction dropped the directory's, so every plan assumed that the id was free. A corrected
+header now implies its directory entry.
+
+**Open: a voter lost its replica during quick successive moves.** `graph` seed 3943 at commit 9b29537, 1 of 6,000. Two nodes handed
+leadership to each other every 3 ms, probably because they held different versions of the map. Then one of them had an empty
+replica, without any disk fault, while it was still one of four voters. Another voter was lost for good, so the shard had no
+leader 30 s after healing. The other two voters kept the whole log.
+
 **One false alarm.** Replicas differed in 16 of 200 `registration` seeds. The checker compared them while the leader had
 writes that it appends lazily. It now waits until no log has grown for 200 ms.

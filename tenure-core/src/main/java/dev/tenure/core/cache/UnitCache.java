@@ -121,6 +121,19 @@ public final class UnitCache {
             value == null ? List.of() : List.of(new Unit(key, value))));
   }
 
+  /** Replaces all that is known of {@code context} by its {@code header} at {@code shard}. */
+  public void correctHeader(int shard, ContextKey context, byte @Nullable [] header, Pins pins) {
+    forgetContext(shard, context);
+    putValue(shard, context, UnitKeys.HEADER, header);
+    pins.pinContext(shard, context);
+    int hashShard = context.getHashShard(shards.size());
+    if (header != null && shard != hashShard) {
+      // Without a directory entry, a run that creates this id would assume again that it is free.
+      putValue(hashShard, context, UnitKeys.HEADER, new Header.Forward(shard).encode());
+      pins.pinContext(hashShard, context);
+    }
+  }
+
   /** Applies the effects of a committed event to those of its units that are cached. */
   public void applyEffects(ContextClaims claims) {
     CachedContext cached =

@@ -18,7 +18,6 @@ import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -138,9 +137,7 @@ final class Event implements Attempt.Listener, RunningEvent {
         recalls = recalls == null ? new Recalls() : recalls;
         recalls.addRecall(shard, correction);
       } else if (correction.kind() == Correction.Kind.HEADER) {
-        cache.forgetContext(shard, context);
-        cache.putValue(shard, context, UnitKeys.HEADER, correction.value());
-        planner.getPins().pinContext(shard, context);
+        cache.correctHeader(shard, context, correction.value(), planner.getPins());
       } else if (correction.kind() == Correction.Kind.RANGE) {
         cache.forgetRange(
             shard, context, correction.key(), Objects.requireNonNull(correction.value()));
