@@ -19,8 +19,8 @@ budget at 200,000 events/s is 160 µs per event. So the count of system calls ma
   after a partition heals. This follows from TCP's rules; it was not measured across machines.
 - **The batching delay paces the whole loop**, not each peer. With 40 peers, one peer gets a message every
   few milliseconds, so a per-peer delay of 1 ms would merge little and add a timer each. A loop that sleeps
-  outside `epoll_wait` also needs no wake-up, and fills its log batch. It is off by default because its gain
-  has not been measured; try it when CPU, not latency, is the limit.
+  outside `epoll_wait` also needs no wake-up, and fills its log batch. Its gain is measured in
+  [cpu-per-event.md](cpu-per-event.md).
 
 ## Authentication
 Bearer tokens in the first frame were the first plan. On loopback without TLS, any local user could then bind

@@ -39,7 +39,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   private static final int MIN_BATCHING_NODE_COUNT = 16;
 
   private static final Map<String, String> BATCHING_OPTIONS =
-      Map.of("--batching-delay-us", "2000", "--sync-pause-percent", "100");
+      Map.of("--batching-delay-us", "1000", "--sync-pause-percent", "100");
 
   @Option(
       names = "--nodes",
