@@ -34,6 +34,9 @@ warm-up outlasts a 30 s run. These changes were measured together, so only the f
 
 I expected a large saving of CPU and got 3 to 14% of the loops' user time. A faster loop runs more and smaller iterations.
 
+Dropping the directory entry introduced a bug: an event that created an existing id got two corrections, of which the
+second erased the first, and it planned again until its deadline. A corrected header now restores the entry.
+
 ## 2. Wake-ups and syncs
 With a fixed delay, at 40,000/s, in one run:
 
