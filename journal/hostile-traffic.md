@@ -68,3 +68,6 @@ run again after fix 4.
 - Colocation always moves to the lower shard id, so a web of hot pairs could gather on one shard.
 - A context's window grows to 512 only because 6,000 events/s need more than 128 once they take over 21 ms.
   No simulated case needed it.
+- Unexplained, and seen on real processes on a busy machine before fix 4: at 500 events/s over several hot
+  units, latency took 14 s to recover from an outage, and a deployment was refused four times in 67 s. A
+  simulated burst of 2,500 similar events drains in 2.1 s.

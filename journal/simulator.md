@@ -77,7 +77,7 @@ showed: an event that created an existing id lost the correction each time, and 
 
 **A storm of hand-downs.** One `graph` seed of the first 1,000 did not finish in a minute. A shard that disagrees about a
 context's home declines a hand-down, and every such answer, duplicates included, made the sender plan and hand down again.
-A declined request is now coordinated where it was admitted.
+A request that is declined four times is now coordinated where it was admitted.
 
 **Two corrections erased each other.** 1 of 6,000 `graph` seeds. An event created an id that existed on the shard where the new
 context would go. The home's correction dropped the directory's, so every plan assumed that the id was free. A corrected
