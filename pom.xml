@@ -21,6 +21,9 @@
     <module>tenure-testkit</module>
     <module>examples/registration</module>
     <module>examples/registration-cli</module>
+    <module>examples/bank</module>
+    <module>examples/game</module>
+    <module>examples/btree</module>
     <module>tenure-chaos</module>
     <module>tenure-system-tests</module>
     <module>benchmarks</module>

@@ -1,6 +1,7 @@
 package dev.tenure.testkit;
 
 import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
@@ -256,6 +257,23 @@ public final class SimulatedCluster {
   public <T> T await(CompletableFuture<T> future) {
     runUntil(future::isDone, "the request has an outcome");
     return future.join();
+  }
+
+  /**
+   * Like {@link #await}, but looks up an unknown outcome, so the result is committed, rejected or
+   * refused. Fails if the outcome is still unknown after 30 more simulated seconds.
+   */
+  public <R> Outcome<R> awaitOutcome(CompletableFuture<Outcome<R>> request) {
+    Outcome<R> outcome = await(request);
+    long deadlineNs = simulation.getNowNs() + WAIT_TIMEOUT.toNanos();
+    while (outcome instanceof Outcome.Unknown<R> unknown) {
+      if (simulation.getNowNs() >= deadlineNs) {
+        throw new Violation(
+            "progress", "not resolved after " + WAIT_TIMEOUT.toSeconds() + " s: " + unknown);
+      }
+      outcome = await(getClient().lookUpOutcome(unknown));
+    }
+    return outcome;
   }
 
   /**

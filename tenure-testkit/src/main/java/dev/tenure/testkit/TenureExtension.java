@@ -5,6 +5,7 @@ import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.instrument.ApplicationLoader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ExtensionContext.Namespace;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -26,17 +27,20 @@ final class TenureExtension implements ParameterResolver {
 
   @Override
   public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
-    return List.of(TenureClient.class, SimulatedCluster.class, FaultInjector.class)
+    return List.of(TenureClient.class, SimulatedCluster.class, FaultInjector.class, Random.class)
         .contains(parameter.getParameter().getType());
   }
 
   @Override
   public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
     ExtensionContext.Store store = context.getStore(NAMESPACE);
+    Class<?> type = parameter.getParameter().getType();
+    if (type == Random.class) {
+      return store.computeIfAbsent(Random.class, _ -> new Random(computeSeed(context)));
+    }
     SimulatedCluster cluster =
         store.computeIfAbsent(
             SimulatedCluster.class, _ -> startCluster(context), SimulatedCluster.class);
-    Class<?> type = parameter.getParameter().getType();
     if (type == FaultInjector.class) {
       return store.computeIfAbsent(
           FaultInjector.class, _ -> new FaultInjector(cluster, MAX_FAULT_DURATION));
@@ -57,13 +61,15 @@ final class TenureExtension implements ParameterResolver {
                 List.of(settings.value()),
                 _ -> ApplicationLoader.loadClasses(settings.value()),
                 ApplicationCode.class);
-    long seed =
-        context.getUniqueId().hashCode()
-            + context.getConfigurationParameter(SEED_PARAMETER, Long::parseLong).orElse(0L);
     return SimulatedCluster.builder(application)
-        .setSeed(seed)
+        .setSeed(computeSeed(context))
         .setNodeCount(settings.nodeCount())
         .configureNodes(config -> config.setPlacement(settings.placement()))
         .start();
+  }
+
+  private static long computeSeed(ExtensionContext context) {
+    return context.getUniqueId().hashCode()
+        + context.getConfigurationParameter(SEED_PARAMETER, Long::parseLong).orElse(0L);
   }
 }

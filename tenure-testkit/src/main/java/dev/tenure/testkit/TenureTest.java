@@ -13,7 +13,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
  * Gives each test of a JUnit class a new {@link SimulatedCluster} that runs the named contexts.
  *
  * <p>Test, {@code @BeforeEach} and {@code @AfterEach} methods and the constructor may take a {@code
- * TenureClient}, a {@link SimulatedCluster} and a {@link FaultInjector} as parameters.
+ * TenureClient}, a {@link SimulatedCluster}, a {@link FaultInjector} and a seeded {@link
+ * java.util.Random} as parameters.
  *
  * <pre>{@code
  * @TenureTest(Account.class)

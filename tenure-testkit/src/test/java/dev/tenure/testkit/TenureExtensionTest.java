@@ -44,6 +44,12 @@ class TenureExtensionTest {
       return balance;
     }
 
+    public void countDownByTwo(long count) {
+      while (count != 0) {
+        count -= 2;
+      }
+    }
+
     public Instant getTime() {
       return Tenure.getTime();
     }
@@ -90,6 +96,13 @@ class TenureExtensionTest {
 
     cluster.healPartitions();
     assertThat(client.call(account, Account::deposit, 2)).isEqualTo(2);
+  }
+
+  @Test
+  void infiniteLoopIsRefused() {
+    assertThatThrownBy(() -> client.call(account, Account::countDownByTwo, 1L))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("limit of " + (1L << 30) + " steps");
   }
 
   @RepeatedTest(3)

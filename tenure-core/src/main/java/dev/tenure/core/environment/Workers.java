@@ -9,4 +9,11 @@ public interface Workers {
    * Runs {@code task}, which must not throw, on a worker, and then {@code callback} on the loop.
    */
   <T> void submit(Supplier<T> task, Consumer<T> callback);
+
+  /**
+   * Returns the largest step budget of a run. On real threads, its deadline normally ends it first.
+   */
+  default long getMaxStepBudget() {
+    return 1L << 36;
+  }
 }

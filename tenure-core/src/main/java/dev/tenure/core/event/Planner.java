@@ -32,7 +32,6 @@ final class Planner implements Fetcher.Listener {
    */
   private static final long INITIAL_WORKER_STEPS = 1L << 24;
 
-  private static final long MAX_WORKER_STEPS = 1L << 36;
   private static final int STEP_GROWTH_FACTOR = 64;
 
   /** The pause before a run that missed without anything to fetch: a commit is half applied. */
@@ -99,7 +98,8 @@ final class Planner implements Fetcher.Listener {
 
   /** Allows later runs more steps, and returns false if they already have the most. */
   boolean raiseStepBudget() {
-    if (stepBudget == EVENT_LOOP_STEPS || stepBudget >= MAX_WORKER_STEPS) {
+    if (stepBudget == EVENT_LOOP_STEPS
+        || stepBudget >= events.leader.getEnvironment().workers().getMaxStepBudget()) {
       return false;
     }
     stepBudget *= STEP_GROWTH_FACTOR;

@@ -102,7 +102,9 @@ public final class RunScope implements AutoCloseable {
     if (thrown instanceof CacheMissException) {
       var _ = abort(AbortReason.CACHE_MISS, "");
     } else if (thrown instanceof StackOverflowError) {
-      var _ = abortAtLimit("the event overflowed its stack");
+      var _ =
+          abortAtLimit(
+              "the event overflowed its stack; bound its recursion, or replace it with a loop");
     } else if (thrown instanceof OutOfMemoryError) {
       var _ = abortAtLimit("the event ran out of memory");
     }
@@ -159,7 +161,8 @@ public final class RunScope implements AutoCloseable {
       throw abortAtLimit(
           "the event exceeded its limit of "
               + stepBudget
-              + " steps (loop iterations and method calls)");
+              + " steps (loop iterations and method calls); check it for an infinite loop, or split it"
+              + " into several events");
     } else if (handler.isAbandoned()) {
       throw abortAtLimit("the event was still running at its deadline");
     }

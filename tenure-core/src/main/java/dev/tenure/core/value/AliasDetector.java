@@ -24,13 +24,15 @@ public final class AliasDetector {
     if (otherField != null) {
       String typeName =
           object instanceof FieldView ? "collection" : object.getClass().getSimpleName();
+      String locations =
+          otherField.equals(fieldName)
+              ? "twice in " + fieldName + ", or refers to itself"
+              : "both in " + otherField + " and in " + fieldName;
       throw new InvalidValueException(
           "one mutable "
               + typeName
-              + " is stored both in "
-              + otherField
-              + " and in "
-              + fieldName
+              + " is stored "
+              + locations
               + "; store a copy in each location, or make it a @Context to share it");
     }
   }

@@ -81,6 +81,12 @@ public final class SimulatedProcess implements Scheduler, Workers {
         });
   }
 
+  /** A task takes no simulated time, so no deadline ends an infinite loop, only this budget. */
+  @Override
+  public long getMaxStepBudget() {
+    return 1L << 30;
+  }
+
   /** Sets how far the wall clock is ahead of true time. The monotonic clock is not affected. */
   public void setWallClockOffset(Duration offset) {
     wallClockOffsetMs = offset.toMillis();
