@@ -34,6 +34,11 @@ abstract class Node<K extends Comparable<K>, V> {
   /** Asserts this subtree's invariants, and returns its height. */
   abstract int checkStructure(Predicate<K> isInRange, int maxSize);
 
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+
   static <K, T> NavigableMap<K, T> removeUpperHalf(NavigableMap<K, T> entries) {
     NavigableMap<K, T> upperHalf = new TreeMap<>();
     while (upperHalf.size() < entries.size()) {
