@@ -1,7 +1,7 @@
 # Removing each safety rule of the commit layer
 
 ## Problem
-Traps 1 to 14 had scripted tests, but that does not show that every rule has one.
+The known races had scripted tests, but that does not show that every rule has one.
 
 ## Method
 Each of 53 rules was disabled in turn by a one-line edit, and the scripted tests of `core.shard` and

@@ -22,7 +22,7 @@ here is simulated**, from single runs of 1 s of warm-up and 2 s measured.
    Readers now also hold their own units after one loss, and own units overtake waiters.
 4. **That case still had p99 79 to 193 ms on 40 nodes**, although 25 ms on 10. Two guesses were wrong:
    telling readers of the contention sooner (265 ms; removed), and a larger window (317 ms). The cause
-   appears to be trap 17: the queue outlasted the 8 ms grace, so writers lost six times and then held the unit
+   appears to be a convoy: the queue outlasted the 8 ms grace, so writers lost six times and then held the unit
    for a round trip. A 64 ms grace after the first loss gave 30 ms, but doubled the time to drain a burst of
    events with several hot units (2.1 to 4.5 s). Granting it only if no other unit was contended kept both.
 5. **Goodput fell to zero on two hot units that cannot be colocated.** Offered 2,000/s, commits per second
