@@ -90,9 +90,10 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /**
    * Like {@link #lookUpOutcome(Outcome.Unknown)}, from the id alone. The id does not name the
    * method, so a committed outcome has no result, and a rejected one only describes the exception.
+   * The method suffix that the HTTP endpoint appends to a {@code requestId} is ignored.
    */
   public CompletableFuture<Outcome<Void>> lookUpOutcome(String requestId) {
-    return lookUpAndDecode(requestId, OutcomeDecoder.UNTYPED);
+    return lookUpAndDecode(requestId.split("-", 2)[0], OutcomeDecoder.UNTYPED);
   }
 
   /** Closes this client and all its views. Pending requests complete as refused or unknown. */

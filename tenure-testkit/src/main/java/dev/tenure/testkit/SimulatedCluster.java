@@ -6,13 +6,16 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.execution.ApplicationRunner;
+import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.history.Violation;
@@ -209,9 +212,7 @@ public final class SimulatedCluster {
   public int findHomeShard(Ref<?> context) {
     ContextKey key = StoredNames.getContextKey(context);
     int hashShard = key.getHashShard(shardCount);
-    byte[] header =
-        Objects.requireNonNull(awaitLeader(hashShard).getShardHost().getStore(hashShard))
-            .getValue(key, UnitKeys.HEADER);
+    byte[] header = awaitLeaderStore(hashShard).getValue(key, UnitKeys.HEADER);
     return header != null && Header.decode(header) instanceof Header.Forward forward
         ? forward.homeShard()
         : hashShard;
@@ -319,6 +320,16 @@ public final class SimulatedCluster {
     OwnershipChecker.checkShards(shards);
   }
 
+  /** Runs until the cluster has settled, and returns the follow-up events that were rejected. */
+  public List<DeadLetter> listDeadLetters() {
+    runUntilSettled();
+    return IntStream.range(0, shardCount)
+        .mapToObj(this::awaitLeaderStore)
+        .flatMap(store -> store.getAllUnits(SystemContexts.DEAD_LETTERS).stream())
+        .map(DeadLetter::decode)
+        .toList();
+  }
+
   /** Returns the sum of each counter over all nodes and clients, crashed processes included. */
   public Map<String, Long> getCounters() {
     Map<String, Long> sums = new TreeMap<>(clientCounters.getValues());
@@ -334,6 +345,10 @@ public final class SimulatedCluster {
 
   EventRunner createRunner() {
     return runnerFactory.get();
+  }
+
+  private UnitStore awaitLeaderStore(int shard) {
+    return Objects.requireNonNull(awaitLeader(shard).getShardHost().getStore(shard));
   }
 
   private static Address getNodeAddress(int index) {

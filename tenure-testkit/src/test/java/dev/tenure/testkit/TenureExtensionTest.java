@@ -9,6 +9,7 @@ import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.RefusedException;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.execution.DeadLetter;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +86,18 @@ class TenureExtensionTest {
 
     cluster.advanceClock(Duration.ofHours(1));
     assertThat(client.call(account, Account::getBalance)).isEqualTo(5);
+  }
+
+  @Test
+  void rejectedTimerIsListedAsADeadLetter(SimulatedCluster cluster) {
+    client.call(account, Account::depositTomorrow, 5);
+    client.call(account, Account::depositTomorrow, -1);
+    assertThat(cluster.listDeadLetters()).isEmpty();
+
+    cluster.advanceClock(Duration.ofDays(1));
+    assertThat(cluster.listDeadLetters())
+        .extracting(DeadLetter::reason)
+        .containsExactly("java.lang.IllegalArgumentException: negative deposit to a1");
   }
 
   @Test

@@ -159,9 +159,11 @@ class TenureClientTest {
       return outcome;
     }
     Outcome<Long> resolved = cluster.await(client.lookUpOutcome(unknown));
+    String httpRequestId = unknown.requestId() + "-0123abcd";
     assertThat(resolved)
         .isNotInstanceOf(Outcome.Unknown.class)
-        .hasSameClassAs(cluster.await(client.lookUpOutcome(unknown.requestId())));
+        .hasSameClassAs(cluster.await(client.lookUpOutcome(unknown.requestId())))
+        .hasSameClassAs(cluster.await(client.lookUpOutcome(httpRequestId)));
     return resolved;
   }
 }
