@@ -18,6 +18,11 @@ public final class ClusterLoad implements AutoCloseable {
     CompletableFuture<? extends Outcome<?>> submitEvent(TenureClient client, int index);
   }
 
+  /** Far below the five minutes for which a shard keeps an outcome. */
+  private static final Duration RESOLVE_INTERVAL = Duration.ofSeconds(60);
+
+  private static final Duration RESOLVE_PASS_TIMEOUT = Duration.ofSeconds(10);
+
   private final List<TenureClient> clients = new ArrayList<>();
 
   private ClusterLoad() {}
@@ -36,7 +41,10 @@ public final class ClusterLoad implements AutoCloseable {
     }
   }
 
-  /** Runs {@code workload}, and then resolves unknown outcomes for up to {@code resolveTimeout}. */
+  /**
+   * Runs {@code workload}. Unknown outcomes are resolved periodically during the run, before they
+   * expire, and for up to {@code resolveTimeout} after it.
+   */
   public Recording run(
       Workload workload,
       EventSubmitter submitter,
@@ -48,7 +56,15 @@ public final class ClusterLoad implements AutoCloseable {
         clients.stream()
             .<RequestSender>map(client -> index -> submitter.submitEvent(client, index))
             .toList();
-    Recording recording = OpenLoopDriver.run(workload, senders, progressOutput);
+    Recording recording = new Recording(workload);
+    Thread resolver =
+        Thread.ofPlatform().name("load-resolver").start(() -> resolvePeriodically(recording));
+    try {
+      OpenLoopDriver.recordRun(recording, senders, progressOutput);
+    } finally {
+      resolver.interrupt();
+      resolver.join();
+    }
     if (recording.getUnresolvedCount() > 0) {
       progressOutput.printf("Resolving %,d unknown outcomes.%n", recording.getUnresolvedCount());
       recording.resolveUnknownOutcomes(clients.getFirst(), resolveTimeout);
@@ -59,5 +75,16 @@ public final class ClusterLoad implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(TenureClient::close);
+  }
+
+  private void resolvePeriodically(Recording recording) {
+    try {
+      while (true) {
+        Thread.sleep(RESOLVE_INTERVAL);
+        recording.resolveUnknownOutcomes(clients.getFirst(), RESOLVE_PASS_TIMEOUT);
+      }
+    } catch (InterruptedException _) {
+      // The run has ended.
+    }
   }
 }

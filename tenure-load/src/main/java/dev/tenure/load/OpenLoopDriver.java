@@ -40,9 +40,9 @@ public final class OpenLoopDriver {
 
   private volatile @Nullable Throwable failure;
 
-  private OpenLoopDriver(Workload workload, PrintWriter progressOutput) {
-    this.workload = workload;
-    this.recording = new Recording(workload);
+  private OpenLoopDriver(Recording recording, PrintWriter progressOutput) {
+    this.workload = recording.getWorkload();
+    this.recording = recording;
     this.pendingRequests = new CountDownLatch(workload.getRequestCount());
     this.sendIntervalUs =
         (long)
@@ -70,15 +70,23 @@ public final class OpenLoopDriver {
   public static Recording run(
       Workload workload, List<RequestSender> senders, PrintWriter progressOutput)
       throws InterruptedException {
+    Recording recording = new Recording(workload);
+    recordRun(recording, senders, progressOutput);
+    return recording;
+  }
+
+  /** Like {@link #run}, for a caller that needs the recording during the run. */
+  static void recordRun(
+      Recording recording, List<RequestSender> senders, PrintWriter progressOutput)
+      throws InterruptedException {
     if (senders.isEmpty()) {
       throw new IllegalArgumentException("senders must not be empty");
     }
-    OpenLoopDriver driver = new OpenLoopDriver(workload, progressOutput);
+    OpenLoopDriver driver = new OpenLoopDriver(recording, progressOutput);
     for (int index = 0; index < senders.size(); index++) {
       driver.startSender(senders.get(index), index, senders.size());
     }
     driver.awaitCompletion();
-    return driver.recording;
   }
 
   private static double computeMeanRate(Workload workload) {

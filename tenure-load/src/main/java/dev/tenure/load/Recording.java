@@ -104,8 +104,8 @@ public final class Recording {
 
   void recordCompletion(int index, long nowUs, Outcome<?> outcome) {
     completedUs[index] = nowUs;
+    reportedKinds[index] = (byte) OutcomeKind.of(outcome).ordinal();
     recordOutcome(index, outcome);
-    reportedKinds[index] = resolvedKinds[index];
   }
 
   private void lookUpOutcomes(
