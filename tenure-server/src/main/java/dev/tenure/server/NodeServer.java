@@ -12,6 +12,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Tracer;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.placement.Member;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.fault.FaultInjection;
@@ -31,6 +32,7 @@ import dev.tenure.transport.TcpNetwork;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +98,7 @@ public final class NodeServer {
     LOG.info("Node {} is starting from {}", settings.address(), settings.dataDirectory());
     loop.execute(() -> {
       node.start();
-      node.runWhenReady(() -> LOG.info("Node {} is ready", settings.address()));
+      node.runWhenReady(this::handleReadiness);
     });
   }
 
@@ -106,6 +108,14 @@ public final class NodeServer {
     loop.execute(() -> node.handOverLeadership(() -> completion.complete(true)));
     completion.completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     LOG.info("Node {} is stopping", settings.address());
+  }
+
+  private void handleReadiness() {
+    LOG.info("Node {} is ready", settings.address());
+    if (credentials.usesTls()) {
+      List<Member> members = Objects.requireNonNull(node.getMap()).members();
+      network.preconnectToNodes(members.stream().map(Member::address).toList());
+    }
   }
 
   private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {

@@ -87,6 +87,14 @@ final class Peer {
     }
   }
 
+  /** Starts a connection attempt, unless a connection exists or the last attempt is too recent. */
+  void openConnection() {
+    if (outbound == null && inbound == null && !isConnectSuppressed) {
+      isConnectSuppressed = true;
+      network.getConnector().connect(this, this::scheduleReconnect);
+    }
+  }
+
   void attachOutbound(Connection connection) {
     outbound = connection;
     reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
@@ -149,9 +157,8 @@ final class Peer {
       addBacklog(byteCount);
       connection.writeFrames(buffer, () -> addBacklog(-byteCount));
       discardBuffer();
-    } else if (!isConnectSuppressed) {
-      isConnectSuppressed = true;
-      network.getConnector().connect(this, this::scheduleReconnect);
+    } else {
+      openConnection();
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tenure.core.environment.Urgency;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -29,6 +30,8 @@ public final class TcpNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
   private static final long MAX_TOTAL_BACKLOG_BYTES = 48 << 20;
   private static final long ERROR_LOG_INTERVAL_NS = 1_000_000_000;
+  private static final long PRECONNECT_INTERVAL_NS = 100_000_000;
+  private static final int MAX_PRECONNECT_COUNT = 64;
   private static final int MAX_LOGGED_REASON_LENGTH = 400;
 
   private final EventLoop loop;
@@ -117,6 +120,21 @@ public final class TcpNetwork implements Network {
    */
   public void setRejectionListener(BiConsumer<Address, String> listener) {
     rejectionListener = listener;
+  }
+
+  /**
+   * Connects, one at a time, to a bounded number of the addresses that follow the local one in the
+   * ring {@code nodes}. Must be called on the loop.
+   *
+   * <p>A node that begins to lead a shard needs most nodes at once, and that many TLS handshakes
+   * would stall the loop of a new process. See journal/separate-machines.md.
+   */
+  public void preconnectToNodes(List<Address> nodes) {
+    int localIndex = nodes.indexOf(localAddress);
+    for (int step = 1; step <= Math.min(nodes.size() - 1, MAX_PRECONNECT_COUNT); step++) {
+      Address node = nodes.get((localIndex + step) % nodes.size());
+      loop.schedule(step * PRECONNECT_INTERVAL_NS, () -> getOrCreatePeer(node).openConnection());
+    }
   }
 
   @Override

@@ -53,6 +53,18 @@ class TcpNetworkTest {
   }
 
   @Test
+  void preconnectsWithoutMessage(@TempDir Path otherTokens)
+      throws IOException, InterruptedException {
+    // The rejection of the handshake is what makes the connection observable.
+    try (TestEndpoint foreign = TestEndpoint.startNode(TestEndpoint.createTokens(otherTokens))) {
+      first.loop.execute(
+          () -> first.network.preconnectToNodes(List.of(foreign.getAddress(), first.getAddress())));
+      assertThat(takeNext(first.rejections)).isNotEmpty();
+      assertThat(first.getCount("sent_messages")).isZero();
+    }
+  }
+
+  @Test
   void deliversToLocalAddressWithoutSocket() throws InterruptedException {
     first.sendText(first.getAddress(), Channel.COMMIT, "local");
     assertThat(takeNext(first.deliveries).sender()).isEqualTo(first.getAddress());
