@@ -26,3 +26,7 @@ A wrong guess: tuned PostgreSQL was expected to sustain about 10,000/s on this m
   but p99 was 2,255 ms, with 65,596 of 7.2 million requests refused and 1,332 unknown. The trace ended before
   the last restarts and the drain. Cold JVMs on saturated cores are the suspected cause (`jvm-options.md`).
 - The independent check, repeated at f48d19a, passed for every promise.
+
+## The sustained rate
+At 50,000/s under `ownership`, alternating: d71920f had p99 86, 47 and 37 ms (105 refused in the first run), and
+e423a91 had 39, 33 and 28 ms. Time lost to the host fell during the series, so no gain is claimed between them.
