@@ -25,7 +25,7 @@ A wrong guess: tuned PostgreSQL was expected to sustain about 10,000/s on this m
 - Growing from 20 to 40 nodes and restarting each in turn (8c7c177, load average over 60) passed the checker,
   but p99 was 2,255 ms, with 65,596 of 7.2 million requests refused and 1,332 unknown. The trace ended before
   the last restarts and the drain. Cold JVMs on saturated cores are the suspected cause (`jvm-options.md`).
-- The independent check, repeated at f48d19a, passed for every promise.
+- The independent check, repeated at f48d19a and after the last fix (e423a91), passed for every promise.
 
 ## The sustained rate
 At 50,000/s under `ownership`, alternating: d71920f had p99 86, 47 and 37 ms (105 refused in the first run), and
