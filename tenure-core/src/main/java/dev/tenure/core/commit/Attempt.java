@@ -13,7 +13,6 @@ import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.ContextClaims;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,37 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Other shards are asked in parallel. The coordinator's own units are taken last, at the instant
  * of the decision, so they are never held across a round trip. An attempt that keeps losing them
- * falls back to holding them like any others.
+ * falls back to holding them like any others. {@link Parts} tracks what each shard has been asked,
+ * and {@link WaitPolicy} decides how long to wait.
  */
 public final class Attempt {
-  /**
-   * How long a wait may be out of ownership order. Giving up a logged grant costs a replication
-   * round.
-   */
-  private static final long WRITE_GRACE_NS = 8_000_000;
-
-  /**
-   * The grace of a wait for own units that the attempt has lost before, if its other units were
-   * free.
-   */
-  private static final long LONG_GRACE_NS = 64_000_000;
-
-  /** The grace of a read, and of an attempt for whose access others are probably waiting. */
-  private static final long SHORT_GRACE_NS = 1_000_000;
-
-  /** After this long without progress, an attempt gives up the access that others wait for. */
-  private static final long STUCK_TIMEOUT_NS = 25_000_000;
-
-  private static final long STUCK_TIMEOUT_PER_CONTEXT_NS = 20_000;
-  private static final int MAX_STUCK_DOUBLINGS = 8;
-
-  /**
-   * Passing through a full queue of writers takes hundreds of milliseconds, and is not being stuck.
-   */
-  private static final int CONTENDED_STUCK_DOUBLINGS = 4;
-
-  private static final int MAX_OWN_UNIT_LOSSES = 6;
-
   /** Receives an attempt's results. */
   public interface Listener {
     /** Every guard holds and all access is held. Commit or confirm before returning. */
@@ -114,15 +86,10 @@ public final class Attempt {
   private final boolean isExclusive;
   private final long deadlineNs;
   private final Parts parts;
+  private final WaitPolicy waitPolicy;
   private State state = State.PLANNING;
   private Scope scope = Scope.EVERYTHING;
   private Plan plan = new Plan(List.of(), false);
-  private boolean isHoldingOwnUnits;
-  private int ownUnitLossCount;
-  private int stuckCount;
-  private long lastProgressNs;
-  private boolean hasWaited;
-  private boolean hasQueuedBehindWriters;
 
   /**
    * How many contexts have been asked for one at a time; the plan's size once all are asked for.
@@ -147,8 +114,13 @@ public final class Attempt {
     this.isExclusive = Demand.isExclusiveRank(rank);
     this.deadlineNs = deadlineNs;
     this.parts = new Parts(leader, id, rank, new LocalPart(leader, this));
-    this.isHoldingOwnUnits =
-        rank != Demand.SHARED_RANK || !leader.getOptions().isEnabled(Feature.OWN_UNITS_LAST);
+    this.waitPolicy =
+        new WaitPolicy(
+            rank != Demand.SHARED_RANK || !leader.getOptions().isEnabled(Feature.OWN_UNITS_LAST));
+  }
+
+  public AttemptId getId() {
+    return id;
   }
 
   /** Returns how many shards the current plan touches, counting the coordinator's. */
@@ -158,17 +130,7 @@ public final class Attempt {
 
   /** Returns why this attempt makes no progress, or null if it does. */
   public @Nullable Stall findStall() {
-    Part queued = parts.local.queuedAt == null ? null : parts.local;
-    for (RemotePart part : parts.getRemoteParts()) {
-      if (part.queuedAt != null) {
-        queued = part;
-      } else if (part.state == Part.State.PENDING && leader.getLinks().isSilent(part.shard)) {
-        return new Stall(part.shard, true);
-      }
-    }
-    return queued != null && leader.getNowNs() - lastProgressNs > STUCK_TIMEOUT_NS
-        ? new Stall(queued.shard, false)
-        : null;
+    return parts.findStall(waitPolicy.isStalled(leader.getNowNs()));
   }
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
@@ -187,7 +149,7 @@ public final class Attempt {
 
   /** Takes {@code claims} without logging them, and holds them until the attempt is aborted. */
   public void holdAccess(ContextClaims claims) {
-    isHoldingOwnUnits = true;
+    waitPolicy.holdOwnUnits();
     preparePlan(new Plan(List.of(claims), false));
   }
 
@@ -196,10 +158,10 @@ public final class Attempt {
    * trip.
    */
   public void releaseOwnUnits() {
-    if (!shouldHoldOwnUnits() && parts.local.state != Part.State.IDLE) {
+    if (!waitPolicy.shouldHoldOwnUnits(parts.local) && parts.local.state != Part.State.IDLE) {
       leader.incrementCounter("coordinator.own_unit_losses");
-      isHoldingOwnUnits = ++ownUnitLossCount >= MAX_OWN_UNIT_LOSSES;
-      if (!shouldHoldOwnUnits()) {
+      waitPolicy.recordOwnUnitLoss();
+      if (!waitPolicy.shouldHoldOwnUnits(parts.local)) {
         parts.local.releaseAccess();
       }
     }
@@ -213,19 +175,15 @@ public final class Attempt {
    */
   public void commitPlan(byte @Nullable [] outcome, Runnable onCommitted) {
     requireState(State.PREPARED);
-    List<DecisionLog.Notice> notices = new ArrayList<>(parts.getRemoteParts().size());
-    for (RemotePart part : parts.getRemoteParts()) {
-      if (part.state == Part.State.GRANTED) {
-        notices.add(
-            new DecisionLog.Notice(
-                part.shard, part.getGrant(), part.hasOutcomeUnit() ? outcome : null));
-      }
-    }
+    List<DecisionLog.Notice> notices = parts.createNotices(outcome);
     ShardUnits.applyEffects(leader, parts.local.planned, outcome, true);
     parts.local.releaseAccess();
     endAttempt();
     coordinator.decisions.logDecision(
-        id, notices, hasWaited || isExclusive ? Urgency.IMMEDIATE : Urgency.SOON, onCommitted);
+        id,
+        notices,
+        waitPolicy.hasWaitedRemotely() || isExclusive ? Urgency.IMMEDIATE : Urgency.SOON,
+        onCommitted);
   }
 
   /**
@@ -236,13 +194,7 @@ public final class Attempt {
     requireState(State.PREPARED);
     state = State.CONFIRMING;
     onConfirmed = callback;
-    pendingConfirmationCount = 1;
-    for (RemotePart part : parts.getRemoteParts()) {
-      if (part.state == Part.State.GRANTED) {
-        pendingConfirmationCount++;
-        part.requestConfirmation();
-      }
-    }
+    pendingConfirmationCount = 1 + parts.requestConfirmations();
     parts.local.releaseAccess();
     leader.getLog().runAfterConfirmation(this::countConfirmation);
   }
@@ -309,28 +261,22 @@ public final class Attempt {
   }
 
   void onPartChanged() {
-    lastProgressNs = leader.getNowNs();
+    waitPolicy.recordProgress(leader.getNowNs());
     advanceAttempt();
   }
 
-  /**
-   * Gives up access that others wait for, if this attempt is stuck. The timeout grows, so it cannot
-   * starve.
-   */
+  /** Gives up access that others wait for, if this attempt is stuck. */
   void onContention() {
-    long timeoutNs =
-        (STUCK_TIMEOUT_NS + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
-            << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);
     boolean isUndecided = state == State.PLANNING || state == State.PREPARING;
     long nowNs = leader.getNowNs();
     if (!isUndecided
         || scope == Scope.NOTHING
-        || nowNs - lastProgressNs < timeoutNs
-        || (isExclusive && findSilentPart(nowNs) == null)) {
+        || !waitPolicy.isStuck(plan, nowNs)
+        || (isExclusive && parts.findSilentPart(nowNs) == null)) {
       return;
     }
     leader.incrementCounter("coordinator.stuck_yields");
-    stuckCount++;
+    waitPolicy.recordStuckYield();
     scope = Scope.NOTHING;
     parts.yieldAll();
     advanceAttempt();
@@ -345,30 +291,14 @@ public final class Attempt {
 
   /** Resends and refuses as time requires. */
   void checkTimeouts(long nowNs) {
-    RemotePart silent = findSilentPart(nowNs);
-    boolean isExpired = nowNs - deadlineNs >= 0;
-    if (silent != null
-        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
-      failAttempt(Failure.REFUSED, ShardLinks.describeUnreachable(silent.shard));
-    } else if (isExpired) {
-      failAttempt(
-          Failure.REFUSED,
-          "deadline exceeded while "
-              + state.name().toLowerCase(Locale.ROOT)
-              + (silent == null ? "" : ", waiting for shard " + silent.shard));
+    if (state == State.ENDED) {
+      return;
     }
-    for (RemotePart part : parts.getRemoteParts()) {
-      if (part.isOversized) {
-        failAttempt(
-            Failure.REFUSED,
-            "the footprint on shard "
-                + part.shard
-                + " exceeds "
-                + RemotePart.MAX_DEMAND_BYTES
-                + " bytes");
-      } else if (state != State.ENDED && part.state == Part.State.PENDING) {
-        part.resendIfDue(nowNs);
-      }
+    String refusalReason = findRefusalReason(nowNs);
+    if (refusalReason == null) {
+      parts.resendDueRequests(nowNs);
+    } else {
+      failAttempt(Failure.REFUSED, refusalReason);
     }
   }
 
@@ -379,14 +309,27 @@ public final class Attempt {
     }
   }
 
+  private @Nullable String findRefusalReason(long nowNs) {
+    RemotePart silent = parts.findSilentPart(nowNs);
+    if (silent != null
+        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
+      return ShardLinks.describeUnreachable(silent.shard);
+    }
+    if (nowNs - deadlineNs >= 0) {
+      return "deadline exceeded while "
+          + state.name().toLowerCase(Locale.ROOT)
+          + (silent == null ? "" : ", waiting for shard " + silent.shard);
+    }
+    return parts.describeOversizedPart();
+  }
+
   private void handleWaiting(RemotePart part, Wait wait) {
     part.lastContactNs = leader.getNowNs();
     if (part.queuedAt == null || !part.queuedAt.position().equals(wait.position())) {
-      lastProgressNs = part.lastContactNs;
+      waitPolicy.recordProgress(part.lastContactNs);
     }
     part.queuedAt = wait;
-    hasWaited = true;
-    hasQueuedBehindWriters |= wait.contendedKey() != null;
+    waitPolicy.recordRemoteWait(wait);
     listener.onWaiting(wait);
     advanceAttempt();
   }
@@ -443,14 +386,9 @@ public final class Attempt {
     if (isRoundTripPending) {
       releaseOwnUnits();
     }
-    if (shouldHoldOwnUnits()) {
+    if (waitPolicy.shouldHoldOwnUnits(parts.local)) {
       requestPart(parts.local);
     }
-  }
-
-  /** Units that are only read are held after one loss, because readers share the round trip. */
-  private boolean shouldHoldOwnUnits() {
-    return isHoldingOwnUnits || (ownUnitLossCount > 0 && !Plan.hasAnyEffect(parts.local.planned));
   }
 
   private void requestPart(Part part) {
@@ -463,7 +401,7 @@ public final class Attempt {
 
   /** Asks for the coordinator's own units, and returns whether they are granted. */
   private boolean takeOwnUnits() {
-    if (isHoldingOwnUnits
+    if (waitPolicy.isHoldingOwnUnits()
         || !parts.local.tryGrantInstantly(parts.createDemand(parts.local.planned))) {
       parts.requestPlanned(parts.local);
     }
@@ -472,25 +410,12 @@ public final class Attempt {
 
   private void startGraceIfWaiting() {
     Part frontier = graceTimer == null ? parts.findFrontier() : null;
-    if (frontier == null) {
-      return;
+    if (frontier != null) {
+      long graceNs =
+          waitPolicy.startGrace(
+              plan, Objects.requireNonNull(frontier.queuedAt), frontier == parts.local);
+      graceTimer = leader.scheduleTask(graceNs, this::endGrace);
     }
-    boolean isDoublyContended = hasQueuedBehindWriters && frontier == parts.local;
-    if (isDoublyContended) {
-      // Taking own units last would win one queue only to lose the other, so take both in order.
-      isHoldingOwnUnits = true;
-      stuckCount = Math.max(stuckCount, CONTENDED_STUCK_DOUBLINGS);
-    }
-    boolean isUrgent = isDoublyContended || Objects.requireNonNull(frontier.queuedAt).isOutranked();
-    // If the local queue is longer than the grace, every writer would lose until it holds its
-    // units.
-    long graceNs =
-        frontier == parts.local && ownUnitLossCount > 0 && !hasWaited
-            ? LONG_GRACE_NS
-            : WRITE_GRACE_NS;
-    graceTimer =
-        leader.scheduleTask(
-            plan.hasEffect() && !isUrgent ? graceNs : SHORT_GRACE_NS, this::endGrace);
   }
 
   private void endGrace() {
@@ -500,18 +425,6 @@ public final class Attempt {
       scope = Scope.UP_TO_FRONTIER;
       advanceAttempt();
     }
-  }
-
-  private @Nullable RemotePart findSilentPart(long nowNs) {
-    RemotePart silent = null;
-    for (RemotePart part : parts.getRemoteParts()) {
-      if (part.state == Part.State.PENDING
-          && leader.getLinks().checkSilence(part.shard, part.lastContactNs, nowNs)
-          && part.isAnswerOverdue(nowNs)) {
-        silent = part;
-      }
-    }
-    return silent;
   }
 
   private void countConfirmation() {
@@ -533,9 +446,5 @@ public final class Attempt {
     if (state != expected) {
       throw new IllegalStateException(id + " is " + state + ", expected " + expected);
     }
-  }
-
-  public AttemptId getId() {
-    return id;
   }
 }

@@ -149,6 +149,78 @@ final class Parts {
     all.forEach(Part::releaseAccess);
   }
 
+  /** Returns what to tell each shard that has granted access, once the decision is committed. */
+  List<DecisionLog.Notice> createNotices(byte @Nullable [] outcome) {
+    List<DecisionLog.Notice> notices = new ArrayList<>(remotes.size());
+    for (RemotePart part : remotes) {
+      if (part.state == Part.State.GRANTED) {
+        notices.add(
+            new DecisionLog.Notice(
+                part.shard, part.getGrant(), part.hasOutcomeUnit() ? outcome : null));
+      }
+    }
+    return notices;
+  }
+
+  /** Asks each other shard that has granted access to confirm it, and returns their count. */
+  int requestConfirmations() {
+    int count = 0;
+    for (RemotePart part : remotes) {
+      if (part.state == Part.State.GRANTED) {
+        count++;
+        part.requestConfirmation();
+      }
+    }
+    return count;
+  }
+
+  void resendDueRequests(long nowNs) {
+    for (RemotePart part : remotes) {
+      if (part.state == Part.State.PENDING) {
+        part.resendIfDue(nowNs);
+      }
+    }
+  }
+
+  /**
+   * Returns a stall at a silent shard, else one in a queue if {@code includesQueues}, else null.
+   */
+  @Nullable Stall findStall(boolean includesQueues) {
+    Part queued = local.queuedAt == null ? null : local;
+    for (RemotePart part : remotes) {
+      if (part.queuedAt != null) {
+        queued = part;
+      } else if (part.state == Part.State.PENDING && leader.getLinks().isSilent(part.shard)) {
+        return new Stall(part.shard, true);
+      }
+    }
+    return queued != null && includesQueues ? new Stall(queued.shard, false) : null;
+  }
+
+  /** Checks every pending part's shard for silence, and returns a part whose answer is overdue. */
+  @Nullable RemotePart findSilentPart(long nowNs) {
+    RemotePart silent = null;
+    for (RemotePart part : remotes) {
+      if (part.state == Part.State.PENDING
+          && leader.getLinks().checkSilence(part.shard, part.lastContactNs, nowNs)
+          && part.isAnswerOverdue(nowNs)) {
+        silent = part;
+      }
+    }
+    return silent;
+  }
+
+  /** Returns the reason for refusing a demand that exceeds the size of a message, or null. */
+  @Nullable String describeOversizedPart() {
+    for (RemotePart part : remotes) {
+      if (part.isOversized) {
+        return "the footprint on shard %d exceeds %d bytes"
+            .formatted(part.shard, RemotePart.MAX_DEMAND_BYTES);
+      }
+    }
+    return null;
+  }
+
   private RemotePart addRemotePart(int shard) {
     RemotePart part = new RemotePart(leader, attempt, shard);
     part.planned = new ArrayList<>();
