@@ -126,9 +126,9 @@ final class AdmissionQueue {
   /**
    * Runs {@code starter} now or when its turn comes, or else passes a refusal to {@code onRefused}.
    */
-  void admitEvent(byte[] payload, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
+  void admitEvent(int byteCount, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
     long nowNs = leader.getNowNs();
-    Ticket ticket = new Ticket(payload.length + TICKET_OVERHEAD_BYTES, starter, onRefused);
+    Ticket ticket = new Ticket(byteCount + TICKET_OVERHEAD_BYTES, starter, onRefused);
     boolean isWithinLimits = totalByteCount <= MAX_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
     boolean canStart = queue.isEmpty() && hasCapacity();
     if (!isWithinLimits || !(canStart || queue.tryAdd(ticket, nowNs))) {

@@ -53,6 +53,7 @@ public final class HandedEvents {
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY));
       return;
     }
+    events.recordHandDown(sender, fromShard, message.contended());
     EventSpec spec =
         new EventSpec(
             EventInput.Origin.CLIENT,
@@ -64,9 +65,11 @@ public final class HandedEvents {
             message.contended());
     selectQueue(message.contended())
         .admitEvent(
-            message.payload(),
-            ticket ->
-                ticket.setEvent(events.startEvent(spec, end -> endEvent(origin, ticket, end))),
+            message.payload().length + message.slices().length,
+            ticket -> {
+              events.cacheSlices(fromShard, message.slices());
+              ticket.setEvent(events.startEvent(spec, end -> endEvent(origin, ticket, end)));
+            },
             refusal -> {
               acceptedOrigins.remove(origin);
               handBack(origin, refusal);

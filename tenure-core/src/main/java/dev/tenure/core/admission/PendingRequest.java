@@ -45,6 +45,7 @@ final class PendingRequest {
   int declineCount;
 
   long handedDownNs;
+  byte @Nullable [] handedSlices;
   @Nullable RetryTimer handDownTimer;
 
   PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {

@@ -25,7 +25,6 @@ import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
-import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -194,7 +193,7 @@ public final class RequestAdmission {
 
   private void enqueueRequest(PendingRequest pending) {
     queue.admitEvent(
-        pending.request.payload(),
+        pending.request.payload().length,
         ticket -> startRequest(pending, ticket),
         refusal -> settleRequest(pending, refusal, -1));
   }
@@ -260,7 +259,7 @@ public final class RequestAdmission {
         settleRequest(pending, completed.outcome(), completed.routingShard());
       }
     } else if (end instanceof EventEnd.HandedDown target) {
-      handDown(pending, target.shard(), target.context());
+      handDown(pending, target);
     } else if (end == EventEnd.Aborted.SUPERSEDED) {
       answerSuperseded(pending);
     } else if (!pending.wasHandedDown()) {
@@ -268,11 +267,12 @@ public final class RequestAdmission {
     }
   }
 
-  private void handDown(PendingRequest pending, int shard, ContextKey contended) {
+  private void handDown(PendingRequest pending, EventEnd.HandedDown target) {
     leader.incrementCounter("admission.hand_downs");
     pending.trace.enterPhase(Phase.HANDED_DOWN);
-    pending.handedFor = contended;
-    pending.handedToShard = shard;
+    pending.handedFor = target.context();
+    pending.handedToShard = target.shard();
+    pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
     pending.handDownTimer = new RetryTimer(pending.handedDownNs);
     Objects.requireNonNull(pending.ticket).stopRunning();
@@ -290,7 +290,8 @@ public final class RequestAdmission {
             Objects.requireNonNull(pending.handedFor),
             pending.outcomeKey,
             timeoutMs,
-            pending.request.payload()),
+            pending.request.payload(),
+            Objects.requireNonNull(pending.handedSlices)),
         Urgency.IMMEDIATE);
   }
 

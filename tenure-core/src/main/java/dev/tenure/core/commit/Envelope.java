@@ -10,6 +10,7 @@ import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Commit;
 import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.Granted;
@@ -41,7 +42,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     FETCHED,
     HAND_DOWN,
     HAND_BACK,
-    NOT_LEADER
+    NOT_LEADER,
+    CONTENDED
   }
 
   private static final Type[] TYPES = Type.values();
@@ -93,8 +95,11 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               ContextKey.readFrom(reader),
               reader.readBytes(),
               reader.readVarInt(),
+              reader.readBytes(),
               reader.readBytes());
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
+      case CONTENDED ->
+          new Contended(ContextKey.readFrom(reader), reader.readBytes(), reader.readVarInt());
       case NOT_LEADER -> new NotLeader();
     };
   }
@@ -157,13 +162,18 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
         writer
             .writeBytes(handDown.outcomeKey())
             .writeVarInt(handDown.timeoutMs())
-            .writeBytes(handDown.payload());
+            .writeBytes(handDown.payload())
+            .writeBytes(handDown.slices());
       }
       case HandBack handBack ->
           writer
               .writeEnum(Type.HAND_BACK)
               .writeBytes(handBack.outcomeKey())
               .writeBytes(handBack.outcome());
+      case Contended contended -> {
+        contended.context().writeTo(writer.writeEnum(Type.CONTENDED));
+        writer.writeBytes(contended.key()).writeVarInt(contended.eventCount());
+      }
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
   }

@@ -67,8 +67,13 @@ public sealed interface ShardMessage {
   /** Answers {@link Fetch}. {@code readAhead} has summaries that later runs are likely to need. */
   record Fetched(long fetchId, List<Slice> slices, List<Slice> readAhead) implements ShardMessage {}
 
-  /** Asks the shard of a contended unit to coordinate a request that the sender admitted. */
-  record HandDown(ContextKey contended, byte[] outcomeKey, int timeoutMs, byte[] payload)
+  /**
+   * Asks the shard of a contended unit to coordinate a request that the sender admitted.
+   *
+   * @param slices what the sender's plan read from its own shard, so that no fetch is needed
+   */
+  record HandDown(
+      ContextKey contended, byte[] outcomeKey, int timeoutMs, byte[] payload, byte[] slices)
       implements ShardMessage {}
 
   /**
@@ -76,6 +81,13 @@ public sealed interface ShardMessage {
    * moved, and READY if it is still running.
    */
   record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
+
+  /**
+   * Tells a sender of hand-downs that the unit {@code key} is still contended.
+   *
+   * @param eventCount how many events the whole cluster has lately handed down for {@code context}
+   */
+  record Contended(ContextKey context, byte[] key, int eventCount) implements ShardMessage {}
 
   /** The node does not lead the shard to which a message was addressed. */
   record NotLeader() implements ShardMessage {}

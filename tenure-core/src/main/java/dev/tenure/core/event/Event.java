@@ -144,6 +144,8 @@ final class Event implements Attempt.Listener, RunningEvent {
       } else if (shard != leader.getShard()) {
         cache.putValue(shard, context, correction.key(), correction.value());
         planner.getPins().pinContext(shard, context);
+      } else if (context.equals(spec.handedDownFor())) {
+        events.contention.recordConflict(context, correction.key());
       }
     }
   }
@@ -175,7 +177,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (contendedKey != null && !wait.position().context().isSystem()) {
       events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
       if (canHandDown()) {
-        endEvent(new EventEnd.HandedDown(wait.position().shard(), wait.position().context()));
+        handDownEvent(wait.position().shard(), wait.position().context());
       } else if (spec.handedDownFor() != null) {
         events.colocation.recordWait(spec.handedDownFor(), wait.position());
       }
@@ -242,7 +244,7 @@ final class Event implements Attempt.Listener, RunningEvent {
                 : ((RunResult.LimitExceeded) result).footprint());
     ContextClaims contended = findContendedContext(plan);
     if (contended != null && contended.shard() != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(contended.shard(), contended.context()));
+      handDownEvent(contended.shard(), contended.context());
 
     } else {
       trace.enterPhase(Phase.PREPARING);
@@ -332,9 +334,18 @@ final class Event implements Attempt.Listener, RunningEvent {
     return spec.canHandDown() && !isExclusive && leader.getOptions().isEnabled(Feature.HAND_DOWN);
   }
 
+  private void handDownEvent(int shard, ContextKey contended) {
+    endEvent(
+        new EventEnd.HandedDown(
+            shard, contended, HandedSlices.encodeSlices(Objects.requireNonNull(plan), leader)));
+  }
+
   private void commitEvent(Plan validated, EventOutcome outcome) {
     // From here on nothing may refuse the event, so everything that has a deadline ends first.
     releaseResources();
+    if (spec.handedDownFor() != null) {
+      events.contention.recordAssignments(spec.handedDownFor(), validated);
+    }
     trace.enterPhase(Phase.REPLICATING);
     attempt.commitPlan(
         outcome.encode(),

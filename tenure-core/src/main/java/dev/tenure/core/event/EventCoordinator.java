@@ -6,6 +6,8 @@ import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.run.EventRunner;
@@ -24,6 +26,7 @@ public final class EventCoordinator {
   final NodeState nodeState;
   final EventRunner runner;
   final ContendedUnits contendedUnits;
+  final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final Colocation colocation = new Colocation(this);
   final Counters.Counter runCounter;
@@ -43,6 +46,7 @@ public final class EventCoordinator {
     this.nodeState = nodeState;
     this.runner = runner;
     this.contendedUnits = contendedUnits;
+    this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
   }
@@ -70,6 +74,22 @@ public final class EventCoordinator {
     Event event = new Event(this, spec, trace, onEnd);
     event.start();
     return event;
+  }
+
+  /**
+   * Reports that {@code fromShard}, on {@code sender}, handed an event down for {@code context}.
+   */
+  public void recordHandDown(Address sender, int fromShard, ContextKey context) {
+    contention.recordHandDown(sender, fromShard, context);
+  }
+
+  public void handleContended(Contended notice) {
+    contendedUnits.renewMark(notice, leader.getNowNs());
+  }
+
+  /** Caches the {@code slices} that {@code shard} sent with a handed-down event. */
+  public void cacheSlices(int shard, byte[] slices) {
+    HandedSlices.cacheSlices(slices, shard, nodeState.getCache());
   }
 
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */

@@ -14,9 +14,9 @@ public sealed interface EventEnd {
 
   /**
    * It did nothing, and should be coordinated by {@code shard}, the home of a contended {@code
-   * context}.
+   * context}. The {@code slices} are for {@link EventCoordinator#cacheSlices} there.
    */
-  record HandedDown(int shard, ContextKey context) implements EventEnd {}
+  record HandedDown(int shard, ContextKey context, byte[] slices) implements EventEnd {}
 
   /** It did nothing, and never will. */
   enum Aborted implements EventEnd {

@@ -16,6 +16,7 @@ import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Commit;
 import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.HandBack;
@@ -139,6 +140,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Confirmed confirmed -> coordinator.handleConfirmed(fromShard, confirmed);
       case Inquire inquiry -> coordinator.handleInquiry(sender, fromShard, inquiry);
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
+      case Contended contended -> events.handleContended(contended);
       case HandBack handBack -> admission.handleHandBack(handBack);
       case NotLeader _ ->
           throw new IllegalArgumentException("NotLeader is for the host, not for a shard");

@@ -54,6 +54,36 @@ class HotUnitTest {
   }
 
   @Test
+  void handedEventBringsTheStateOfItsOwnShard() {
+    submitFromEveryShard(40, run -> run.incrementField(hot, 0)).forEach(Call::awaitResult);
+    long fetchCount = cluster.getCount("cache.fetches");
+    long handDownCount = cluster.getCount("admission.hand_downs");
+    Call call =
+        cluster.submitEvent(0, run -> run.incrementField(student, 0) + run.incrementField(hot, 0));
+    assertThat(call.awaitResult()).isEqualTo("42");
+    assertThat(cluster.getCount("admission.hand_downs")).isEqualTo(handDownCount + 1);
+    assertThat(cluster.getCount("cache.fetches")).isEqualTo(fetchCount);
+  }
+
+  @Test
+  void eventsAreHandedDownForAsLongAsTheyConflict() {
+    Script increment = run -> run.incrementField(hot, 0);
+    submitEveryMillisecond(100, increment);
+    cluster.sentEnvelopes.clear();
+    submitEveryMillisecond(6_000, increment);
+    assertThat(cluster.sentEnvelopes)
+        .filteredOn(envelope ->
+            envelope.toShard() == 1 && envelope.message() instanceof ShardMessage.Prepare)
+        .isEmpty();
+
+    Script add = run -> run.addBelowLimit(hot, 0, Integer.MAX_VALUE);
+    submitEveryMillisecond(6_000, add);
+    long handDownCount = cluster.getCount("admission.hand_downs");
+    submitEveryMillisecond(100, add);
+    assertThat(cluster.getCount("admission.hand_downs")).isEqualTo(handDownCount);
+  }
+
+  @Test
   void standingAccessKeepsTheHomeShardOffThePathUntilAWriterRecallsIt() {
     obtainStandingAccess();
     cluster.sentEnvelopes.clear();
