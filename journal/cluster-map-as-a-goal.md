@@ -21,6 +21,40 @@ A replica deletes its data only when the map drops it, which happens only after 
 reported the new membership as committed. A node acts on a map only once that is durable. Otherwise it
 could become a voter, restart with the previous map, and delete that replica.
 
+## That deletion rule was wrong
+
+`graph` seed 3943 at f48d19a ended with an empty voter and no leader. Printing each map installation, membership and
+deletion of the shard gave the cause:
+
+| map | replicas | what happened |
+| --- | --- | --- |
+| 6, 7 | 3, 1, 4; node 0 retiring | Node 0 is removed from the group, and keeps its data |
+| 8 | 3, 1, 4 | Node 0 starts to write this map to a slow disk |
+| 9 | 0, 1, 4 | The leader adds node 0's old replica and promotes it, within milliseconds |
+| | | Node 0, still on map 7, and node 3, on map 9, each believe that they must leave. They hand over 18 times |
+| | | Node 0 installs map 8 and deletes a voter. Node 1 is lost, so two of four voters remain |
+
+**Wrong guesses.** We first suspected a leader with a stale map. Here the leader's map was the newest, and the deleting
+node's was stale. The first patch kept a replica while it was a voter that heard a leader. It failed because the deletion
+fell between two handovers, and it was no proof anyway. We also reported that no data could be lost, since none was in
+that seed. But the deletion is a disk loss that no fault caused. `lateMapDoesNotDeleteAReplicaThatIsAVoterAgain` commits an
+increment on that replica and the leader, and then wipes the leader's disk alone: **the old code read 0 instead of 1.**
+
+The suspected bug existed too. The controller dropped a replica once every *responsive* replica had the new assignment.
+A silent one could be elected and undo the move, toward a replica whose deletion was already ordered
+(`leaderWithAStaleMapDoesNotUndoAMove`).
+
+| option | verdict |
+| --- | --- |
+| Keep a replica while it is a voter that hears a leader | Built; the seed still failed |
+| Keep a replica while its own log lists it | A removed member is never sent its removal, so nothing would be deleted |
+| Reassign a node only after it confirms the deletion | A failed node never confirms, so the map would keep a list of them; stale leaders remain |
+| Give each incarnation of a replica an id | Correct, but every Raft message carries it, and stale leaders remain |
+| **Record the assignment's version in each membership** | Chosen. The log orders goals, so it covers both bugs. It costs one entry for an assignment that changes no member |
+
+A forced recovery of the metadata group can lose map versions that a shard has recorded. The controller then raises
+that assignment's version, once per sweep, until the shard accepts it.
+
 ## Founding
 
 The first design gave each founder a durable token, to tell a first start from a wiped disk. An old

@@ -83,10 +83,8 @@ A request that is declined four times is now coordinated where it was admitted.
 context would go. The home's correction dropped the directory's, so every plan assumed that the id was free. A corrected
 header now implies its directory entry.
 
-**Open: a voter lost its replica during quick successive moves.** `graph` seed 3943 at commit 9b29537, 1 of 6,000. Two nodes handed
-leadership to each other every 3 ms, probably because they held different versions of the map. Then one of them had an empty
-replica, without any disk fault, while it was still one of four voters. Another voter was lost for good, so the shard had no
-leader 30 s after healing. The other two voters kept the whole log.
+**A late map deleted a voter's replica.** `graph` seed 3943 at commit 9b29537, the only failure in 100,000 seeds. It left a
+shard without a leader, and could lose an acknowledged event. See [cluster-map-as-a-goal.md](cluster-map-as-a-goal.md).
 
 **One false alarm.** Replicas differed in 16 of 200 `registration` seeds. The checker compared them while the leader had
 writes that it appends lazily. It now waits until no log has grown for 200 ms.

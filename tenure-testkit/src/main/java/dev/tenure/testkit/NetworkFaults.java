@@ -106,11 +106,12 @@ final class NetworkFaults {
   /** Delays or duplicates most messages of a few kinds, so that all others overtake them. */
   Runnable reorderSelectedMessages(SimulatedNode node) {
     Predicate<Packet> isSelected =
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
           case 0 -> matchChannel(Channel.CLIENT);
           case 1 -> matchChannel(Channel.ROUTING);
           case 2 -> matchChannel(Channel.REPLICATION).and(matchEndpoint(node));
           case 3 -> matchChannel(Channel.COMMIT).and(matchEndpoint(node));
+          case 4 -> matchChannel(Channel.CLUSTER).and(matchEndpoint(node));
           default -> matchRandomShardMessages();
         };
     return network.addConditions(

@@ -66,7 +66,7 @@ final class Reconciler {
     List<Integer> hostedShards = map.getHostedShards(self);
     for (int shard : List.copyOf(replication.getGroups())) {
       if (!hostedShards.contains(shard)) {
-        deleteReplica(shard);
+        deleteUnassignedReplica(shard);
       }
     }
     for (int shard : hostedShards) {
@@ -94,9 +94,9 @@ final class Reconciler {
       return;
     }
     Assignment assignment = map.getAssignment(shard);
-    replication.changeMembers(shard, assignment.replicas());
+    replication.changeMembers(shard, assignment.replicas(), assignment.version());
     Address preferredLeader = assignment.getPreferredLeader();
-    if (isEligibleSuccessor(status, preferredLeader)) {
+    if (!isStale(assignment, status) && isEligibleSuccessor(status, preferredLeader)) {
       transferWhenDue(shard, preferredLeader);
     } else {
       transferTimesNs.remove(shard);
@@ -138,7 +138,7 @@ final class Reconciler {
               status.lastTerm(),
               status.lastIndex(),
               status.commitIndex(),
-              assignment.version(),
+              status.committedGoalVersion(),
               isSettled(status, assignment),
               hasContexts ? shards.getSizeBytes(shard) : 0,
               hasContexts ? shards.getEventCount(shard) : 0,
@@ -152,7 +152,16 @@ final class Reconciler {
     environment.scheduler().schedule(INTERVAL_NS, this::reconcilePeriodically);
   }
 
-  private void deleteReplica(int shard) {
+  /**
+   * The map drops a replica only once the shard has committed a membership without it, so only a
+   * later assignment can make it a voter again. Before it votes, its own log records that version.
+   */
+  private void deleteUnassignedReplica(int shard) {
+    GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
+    if (isStale(map.getAssignment(shard), status)) {
+      environment.counters().increment("placement.stale_deletions_ignored");
+      return;
+    }
     environment.counters().increment("placement.replicas_deleted");
     replication.removeGroup(shard);
     if (shard != ClusterMap.METADATA_SHARD) {
@@ -190,8 +199,13 @@ final class Reconciler {
         : Role.FOLLOWER;
   }
 
+  private static boolean isStale(Assignment assignment, GroupStatus status) {
+    return assignment.version() < status.lastGoalVersion();
+  }
+
   private static boolean isSettled(GroupStatus status, Assignment assignment) {
-    return status.learners().isEmpty()
+    return status.committedGoalVersion() == assignment.version()
+        && status.learners().isEmpty()
         && status.voters().size() == assignment.replicas().size()
         && status.voters().containsAll(assignment.replicas());
   }

@@ -20,6 +20,7 @@ final class RepairPlanner {
   static void planRepairs(MapDraft draft) {
     RepairPlanner planner = new RepairPlanner(draft);
     List<Integer> shards = draft.getMap().getShardIds();
+    shards.forEach(planner::renewStaleAssignment);
     shards.forEach(planner::completeMove);
     draft.getMap().members().forEach(planner::updateMember);
     shards.forEach(planner::repairShard);
@@ -28,19 +29,23 @@ final class RepairPlanner {
   /** Drops the retiring replicas of {@code shard}, or records that its Raft group has started. */
   private void completeMove(int shard) {
     Assignment assignment = draft.getMap().getAssignment(shard);
-    if ((assignment.retiring().isEmpty() && !assignment.isFounding()) || !draft.isSettled(shard)) {
-      return;
-    }
-    // A replica with an older assignment would, if elected, steer back toward a deleted replica.
-    boolean isKnownToReplicas =
-        view.getReplicas(shard).stream()
-            .filter(report -> assignment.replicas().contains(report.node()))
-            .allMatch(report -> report.assignmentVersion() == assignment.version());
-    if (isKnownToReplicas) {
+    if ((!assignment.retiring().isEmpty() || assignment.isFounding()) && draft.isSettled(shard)) {
       draft.setAssignment(
           shard,
           new Assignment(assignment.replicas(), List.of(), assignment.version()),
           assignment.isFounding() ? "placement.shards_founded" : "placement.moves_completed");
+    }
+  }
+
+  /**
+   * A forced recovery of the metadata group can lose versions that {@code shard} has acted on. The
+   * shard ignores its assignment until that has a version as high.
+   */
+  private void renewStaleAssignment(int shard) {
+    Assignment assignment = draft.getMap().getAssignment(shard);
+    ReplicaReport leader = view.findLeader(shard);
+    if (leader != null && leader.assignmentVersion() > assignment.version()) {
+      draft.setAssignment(shard, assignment, "placement.assignments_renewed");
     }
   }
 

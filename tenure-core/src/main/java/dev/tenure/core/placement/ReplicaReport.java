@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The state of one replica, as its node reports it to the controller and to operators.
  *
  * @param lastTerm the term of the log's entry at {@code lastIndex}
- * @param assignmentVersion the version of the shard's {@link Assignment} in the node's map
+ * @param assignmentVersion the version of the last {@link Assignment} that the replica's log has
+ *     committed
  * @param isSettled whether the committed Raft membership is exactly that assignment's replicas
  * @param sizeBytes the size of the shard's keys and values
  * @param eventCount increases with each event that this replica serves as the leader

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param isRecovering whether it has yet to show that it holds all that it ever acknowledged
  * @param voters the voters of the last membership known to be committed; empty on a new joiner
  * @param membershipIndex the log index at which that membership was recorded, which orders reports
+ * @param committedGoalVersion the version passed to {@link ReplicationHost#changeMembers} that
+ *     produced that membership
+ * @param lastGoalVersion the highest such version in the log, committed or not
  * @param lagByMember on the leader, the number of entries that each other member lacks; else empty
  */
 public record GroupStatus(
@@ -23,6 +26,8 @@ public record GroupStatus(
     List<Address> voters,
     List<Address> learners,
     long membershipIndex,
+    long committedGoalVersion,
+    long lastGoalVersion,
     long lastTerm,
     long lastIndex,
     long commitIndex,

@@ -117,6 +117,11 @@ final class Leader implements Replica {
     return link != null && link.isCaughtUp();
   }
 
+  boolean hasStored(Address member, long index) {
+    FollowerLink link = findLink(member);
+    return link != null && link.getMatchIndex() >= index;
+  }
+
   /**
    * Appends {@code membership} and adopts it. A removed member is not sent its removal: with the
    * longest log but no right to campaign, it could block every election.
@@ -137,8 +142,8 @@ final class Leader implements Replica {
     replicateEntry(Entry.ofMembership(term, membership));
   }
 
-  void changeMembers(List<Address> targetVoters) {
-    membershipChange = new MembershipChange(group, this, targetVoters);
+  void changeMembers(List<Address> targetVoters, long version) {
+    membershipChange = new MembershipChange(group, this, targetVoters, version);
     scheduleFlush();
   }
 

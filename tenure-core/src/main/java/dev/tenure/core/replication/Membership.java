@@ -10,10 +10,13 @@ import java.util.function.Predicate;
 /**
  * The members of a group. Learners receive the log but count toward no majority. A membership takes
  * effect when it is appended, and differs from its predecessor by at most one voter.
+ *
+ * @param version that of the goal toward which this membership is a step, or 0 before the first
+ *     goal. It never decreases along a log
  */
-record Membership(List<Address> voters, List<Address> learners) {
+record Membership(List<Address> voters, List<Address> learners, long version) {
   /** The membership of a replica that has yet to receive anything. */
-  static final Membership UNKNOWN = new Membership(List.of(), List.of());
+  static final Membership UNKNOWN = new Membership(List.of(), List.of(), 0);
 
   Membership {
     voters = List.copyOf(voters);
@@ -21,11 +24,17 @@ record Membership(List<Address> voters, List<Address> learners) {
   }
 
   static Membership readFrom(ByteReader reader) {
-    return new Membership(reader.readList(Address::readFrom), reader.readList(Address::readFrom));
+    return new Membership(
+        reader.readList(Address::readFrom),
+        reader.readList(Address::readFrom),
+        reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeList(voters, Address::writeTo).writeList(learners, Address::writeTo);
+    writer
+        .writeList(voters, Address::writeTo)
+        .writeList(learners, Address::writeTo)
+        .writeVarLong(version);
   }
 
   List<Address> getMembers() {
@@ -46,15 +55,19 @@ record Membership(List<Address> voters, List<Address> learners) {
   }
 
   Membership addLearner(Address member) {
-    return new Membership(voters, copyWith(learners, member));
+    return new Membership(voters, copyWith(learners, member), version);
   }
 
   Membership promoteLearner(Address member) {
-    return new Membership(copyWith(voters, member), copyWithout(learners, member));
+    return new Membership(copyWith(voters, member), copyWithout(learners, member), version);
   }
 
   Membership removeMember(Address member) {
-    return new Membership(copyWithout(voters, member), copyWithout(learners, member));
+    return new Membership(copyWithout(voters, member), copyWithout(learners, member), version);
+  }
+
+  Membership withVersion(long newVersion) {
+    return new Membership(voters, learners, newVersion);
   }
 
   private static List<Address> copyWith(List<Address> members, Address member) {

@@ -8,30 +8,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a group to a target set of voters. Each step changes one member, and starts only when the
  * step before it has committed, so the majorities of any two memberships in use overlap.
+ *
+ * <p>Each step records the goal's version in the log, and a goal that needs no step is recorded
+ * too. No later leader then pursues an older goal.
  */
 final class MembershipChange {
   private final RaftGroup group;
   private final Leader leader;
   private final List<Address> targetVoters;
+  private final long version;
 
-  MembershipChange(RaftGroup group, Leader leader, List<Address> targetVoters) {
+  MembershipChange(RaftGroup group, Leader leader, List<Address> targetVoters, long version) {
     this.group = group;
     this.leader = leader;
     this.targetVoters = List.copyOf(targetVoters);
+    this.version = version;
   }
 
-  /** Takes the next step if one is possible now. Returns whether the target has been reached. */
+  /**
+   * Takes the next step if one is possible now. Returns whether the goal is reached or obsolete.
+   */
   boolean advanceChange() {
     ReplicaLog log = group.log;
-    if (log.getMembershipIndexAt(log.getLastIndex()) > log.getCommitIndex()) {
+    if (getMembershipIndex() > log.getCommitIndex()) {
       return false;
     }
     Membership current = log.getMembership();
+    if (current.version() > version) {
+      group.host.incrementCounter("replication.stale_goals_ignored");
+      return true;
+    }
     Membership next = planStep(current);
     if (next != null) {
       if (next.hasMajority(leader::isAvailable)) {
         group.host.incrementCounter("replication.membership_steps");
-        leader.appendMembership(next);
+        leader.appendMembership(next.withVersion(version));
       }
       return false;
     }
@@ -62,11 +73,23 @@ final class MembershipChange {
       if (!current.getMembers().contains(target)) {
         return current.addLearner(target);
       }
-      if (current.learners().contains(target) && leader.isCaughtUp(target)) {
+      if (current.learners().contains(target) && canPromote(target)) {
         return current.promoteLearner(target);
       }
     }
-    return null;
+    return current.version() < version ? current : null;
+  }
+
+  /**
+   * A learner must have stored a membership that names it. Until then its node may delete it, on an
+   * order that predates its admission.
+   */
+  private boolean canPromote(Address learner) {
+    return leader.isCaughtUp(learner) && leader.hasStored(learner, getMembershipIndex());
+  }
+
+  private long getMembershipIndex() {
+    return group.log.getMembershipIndexAt(group.log.getLastIndex());
   }
 
   /** Returns another voter that is not in the target, preferring an unavailable one. */

@@ -92,6 +92,8 @@ final class RaftGroup {
         membership.voters(),
         membership.learners(),
         log.getMembershipIndexAt(commitIndex),
+        membership.version(),
+        log.getMembership().version(),
         log.getEntries().getLastPosition().term(),
         log.getLastIndex(),
         commitIndex,
@@ -200,7 +202,8 @@ final class RaftGroup {
   }
 
   void forceSoleMembership() {
-    Membership sole = new Membership(List.of(host.getLocalAddress()), List.of());
+    Membership sole =
+        new Membership(List.of(host.getLocalAddress()), List.of(), log.getMembership().version());
     if (store.isVerified() && log.getMembership().voters().equals(sole.voters())) {
       return;
     }

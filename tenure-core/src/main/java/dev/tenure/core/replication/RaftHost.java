@@ -71,7 +71,7 @@ final class RaftHost implements ReplicationHost {
   @Override
   public void createGroup(int group, List<Address> initialMembers) {
     requireDistinctMembers(initialMembers);
-    hostGroup(group, new Membership(initialMembers, List.of()), initialMembers);
+    hostGroup(group, new Membership(initialMembers, List.of(), 0), initialMembers);
   }
 
   @Override
@@ -88,9 +88,9 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
-  public void changeMembers(int group, List<Address> voters) {
+  public void changeMembers(int group, List<Address> voters, long version) {
     requireDistinctMembers(voters);
-    runOnLeader(group, leader -> leader.changeMembers(voters));
+    runOnLeader(group, leader -> leader.changeMembers(voters, version));
   }
 
   @Override

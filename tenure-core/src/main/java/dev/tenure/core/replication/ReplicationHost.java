@@ -62,8 +62,10 @@ public interface ReplicationHost {
    * On the leader, moves the group to exactly {@code voters}, one member at a time: a new member is
    * a learner until it has caught up, and old members leave once all new ones vote. A leader that
    * must leave hands over first. The goal is forgotten when leadership ends.
+   *
+   * @param version orders the goals. A goal is ignored once the log records a higher version
    */
-  void changeMembers(int group, List<Address> voters);
+  void changeMembers(int group, List<Address> voters, long version);
 
   /** On the leader, hands over to {@code target} if that is a reachable, current voter. */
   void transferLeadership(int group, Address target);

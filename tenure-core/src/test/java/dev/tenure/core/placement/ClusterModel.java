@@ -34,6 +34,7 @@ final class ClusterModel {
   final Map<Integer, Long> sizesBytes = new HashMap<>();
   final List<Split> splits = new ArrayList<>();
   ClusterMap map;
+  long minGoalVersion;
 
   ClusterModel(List<Member> members, int shardCount, int replicationFactor) {
     FoundingPlan plan =
@@ -154,7 +155,7 @@ final class ClusterModel {
             1,
             1,
             1,
-            assignment.version(),
+            Math.max(assignment.version(), minGoalVersion),
             isSettled,
             sizesBytes.getOrDefault(shard, 0L),
             0,

@@ -52,6 +52,15 @@ class RepairPlannerTest {
   }
 
   @Test
+  void renewsAnAssignmentThatIsOlderThanTheMembershipOfItsShard() {
+    model.minGoalVersion = model.map.version() + 3;
+
+    model.sweepUntilStable();
+
+    assertThat(model.map.getAssignment(1).version()).isEqualTo(model.minGoalVersion);
+  }
+
+  @Test
   void neverReassignsAShardThatHasLostItsMajority() {
     Assignment assignment = model.map.getAssignment(1);
     assignment.replicas().subList(0, 2).forEach(model::failNode);

@@ -29,11 +29,13 @@ final class MembershipChangeTest extends ThreeVoterScenario {
 
   @Test
   void unreachableLearnerIsNotPromoted() {
-    leader.host.changeMembers(GROUP, List.of(leader.address, second.address, spare.address));
+    leader.host.changeMembers(
+        GROUP, List.of(leader.address, second.address, spare.address), ++goalVersion);
     cluster.runForMs(3_000);
 
     assertThat(cluster.getMembership(GROUP))
-        .isEqualTo(new Membership(RaftCluster.getAddresses(voters), List.of(spare.address)));
+        .isEqualTo(
+            new Membership(RaftCluster.getAddresses(voters), List.of(spare.address), goalVersion));
   }
 
   @Test
@@ -41,7 +43,7 @@ final class MembershipChangeTest extends ThreeVoterScenario {
     cluster.holdMessages(second, leader, AppendReply.class);
     cluster.holdMessages(third, leader, AppendReply.class);
     long lastIndex = getStatus(leader).lastIndex();
-    leader.host.changeMembers(GROUP, List.of(leader.address));
+    leader.host.changeMembers(GROUP, List.of(leader.address), ++goalVersion);
     cluster.runForMs(400);
 
     assertThat(getStatus(leader).lastIndex()).isEqualTo(lastIndex + 1);
@@ -73,7 +75,7 @@ final class MembershipChangeTest extends ThreeVoterScenario {
   @Test
   void rejectsDuplicateVoters() {
     assertThatThrownBy(
-            () -> leader.host.changeMembers(GROUP, List.of(second.address, second.address)))
+            () -> leader.host.changeMembers(GROUP, List.of(second.address, second.address), 1))
         .hasMessageContaining("distinct members");
   }
 }

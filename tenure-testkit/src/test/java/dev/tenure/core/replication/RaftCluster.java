@@ -64,7 +64,8 @@ final class RaftCluster {
 
   /** Returns the latest membership that any replica has reported as committed. */
   Membership getMembership(int group) {
-    return new Membership(latestStatuses.get(group).voters(), latestStatuses.get(group).learners());
+    GroupStatus status = latestStatuses.get(group);
+    return new Membership(status.voters(), status.learners(), status.committedGoalVersion());
   }
 
   void createGroup(int group, List<RaftNode> founders) {

@@ -27,6 +27,7 @@ final class RandomizedRun {
   private final RaftCluster cluster;
   private final RandomGenerator random;
   private final Map<Integer, List<Address>> targetVoters = new TreeMap<>();
+  private long goalVersion;
   private RaftNode victim;
   private SimulatedDisk.Image victimImage;
 
@@ -109,7 +110,10 @@ final class RandomizedRun {
               SimulatedDisk.Health.values()[random.nextInt(SimulatedDisk.Health.values().length)]);
       case 7, 8 -> damageVictim();
       case 9 -> victimImage = victim.disk.copyImage();
-      case 10 -> targetVoters.put(group, RaftCluster.getAddresses(drawNodes(random.nextInt(3, 6))));
+      case 10 -> {
+        goalVersion++;
+        targetVoters.put(group, RaftCluster.getAddresses(drawNodes(random.nextInt(3, 6))));
+      }
       case 11 ->
           cluster
               .findLeader(group)
@@ -159,7 +163,7 @@ final class RandomizedRun {
       for (RaftNode node : cluster.nodes.stream().filter(RaftNode::isRunning).toList()) {
         if (voters.contains(node.address) || members.contains(node.address)) {
           node.host.joinGroup(group, members);
-          node.host.changeMembers(group, voters);
+          node.host.changeMembers(group, voters, goalVersion);
         } else if (random.nextInt(4) == 0) {
           node.host.removeGroup(group);
         }

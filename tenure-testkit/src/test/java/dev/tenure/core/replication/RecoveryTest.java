@@ -100,7 +100,8 @@ final class RecoveryTest extends ThreeVoterScenario {
   void groupRecoversFromPowerLossWhileOnlyALearnerCanSync() {
     spare.host.joinGroup(GROUP, List.of());
     cluster.holdMessages(spare, leader, AppendReply.class);
-    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)));
+    leader.host.changeMembers(
+        GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)), ++goalVersion);
     cluster.runUntil(() -> getStatus(spare).lastIndex() > 0);
     voters.forEach(node -> node.disk.setHealth(SimulatedDisk.Health.STALLED));
     cluster.injectMessage(
@@ -222,7 +223,8 @@ final class RecoveryTest extends ThreeVoterScenario {
   @Test
   void wipedVoterWaitsForALearnerThatAnotherLogMayHavePromoted() {
     spare.process.pause();
-    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)));
+    leader.host.changeMembers(
+        GROUP, RaftCluster.getAddresses(cluster.nodes.subList(0, 4)), ++goalVersion);
     cluster.runForMs(200);
     restartWithEmptyDisk(second);
     cluster.runForMs(3_000);
@@ -239,7 +241,7 @@ final class RecoveryTest extends ThreeVoterScenario {
     RaftNode joiner = cluster.nodes.getLast();
     third.process.pause();
     joiner.host.joinGroup(GROUP, List.of());
-    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes));
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(cluster.nodes), ++goalVersion);
     cluster.runForMs(3_000);
 
     assertThat(getStatus(joiner).isRecovering()).isEqualTo(voterCount == 4);

@@ -15,6 +15,7 @@ abstract class ThreeVoterScenario {
   final RaftNode third = cluster.nodes.get(2);
   final RaftNode spare = cluster.nodes.get(3);
   final List<RaftNode> voters = List.of(leader, second, third);
+  long goalVersion;
 
   ThreeVoterScenario() {
     cluster.createGroup(GROUP, voters);
@@ -47,7 +48,7 @@ abstract class ThreeVoterScenario {
     List<Address> target = RaftCluster.getAddresses(targetNodes);
     targetNodes.forEach(node -> node.host.joinGroup(GROUP, target));
     for (int attempt = 0; attempt < 5; attempt++) {
-      cluster.awaitLeader(GROUP).host.changeMembers(GROUP, target);
+      cluster.awaitLeader(GROUP).host.changeMembers(GROUP, target, ++goalVersion);
       cluster.runForMs(1_000);
     }
     assertThat(cluster.getMembership(GROUP).voters()).containsExactlyInAnyOrderElementsOf(target);
