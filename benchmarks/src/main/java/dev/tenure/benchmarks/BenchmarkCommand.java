@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ReplayCommand.class,
       SustainedCommand.class,
+      ElasticityCommand.class,
       HostileCommand.class,
       ScenarioCommand.class,
       PlotCommand.class

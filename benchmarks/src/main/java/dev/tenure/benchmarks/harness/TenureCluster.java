@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -17,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class TenureCluster implements Closeable {
   private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+)");
+  private static final Duration STABLE_PLACEMENT_INTERVAL = Duration.ofSeconds(4);
 
   private final Subprocess tenure;
   private final TemporaryDirectory directory;
@@ -52,12 +55,8 @@ public final class TenureCluster implements Closeable {
 
   /** Returns the counters and the CPU time of the nodes, summed over the cluster. */
   public Map<String, Long> fetchCounters() throws IOException {
-    String status =
-        tenure.withArguments("status", "--json", "--cluster", getDescriptorFile()).run();
     Map<String, Long> counters = new TreeMap<>();
-    // Warnings of the JVM may precede the document.
-    JsonMapper.shared()
-        .readTree(status.substring(status.indexOf('{')))
+    fetchStatus()
         .required("counters")
         .forEachEntry((name, value) -> counters.put(name, value.asLong()));
     for (long pid : readProcessIds()) {
@@ -97,6 +96,33 @@ public final class TenureCluster implements Closeable {
     }
   }
 
+  public void addNodes(int count) throws IOException {
+    createClusterCommand("grow").withArguments("--add", count).run(System.err::println);
+  }
+
+  /** Returns once the balancer has left the cluster map unchanged for several seconds. */
+  public void awaitStablePlacement() throws IOException, InterruptedException {
+    long previousVersion;
+    long version = fetchMapVersion();
+    do {
+      Thread.sleep(STABLE_PLACEMENT_INTERVAL);
+      previousVersion = version;
+      version = fetchMapVersion();
+    } while (version != previousVersion);
+  }
+
+  public void restartNodes() throws IOException {
+    createClusterCommand("restart").run(System.err::println);
+  }
+
+  /** Drains the first {@code count} nodes. Their processes keep running. */
+  public void drainNodes(int count) throws IOException {
+    tenure
+        .withArguments("drain", "--cluster", getDescriptorFile())
+        .withArguments(readNodeFields("address").limit(count).map(JsonNode::asString).toArray())
+        .run(System.err::println);
+  }
+
   @Override
   public void close() throws IOException {
     shutdown.close();
@@ -106,18 +132,36 @@ public final class TenureCluster implements Closeable {
     Subprocess.of("sh", "-c", "kill -" + signal + " " + pid).run();
   }
 
+  private JsonNode fetchStatus() throws IOException {
+    String status =
+        tenure.withArguments("status", "--json", "--cluster", getDescriptorFile()).run();
+    // Warnings of the JVM may precede the document.
+    return JsonMapper.shared().readTree(status.substring(status.indexOf('{')));
+  }
+
+  private long fetchMapVersion() throws IOException {
+    return fetchStatus().required("map_version").asLong();
+  }
+
   private List<Long> readProcessIds() {
+    return readNodeFields("pid").map(JsonNode::asLong).toList();
+  }
+
+  private Stream<JsonNode> readNodeFields(String name) {
     return JsonMapper.shared()
         .readTree(getDescriptorFile())
         .required("nodes")
         .valueStream()
-        .map(node -> node.required("pid").asLong())
-        .toList();
+        .map(node -> node.required(name));
+  }
+
+  private Subprocess createClusterCommand(String subcommand) {
+    return tenure.withArguments("cluster", subcommand, "--data", directory.getPath());
   }
 
   private void stopNodes() throws IOException {
     if (Files.exists(getDescriptorFile())) {
-      tenure.withArguments("cluster", "stop", "--data", directory.getPath()).run();
+      createClusterCommand("stop").run();
     }
     directory.close();
   }

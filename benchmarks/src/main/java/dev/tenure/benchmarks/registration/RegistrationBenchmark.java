@@ -30,12 +30,13 @@ public final class RegistrationBenchmark {
     }
   }
 
-  public Result runWorkload(Path directory, @Nullable Pause pause)
+  public Result runWorkload(Path directory, @Nullable Disruption disruption)
       throws IOException, InterruptedException, SQLException {
     Path compressedTrace = directory.resolve("trace.csv.gz");
     Path trace = Files.exists(compressedTrace) ? compressedTrace : directory.resolve("trace.csv");
     requireExists(trace);
-    Phase phase = new Phase(String.valueOf(directory.toRealPath().getFileName()), trace, pause);
+    Phase phase =
+        new Phase(String.valueOf(directory.toRealPath().getFileName()), trace, disruption);
     return runPhases(directory.resolve("catalog"), List.of(phase)).getFirst();
   }
 
@@ -65,7 +66,7 @@ public final class RegistrationBenchmark {
   private List<Result> runPhases(Path catalog, List<Phase> phases)
       throws IOException, InterruptedException, SQLException {
     requireExists(catalog);
-    phases.forEach(this::validatePause);
+    phases.forEach(this::validateDisruption);
     try (TemporaryDirectory output = system.createTemporaryDirectory()) {
       List<Measurement> measurements = new ArrayList<>();
       List<Path> histories = new ArrayList<>();
@@ -116,19 +117,16 @@ public final class RegistrationBenchmark {
         exitStatus == 0, lines.isEmpty() ? "exit status " + exitStatus : lines.getLast());
   }
 
-  private void validatePause(Phase phase) {
-    Pause pause = phase.pause();
-    if (pause != null && system.postgresVariant != null) {
-      throw new IllegalArgumentException(
-          phase.name() + " pauses a node, which --postgres does not support");
+  private void validateDisruption(Phase phase) {
+    Disruption disruption = phase.disruption();
+    if (disruption == null) {
+      return;
     }
-    if (pause != null && (pause.nodeIndex() < 0 || pause.nodeIndex() >= system.nodeCount)) {
+    if (system.postgresVariant != null) {
       throw new IllegalArgumentException(
-          "--pause-node must be from 0 to "
-              + (system.nodeCount - 1)
-              + ", got "
-              + pause.nodeIndex());
+          phase.name() + " disrupts a node, which --postgres does not support");
     }
+    disruption.validateNodeCount(system.nodeCount);
   }
 
   private static void requireExists(Path path) {

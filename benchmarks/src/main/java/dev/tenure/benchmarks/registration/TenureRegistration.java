@@ -38,10 +38,10 @@ final class TenureRegistration implements RegistrationSystem {
         createCommand("replay", phase.traceFile())
             .withArguments("--history", historyFile, "--summary", summaryFile)
             .withArguments(replayOptions.toArray());
-    if (phase.pause() == null) {
+    if (phase.disruption() == null) {
       replay.run(System.err::println);
     } else {
-      runWithPause(replay, phase.pause());
+      runWithDisruption(replay, phase.disruption());
     }
     return new Measurement(
         phase.name(),
@@ -59,29 +59,31 @@ final class TenureRegistration implements RegistrationSystem {
     cluster.close();
   }
 
-  /** Starts the pause when the replay prints the progress line of its second. */
-  private void runWithPause(Subprocess replay, Pause pause) throws IOException {
+  /** Starts {@code disruption} when the replay prints the progress line of its second. */
+  private void runWithDisruption(Subprocess replay, Disruption disruption) throws IOException {
     CompletableFuture<Void> trigger = new CompletableFuture<>();
-    CompletableFuture<Void> resumption = trigger.thenRunAsync(() -> pauseNode(pause.nodeIndex()));
+    CompletableFuture<Void> completion = trigger.thenRunAsync(() -> applyDisruption(disruption));
     replay.run(line -> {
       System.err.println(line);
-      if (line.strip().startsWith(pause.startSecond() + " [")) {
+      if (line.strip().startsWith(disruption.startSecond() + " [")) {
         trigger.complete(null);
       }
     });
     if (!trigger.isDone()) {
-      throw new IllegalArgumentException(
-          "the trace ended before the pause at second " + pause.startSecond());
+      throw new IllegalArgumentException("the trace ended before the start of " + disruption);
     }
-    resumption.join();
+    boolean hasEndedUnderLoad = completion.isDone();
+    completion.join();
+    if (!hasEndedUnderLoad && disruption instanceof Maintenance) {
+      throw new IllegalArgumentException("the trace ended before the end of " + disruption);
+    }
   }
 
-  private void pauseNode(int nodeIndex) {
-    System.err.println("Pausing the node with index " + nodeIndex + ".");
+  private void applyDisruption(Disruption disruption) {
     try {
-      cluster.pauseNode(nodeIndex, Pause.DURATION);
+      disruption.applyTo(cluster);
     } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException("could not pause the node with index " + nodeIndex, e);
+      throw new IllegalStateException("could not apply " + disruption, e);
     }
   }
 

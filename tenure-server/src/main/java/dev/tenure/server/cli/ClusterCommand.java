@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Starts and stops a cluster on this machine.",
-    subcommands = {ClusterStartCommand.class, ClusterStopCommand.class, ClusterGrowCommand.class})
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterStopCommand.class,
+      ClusterGrowCommand.class,
+      ClusterRestartCommand.class
+    })
 final class ClusterCommand {}

@@ -1,23 +1,20 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.server.local.LocalCluster;
-import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tenure cluster grow}. */
 @Command(name = "grow", description = "Starts further nodes, to which the balancer moves replicas.")
 final class ClusterGrowCommand implements Callable<Integer> {
-  @Option(
-      names = "--data",
-      required = true,
-      paramLabel = "DIR",
-      description = "The cluster's directory.")
-  Path directory;
+  /** A starting JVM uses three cores, and most cores must remain for the nodes that serve. */
+  private static final int CORES_PER_STARTING_NODE = 12;
+
+  @Mixin ClusterDirectoryOption directory;
 
   @Option(
       names = "--add",
@@ -31,11 +28,14 @@ final class ClusterGrowCommand implements Callable<Integer> {
     if (addedCount < 1) {
       throw new IllegalArgumentException("--add must be positive, got " + addedCount);
     }
-    LocalCluster cluster = LocalCluster.openExisting(directory);
-    if (cluster.getNodes().stream().noneMatch(LocalNode::isRunning)) {
-      throw new IOException("the cluster in " + directory + " is not running");
+    LocalCluster cluster = directory.openRunningCluster();
+    int batchSize =
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_NODE);
+    for (int remainingCount = addedCount; remainingCount > 0; remainingCount -= batchSize) {
+      cluster
+          .addNodes(Math.min(batchSize, remainingCount))
+          .forEach(node -> System.out.println("Added " + node + "."));
     }
-    cluster.addNodes(addedCount).forEach(node -> System.out.println("Added " + node + "."));
     return ExitCode.OK;
   }
 }

@@ -1,0 +1,40 @@
+package dev.tenure.server.cli;
+
+import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.local.LocalNode;
+import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/** {@code tenure cluster restart}. */
+@Command(
+    name = "restart",
+    description = "Restarts the running nodes one at a time, while the cluster keeps serving.")
+final class ClusterRestartCommand implements Callable<Integer> {
+  @Mixin ClusterDirectoryOption directory;
+  @Mixin WaitOption waitOption;
+
+  @Override
+  public Integer call() throws IOException {
+    LocalCluster cluster = directory.openRunningCluster();
+    try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      ClusterOperator operator = new ClusterOperator(session);
+      for (LocalNode node : cluster.getNodes()) {
+        if (node.isRunning()) {
+          operator.awaitStatus(
+              "the recovery that must precede the restart of " + node,
+              waitOption.getTimeout(),
+              status -> status.getProblems().isEmpty());
+          cluster.stopNode(node);
+          cluster.startNode(node);
+          System.out.println("Restarted " + node + ".");
+        }
+      }
+    }
+    return ExitCode.OK;
+  }
+}
