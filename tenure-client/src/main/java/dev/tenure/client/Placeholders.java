@@ -78,7 +78,7 @@ final class Placeholders implements ContextResolver {
       return type;
     }
     return type.isSealed()
-        ? findInstantiableClass(type.getPermittedSubclasses()[0])
+        ? LAYOUTS.get(type.getPermittedSubclasses()[0]).instantiableClass()
         : defineEmptySubclass(type);
   }
 

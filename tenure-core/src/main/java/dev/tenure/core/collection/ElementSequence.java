@@ -147,7 +147,7 @@ final class ElementSequence {
     }
     lastPosition = position;
     Unit entry = page.get(position);
-    entry = entry != null ? entry : store.readEntry(store.encodeKey(position));
+    entry = entry != null ? store.refreshEntry(entry) : store.readEntry(store.encodeKey(position));
     if (entry == null) {
       throw new IndexOutOfBoundsException(
           "index "

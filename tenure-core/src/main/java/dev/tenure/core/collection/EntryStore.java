@@ -195,6 +195,7 @@ final class EntryStore {
   void moveEntry(Unit entry, byte[] newKey) {
     getUnits().deleteUnit(entry.key());
     getUnits().writeUnit(newKey, countBytes(entry.value()));
+    replacedEntries.remove(entry.key());
     OwnedValue live = liveValues.remove(entry.key());
     if (live != null) {
       liveValues.put(newKey, live);

@@ -32,8 +32,11 @@ public final class Transaction {
   /** The most contexts, units and key ranges that one event may access. */
   public static final int MAX_UNITS = 500_000;
 
-  /** The most bytes of keys and written values that one event may buffer. */
-  public static final int MAX_BYTES = 32 << 20;
+  /**
+   * The most bytes of context keys, unit keys and written values that one event may buffer. With
+   * their framing and the event's result, they must fit in one log entry.
+   */
+  public static final int MAX_BYTES = 24 << 20;
 
   /** Buffering a unit takes about as long as this many steps of application code. */
   private static final int STEPS_PER_UNIT = 8;
@@ -51,11 +54,6 @@ public final class Transaction {
   private long byteCount;
 
   private record Location(int shard, ContextKey context) {}
-
-  /** Creates a transaction in this thread's current scope, with counter profiles of its own. */
-  public Transaction(StateView view) {
-    this(view, RunScope.getCurrent(), new CounterProfiles());
-  }
 
   public Transaction(StateView view, RunScope scope, CounterProfiles counterProfiles) {
     this.view = view;
@@ -222,7 +220,7 @@ public final class Transaction {
     if (byteCount > MAX_BYTES && !isRolledBack) {
       throw scope.abort(
           AbortReason.LIMIT_EXCEEDED,
-          "the event writes more than " + MAX_BYTES + " bytes; split it into several events");
+          "the event buffers more than " + MAX_BYTES + " bytes; split it into several events");
     }
   }
 
@@ -259,7 +257,7 @@ public final class Transaction {
 
   private void registerUnits(ContextUnits units) {
     openedUnits.add(units);
-    countUnit(0);
+    countUnit(units.getKey().getByteCount());
   }
 
   private ContextUnits loadContext(ContextKey context) {

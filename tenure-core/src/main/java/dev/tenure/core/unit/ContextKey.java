@@ -66,6 +66,11 @@ public final class ContextKey implements Comparable<ContextKey> {
     return new String(writer.getBuffer(), 0, length, StandardCharsets.UTF_8);
   }
 
+  /** Returns the size of the class id and the id together. */
+  public int getByteCount() {
+    return Integer.BYTES + length;
+  }
+
   public boolean isSystem() {
     return classId >= 0 && classId <= MAX_SYSTEM_CLASS_ID;
   }

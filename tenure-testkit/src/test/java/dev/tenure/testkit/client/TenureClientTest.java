@@ -80,6 +80,21 @@ class TenureClientTest {
     }
   }
 
+  @Context
+  public abstract static sealed class Liability {
+    @Id final String id;
+
+    Liability(String id) {
+      this.id = id;
+    }
+  }
+
+  public abstract static non-sealed class Loan extends Liability {
+    Loan(String id) {
+      super(id);
+    }
+  }
+
   private final SimulatedCluster cluster;
   private final TenureClient client;
   private final Ref<Account> account;
@@ -107,6 +122,12 @@ class TenureClientTest {
     assertThat(client.call(portfolio, Portfolio::getAssets))
         .extracting(asset -> asset.id)
         .containsExactly("account", "account");
+  }
+
+  @Test
+  void sealedClassAndItsAbstractSubclassBothHavePlaceholders() {
+    assertThat(asContext(Ref.<Liability>of(Liability.class, "first")).id).isEqualTo("first");
+    assertThat(asContext(Ref.<Loan>of(Loan.class, "second")).id).isEqualTo("second");
   }
 
   @Test

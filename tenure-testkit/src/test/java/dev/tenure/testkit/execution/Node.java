@@ -40,6 +40,7 @@ public class Node {
   private final Map<String, Node> children = new HashMap<>();
   private final Set<Leaf> leaves = new HashSet<>();
   private final ArrayList<Node> mutableList = new ArrayList<>();
+  private final List<Node[]> slots = new ArrayList<>();
   private @Nullable Node next;
   private int count;
 
@@ -75,6 +76,25 @@ public class Node {
   public void reverseListEdge(Node member, Node owner) {
     owner.mutableList.remove(member);
     member.mutableList.add(owner);
+  }
+
+  public void addSlots(int slotCount) {
+    for (int index = 0; index < slotCount; index++) {
+      slots.add(new Node[1]);
+    }
+  }
+
+  /** Adopts {@code member} in place, uses it, and then shifts the slots that hold it. */
+  public void fillSlotsAndRemoveOne(Node member, int removedIndex) {
+    for (Node[] slot : slots) {
+      slot[0] = member;
+    }
+    member.count++;
+    slots.remove(removedIndex);
+  }
+
+  public long countFilledSlots() {
+    return slots.stream().filter(slot -> slot[0] != null).count();
   }
 
   public void toggleLeaf(Leaf leaf) {

@@ -130,6 +130,16 @@ class OwnershipTest {
   }
 
   @Test
+  void listElementsKeepAnAdoptionInPlaceWhenTheyShift() {
+    createChain("a");
+    createChain("b");
+    client.call(getRef("a"), Node::addSlots, 8);
+    client.call(getRef("a"), Node::fillSlotsAndRemoveOne, getNode("b"), 5);
+    assertThat(client.call(getRef("a"), Node::countFilledSlots)).isEqualTo(7);
+    cluster.checkOwnershipGraph();
+  }
+
+  @Test
   void deletionRequiresThatNoOwnerRemains() {
     createChain("a", "b", "c", "d");
     assertThatThrownBy(() -> client.call(getRef("a"), Node::deleteNode, getNode("c")))

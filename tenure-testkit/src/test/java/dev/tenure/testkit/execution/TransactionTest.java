@@ -3,8 +3,10 @@ package dev.tenure.testkit.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
@@ -52,7 +54,8 @@ class TransactionTest {
                     random.nextInt(1, 4),
                     random.nextInt(KEY_COUNT)))
             .toList();
-    Transaction transaction = new Transaction(cluster.createView(0));
+    Transaction transaction =
+        new Transaction(cluster.createView(0), RunScope.getCurrent(), new CounterProfiles());
     ContextUnits units = transaction.openSystemContext(0, CONTEXT);
     List<String> results = operations.stream().map(operation -> operation.applyTo(units)).toList();
     store.putValue(

@@ -25,7 +25,7 @@ public abstract class Account {
 
   public void depositFunds(long cents) {
     requireValidAmount(cents);
-    balanceCents += cents;
+    addToBalance(cents);
   }
 
   /** Only compares and subtracts, so escrow lets both holders withdraw at the same time. */
@@ -44,6 +44,10 @@ public abstract class Account {
   }
 
   abstract long getOverdraftCents();
+
+  void addToBalance(long cents) {
+    balanceCents = Math.addExact(balanceCents, cents);
+  }
 
   private static void requireValidAmount(long cents) {
     if (cents < 1 || cents > MAX_AMOUNT_CENTS) {

@@ -106,6 +106,22 @@ class BankTest {
     assertThat(client.call(aliceSavings, Account::getBalanceCents)).isEqualTo(10_201);
   }
 
+  @Test
+  void clientCannotCollectInterestEarly() {
+    client.call(aliceSavings, Account::depositFunds, 10_000L);
+    Ref<SavingsAccount> savings = Ref.of(SavingsAccount.class, "savings");
+    assertThatThrownBy(() -> client.call(savings, SavingsAccount::payInterest))
+        .hasMessageContaining("not due");
+  }
+
+  @Test
+  void interestMayExceedTheLimitOfADeposit() {
+    Ref<Account> savings = client.call(bob, Customer::openSavingsAccount, "large", BigDecimal.TWO);
+    client.call(savings, Account::depositFunds, 1_000_000_000L);
+    cluster.advanceClock(Duration.ofDays(30));
+    assertThat(client.call(savings, Account::getBalanceCents)).isEqualTo(3_000_000_000L);
+  }
+
   @RepeatedTest(3)
   void balancesMatchTheCommittedTransfersUnderFaults(FaultInjector faults, Random random) {
     Map<Ref<Account>, Long> expected = new HashMap<>(Map.of(joint, OPENING_CENTS));

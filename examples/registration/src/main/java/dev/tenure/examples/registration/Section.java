@@ -6,12 +6,10 @@ import dev.tenure.Tenure;
 import dev.tenure.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -37,7 +35,9 @@ public class Section {
   private final Listing listing;
   private final Set<String> roster = new HashSet<>();
   private final List<String> waitlist = new ArrayList<>();
-  private final Map<String, Timer> offers = new HashMap<>();
+
+  /** The expiry of each offer by student id, oldest offer first. */
+  private final SequencedMap<String, Timer> offers = new LinkedHashMap<>();
 
   /** The capacity, less one seat for each offer. */
   private int unreservedCapacity;
@@ -80,10 +80,7 @@ public class Section {
     }
     unreservedCapacity = capacity - offers.size();
     while (roster.size() > unreservedCapacity) {
-      String studentId =
-          Collections.max(
-                  offers.entrySet(), Comparator.comparing(offer -> offer.getValue().dueTime()))
-              .getKey();
+      String studentId = offers.lastEntry().getKey();
       withdrawOffer(studentId);
       waitlist.addFirst(studentId);
     }

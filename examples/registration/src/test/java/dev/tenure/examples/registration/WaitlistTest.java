@@ -67,6 +67,15 @@ class WaitlistTest extends RegistrationFixture {
   }
 
   @Test
+  void offersOfOneEventReturnToTheWaitlistInOrderOfArrival() {
+    client.call(SECTION, Section::setCapacity, 3);
+    client.call(SECTION, Section::setCapacity, 2);
+    assertWaitlist(List.of("s2"), List.of("s3"));
+    client.call(SECTION, Section::setCapacity, 1);
+    assertWaitlist(List.of(), List.of("s2", "s3"));
+  }
+
+  @Test
   void seatThatIsNotFreedIsNotOffered() {
     swap("s1", "algebra-1", "algebra-1");
     enroll("s3", "optics-1");
