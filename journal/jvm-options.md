@@ -83,3 +83,23 @@ busy machine; p99 in ms for the first four seconds:
 The `latency` cache is now recorded under the registration example's traffic, which adds about 20 s to a
 build. The hope was that the JVM would compile the recorded methods while idle. It does not: the gain comes
 from classes that are already linked and from profiling that is skipped.
+
+## Compiling a leader's code before the node leads
+JDK 25 does compile recorded methods while idle, with the experimental `-XX:+AOTCompileEagerly`, but only once the
+classes that a method uses are initialized. A node therefore initializes all classes of the runtime as it starts.
+
+The test: 3 nodes on one 8-core machine at 6,000 requests/s. One restarts every 20 s, with the options in
+rotation, and gets a third of the shards back 10 s after it is ready. p99 in ms of the worst second of that return:
+
+| options | restarts | compiler CPU until then, s |
+| --- | --- | --- |
+| the cache alone | 531, 334, 359, 429 | 3.1 to 3.5 |
+| **eager compilation** | 127, 121, 161 | 4.0 to 4.2 |
+| the same with `-XX:+SkipTier2IfPossible`, so straight to C2 | 253, 150, 166, 149 | 4.3 to 4.9 |
+
+One return of each eager variant fell outside its 20 s and is not listed. C2 code loses because the recorded profiles
+miss branches: 45 deoptimizations in the first second sent those methods back to the interpreter. What remains is the
+linking of call sites that the cache cannot hold (type switches, method handles), and the application's own code.
+
+Not built: returning shards one at a time does not help the hot shard, whose node leads no other. A private
+warm-up cluster inside each node would need a built-in application and a second disk and network.

@@ -1,8 +1,13 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.Context;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.Node;
 import dev.tenure.server.NodeServer;
 import dev.tenure.server.NodeSettings;
+import dev.tenure.server.jvm.EagerCompilation;
+import dev.tenure.server.jvm.OldGenerationMonitor;
+import dev.tenure.transport.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -90,6 +95,8 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    EagerCompilation.initializeClasses(Context.class, Node.class, EventLoop.class);
+    OldGenerationMonitor.start();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
     server.start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership));
