@@ -54,27 +54,25 @@ public final class Tenure {
    * It is saved with the current event and takes effect exactly once, after that event commits.
    */
   public static <T> void sendEvent(Ref<T> target, MethodReference.Procedure0<T> method) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {});
+    scheduleEvent(Duration.ZERO, target, method);
   }
 
   /** Sends a follow-up event to a method with one parameter. */
   public static <T, A> void sendEvent(
       Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
-    CurrentEvent.getRuntime().scheduleEvent(Duration.ZERO, target, method, new Object[] {first});
+    scheduleEvent(Duration.ZERO, target, method, first);
   }
 
   /** Sends a follow-up event to a method with two parameters. */
   public static <T, A, B> void sendEvent(
       Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
-    CurrentEvent.getRuntime()
-        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second});
+    scheduleEvent(Duration.ZERO, target, method, first, second);
   }
 
   /** Sends a follow-up event to a method with three parameters. */
   public static <T, A, B, C> void sendEvent(
       Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
-    CurrentEvent.getRuntime()
-        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third});
+    scheduleEvent(Duration.ZERO, target, method, first, second, third);
   }
 
   /** Sends a follow-up event to a method with four parameters. */
@@ -85,8 +83,7 @@ public final class Tenure {
       B second,
       C third,
       D fourth) {
-    CurrentEvent.getRuntime()
-        .scheduleEvent(Duration.ZERO, target, method, new Object[] {first, second, third, fourth});
+    scheduleEvent(Duration.ZERO, target, method, first, second, third, fourth);
   }
 
   /** Sends a follow-up event to a method with five parameters. */
@@ -98,9 +95,7 @@ public final class Tenure {
       C third,
       D fourth,
       E fifth) {
-    CurrentEvent.getRuntime()
-        .scheduleEvent(
-            Duration.ZERO, target, method, new Object[] {first, second, third, fourth, fifth});
+    scheduleEvent(Duration.ZERO, target, method, first, second, third, fourth, fifth);
   }
 
   /**

@@ -76,10 +76,7 @@ public final class ContextLocator {
         session
             .sendToLeader(hashShard, NodeInspection.LOCATE_CONTEXTS, arguments, COMMAND_TIMEOUT)
             .join();
-    if (!result.isSuccess()) {
-      throw new IOException(result.getText());
-    }
-    return new ByteReader(result.body()).readList(ByteReader::readVarInt);
+    return new ByteReader(result.getBodyOrThrow()).readList(ByteReader::readVarInt);
   }
 
   private int getHashShard(String name) {

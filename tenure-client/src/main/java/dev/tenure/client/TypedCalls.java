@@ -38,26 +38,25 @@ public abstract sealed class TypedCalls permits TenureClient {
    * @throws UnknownOutcomeException if contact was lost while the event was in flight
    */
   public <T, R> R call(Ref<T> target, Function0<T, R> method) {
-    return awaitResult(() -> submitCall(target, method, new Object[] {}));
+    return awaitResult(() -> submit(target, method));
   }
 
   public <T, A, R> R call(Ref<T> target, Function1<T, A, R> method, A first) {
-    return awaitResult(() -> submitCall(target, method, new Object[] {first}));
+    return awaitResult(() -> submit(target, method, first));
   }
 
   public <T, A, B, R> R call(Ref<T> target, Function2<T, A, B, R> method, A first, B second) {
-    return awaitResult(() -> submitCall(target, method, new Object[] {first, second}));
+    return awaitResult(() -> submit(target, method, first, second));
   }
 
   public <T, A, B, C, R> R call(
       Ref<T> target, Function3<T, A, B, C, R> method, A first, B second, C third) {
-    return awaitResult(() -> submitCall(target, method, new Object[] {first, second, third}));
+    return awaitResult(() -> submit(target, method, first, second, third));
   }
 
   public <T, A, B, C, D, R> R call(
       Ref<T> target, Function4<T, A, B, C, D, R> method, A first, B second, C third, D fourth) {
-    return awaitResult(
-        () -> submitCall(target, method, new Object[] {first, second, third, fourth}));
+    return awaitResult(() -> submit(target, method, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E, R> R call(
@@ -68,31 +67,30 @@ public abstract sealed class TypedCalls permits TenureClient {
       C third,
       D fourth,
       E fifth) {
-    return awaitResult(
-        () -> submitCall(target, method, new Object[] {first, second, third, fourth, fifth}));
+    return awaitResult(() -> submit(target, method, first, second, third, fourth, fifth));
   }
 
   /** Like {@link #call(Ref, Function0)}, for a method without a result. */
   public <T> void call(Ref<T> target, Procedure0<T> method) {
-    awaitResult(() -> submitCall(target, method, new Object[] {}));
+    awaitResult(() -> submit(target, method));
   }
 
   public <T, A> void call(Ref<T> target, Procedure1<T, A> method, A first) {
-    awaitResult(() -> submitCall(target, method, new Object[] {first}));
+    awaitResult(() -> submit(target, method, first));
   }
 
   public <T, A, B> void call(Ref<T> target, Procedure2<T, A, B> method, A first, B second) {
-    awaitResult(() -> submitCall(target, method, new Object[] {first, second}));
+    awaitResult(() -> submit(target, method, first, second));
   }
 
   public <T, A, B, C> void call(
       Ref<T> target, Procedure3<T, A, B, C> method, A first, B second, C third) {
-    awaitResult(() -> submitCall(target, method, new Object[] {first, second, third}));
+    awaitResult(() -> submit(target, method, first, second, third));
   }
 
   public <T, A, B, C, D> void call(
       Ref<T> target, Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
-    awaitResult(() -> submitCall(target, method, new Object[] {first, second, third, fourth}));
+    awaitResult(() -> submit(target, method, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E> void call(
@@ -103,38 +101,35 @@ public abstract sealed class TypedCalls permits TenureClient {
       C third,
       D fourth,
       E fifth) {
-    awaitResult(
-        () -> submitCall(target, method, new Object[] {first, second, third, fourth, fifth}));
+    awaitResult(() -> submit(target, method, first, second, third, fourth, fifth));
   }
 
   /** Creates a context without an owner. Waits and throws like {@link #call(Ref, Function0)}. */
   public <T> Ref<T> create(Constructor0<T> constructor) {
-    return awaitResult(() -> submitCreation(constructor, new Object[] {}));
+    return awaitResult(() -> submitCreate(constructor));
   }
 
   public <T, A> Ref<T> create(Constructor1<T, A> constructor, A first) {
-    return awaitResult(() -> submitCreation(constructor, new Object[] {first}));
+    return awaitResult(() -> submitCreate(constructor, first));
   }
 
   public <T, A, B> Ref<T> create(Constructor2<T, A, B> constructor, A first, B second) {
-    return awaitResult(() -> submitCreation(constructor, new Object[] {first, second}));
+    return awaitResult(() -> submitCreate(constructor, first, second));
   }
 
   public <T, A, B, C> Ref<T> create(
       Constructor3<T, A, B, C> constructor, A first, B second, C third) {
-    return awaitResult(() -> submitCreation(constructor, new Object[] {first, second, third}));
+    return awaitResult(() -> submitCreate(constructor, first, second, third));
   }
 
   public <T, A, B, C, D> Ref<T> create(
       Constructor4<T, A, B, C, D> constructor, A first, B second, C third, D fourth) {
-    return awaitResult(
-        () -> submitCreation(constructor, new Object[] {first, second, third, fourth}));
+    return awaitResult(() -> submitCreate(constructor, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E> Ref<T> create(
       Constructor5<T, A, B, C, D, E> constructor, A first, B second, C third, D fourth, E fifth) {
-    return awaitResult(
-        () -> submitCreation(constructor, new Object[] {first, second, third, fourth, fifth}));
+    return awaitResult(() -> submitCreate(constructor, first, second, third, fourth, fifth));
   }
 
   /**

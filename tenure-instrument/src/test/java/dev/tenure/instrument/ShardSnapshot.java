@@ -56,11 +56,6 @@ final class ShardSnapshot implements StateView {
   }
 
   @Override
-  public boolean isAbandoned() {
-    return false;
-  }
-
-  @Override
   public int locateContext(ContextKey context) {
     return 0;
   }

@@ -212,10 +212,8 @@ public final class SimulatedCluster {
   public int findHomeShard(Ref<?> context) {
     ContextKey key = StoredNames.getContextKey(context);
     int hashShard = key.getHashShard(shardCount);
-    byte[] header = awaitLeaderStore(hashShard).getValue(key, UnitKeys.HEADER);
-    return header != null && Header.decode(header) instanceof Header.Forward forward
-        ? forward.homeShard()
-        : hashShard;
+    return Header.findHomeShard(
+        hashShard, awaitLeaderStore(hashShard).getValue(key, UnitKeys.HEADER));
   }
 
   public void healPartitions() {

@@ -1,7 +1,6 @@
 package dev.tenure.core.admin;
 
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Message;
@@ -88,9 +87,7 @@ public final class AdminClient {
       Message arguments,
       Duration timeout,
       Consumer<AdminResult> callback) {
-    ByteWriter writer = new ByteWriter();
-    arguments.writeTo(writer);
-    AdminRequest request = new AdminRequest(random.nextLong(), name, writer.toByteArray());
+    AdminRequest request = new AdminRequest(random.nextLong(), name, arguments.encode());
     calls.put(
         request.id(), new Call(request, destination, timeout, scheduler.getNowNs(), callback));
     transmitRequest(request.id(), MIN_BACKOFF_NS);

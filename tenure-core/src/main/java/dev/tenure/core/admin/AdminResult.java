@@ -36,9 +36,7 @@ public record AdminResult(Status status, byte[] body) {
   }
 
   public static AdminResult ofSuccess(Message body) {
-    ByteWriter writer = new ByteWriter();
-    body.writeTo(writer);
-    return ofSuccess(writer.toByteArray());
+    return ofSuccess(body.encode());
   }
 
   public static AdminResult ofFailure(String reason) {

@@ -6,4 +6,10 @@ import dev.tenure.core.codec.ByteWriter;
 @FunctionalInterface
 public interface Message {
   void writeTo(ByteWriter writer);
+
+  default byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return writer.toByteArray();
+  }
 }

@@ -69,23 +69,9 @@ final class ApplicationCatalog implements ContextCatalog {
       throw new IllegalArgumentException(
           "'" + name + "' does not name a context; expected Class/id");
     }
-    String className = name.substring(0, separator);
-    List<ClassModel> matches =
-        schema.getClasses().stream()
-            .filter(model ->
-                model.getType().getName().equals(className)
-                    || model.getType().getSimpleName().equals(className))
-            .toList();
-    if (matches.size() != 1) {
-      throw new IllegalArgumentException(
-          "'"
-              + className
-              + "' names "
-              + matches.size()
-              + " context classes; expected one of "
-              + schema.getClasses().stream().map(model -> model.getType().getName()).toList());
-    }
-    return new ContextKey(matches.getFirst().getRootId(), name.substring(separator + 1));
+    return new ContextKey(
+        schema.getClassModel(name.substring(0, separator)).getRootId(),
+        name.substring(separator + 1));
   }
 
   String describeUnit(ContextKey context, byte[] unitKey) {

@@ -56,7 +56,6 @@ public final class SharedLog {
   private final Counters counters;
   private final Counters.Counter syncCount;
   private final Counters.Counter syncedBytes;
-  private final Counters.Counter syncTimeNs;
   private final SegmentPool segments;
   private final SyncPacer pacer;
 
@@ -85,7 +84,6 @@ public final class SharedLog {
     counters = environment.counters();
     syncCount = counters.getCounter("log.syncs");
     syncedBytes = counters.getCounter("log.synced_bytes");
-    syncTimeNs = counters.getCounter("log.sync_time_ns");
     segments = new SegmentPool(disk, segmentBytes, recovered, counters, this::onSegmentPrepared);
     firstLiveSequence = recovered.getFirstLiveSequence();
     Frame lastFrame = recovered.getLastFrame();
@@ -232,7 +230,6 @@ public final class SharedLog {
     segments.recycleSegments(sealedFirstLiveSequence);
     syncCount.increment();
     syncedBytes.add(sealedBatch.bytes.getSize());
-    syncTimeNs.add(getPendingNs());
     pacer.recordSync(sealedAtNs, scheduler.getNowNs());
     if (lastFailure != null) {
       LOG.info("The log is writable again; this node resumes acknowledging");

@@ -1,5 +1,7 @@
 package dev.tenure.core.node;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
@@ -12,7 +14,7 @@ import dev.tenure.core.environment.Urgency;
  * tag derived from the cluster id. Shard ids and addresses repeat between clusters, so without the
  * tag a node with another cluster's data directory would take part in this cluster's Raft groups.
  */
-final class ClusterNetwork implements Network {
+public final class ClusterNetwork implements Network {
   private final Network delegate;
   private final int tag;
   private final Counters.Counter foreignMessages;
@@ -21,6 +23,13 @@ final class ClusterNetwork implements Network {
     this.delegate = delegate;
     this.tag = Long.hashCode(clusterId);
     this.foreignMessages = counters.getCounter("node.foreign_messages");
+  }
+
+  /** Decodes a tagged {@code message} of the commit channel, for a network beneath this one. */
+  public static Envelope decodeCommitMessage(byte[] message) {
+    ByteReader reader = new ByteReader(message);
+    reader.skipBytes(Integer.BYTES);
+    return Envelope.readFrom(reader);
   }
 
   @Override

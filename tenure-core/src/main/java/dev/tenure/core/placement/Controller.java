@@ -121,7 +121,7 @@ public final class Controller {
   private void finishSweep() {
     ClusterView view = monitor.createView(map, uptimeNs, options.failureTimeout());
     MapDraft draft = new MapDraft(map, view, environment.counters());
-    Planner.planSweep(draft, options, maps::sendMessage);
+    SweepPlanner.planSweep(draft, options, maps::sendMessage);
     isBusy = draft.hasMoves();
     commitMap(draft.getMap());
   }

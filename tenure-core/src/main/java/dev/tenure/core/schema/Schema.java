@@ -42,6 +42,29 @@ public final class Schema {
     return List.copyOf(classesById.values());
   }
 
+  /**
+   * Returns the class with the simple or qualified {@code name}.
+   *
+   * @throws IllegalArgumentException unless exactly one context class has that name
+   */
+  public ClassModel getClassModel(String name) {
+    List<ClassModel> matches =
+        classesById.values().stream()
+            .filter(model ->
+                model.getType().getName().equals(name)
+                    || model.getType().getSimpleName().equals(name))
+            .toList();
+    if (matches.size() != 1) {
+      throw new IllegalArgumentException(
+          "'%s' names %d context classes; expected one of %s"
+              .formatted(
+                  name,
+                  matches.size(),
+                  classesById.values().stream().map(model -> model.getType().getName()).toList()));
+    }
+    return matches.getFirst();
+  }
+
   public @Nullable ClassModel findClass(int id) {
     return classesById.get(id);
   }

@@ -1,7 +1,7 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.admission.FollowUpScheduler;
 import dev.tenure.core.admission.HandedEvents;
-import dev.tenure.core.admission.Outbox;
 import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.cache.ReadAhead;
 import dev.tenure.core.cache.Slice;
@@ -51,7 +51,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final ReadAhead readAhead;
   private final EventCoordinator events;
   private final HandedEvents handedEvents;
-  private final Outbox outbox;
+  private final FollowUpScheduler followUps;
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
   private long lastTimeoutCheckNs;
 
@@ -67,7 +67,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
             leader, coordinator, fetcher, host.nodeState, host.runner, host.contendedUnits);
     this.admission = new RequestAdmission(leader, coordinator, events);
     this.handedEvents = new HandedEvents(leader, events);
-    this.outbox = new Outbox(leader, events);
+    this.followUps = new FollowUpScheduler(leader, events);
     this.lastTimeoutCheckNs = leader.getNowNs();
   }
 
@@ -123,7 +123,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   @Override
   public void onOutboxChanged() {
-    outbox.scheduleScan();
+    followUps.scheduleScan();
   }
 
   void handleMessage(Address sender, int fromShard, ShardMessage message) {

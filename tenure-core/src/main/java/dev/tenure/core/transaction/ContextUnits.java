@@ -15,7 +15,6 @@ import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContextUnits {
 
-  private static final Comparator<Claim> CLAIM_ORDER =
-      Comparator.comparing(Claim::key, UnitKeys.ORDER);
   private static final int SCAN_PAGE_UNITS = 4096;
 
   private final Transaction transaction;
@@ -309,7 +306,7 @@ public final class ContextUnits {
     }
     if (rangeClaims != null) {
       claims.addAll(rangeClaims);
-      claims.sort(CLAIM_ORDER);
+      claims.sort(Claim.KEY_ORDER);
     }
     if (isHeaderClaimed || claims.size() > headerClaimCount) {
       long level = storedHeader instanceof Header.Resident resident ? resident.level() : 0;

@@ -2,6 +2,7 @@ package dev.tenure.core.unit;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of a context's {@link UnitKeys#HEADER} unit on one shard. The headers at the contexts'
@@ -25,6 +26,11 @@ public sealed interface Header {
     return reader.readBoolean()
         ? new Forward(reader.readVarInt())
         : new Resident(reader.readInt(), reader.readVarLong(), reader.readLong());
+  }
+
+  /** Returns the shard to which a context's directory {@code entry} at {@code hashShard} leads. */
+  static int findHomeShard(int hashShard, byte @Nullable [] entry) {
+    return entry != null && decode(entry) instanceof Forward(int homeShard) ? homeShard : hashShard;
   }
 
   /** Returns whether {@code value} encodes a {@link Resident}. */

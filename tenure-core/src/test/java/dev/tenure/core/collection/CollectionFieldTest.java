@@ -45,7 +45,7 @@ class CollectionFieldTest {
   @Test
   void addPutAndSetRemovalNeedNoFetch() {
     fillSortedSet(3);
-    host.isRemote = true;
+    host.forgetEntries();
     assertThat(host.<Set<Integer>>getView("sortedSet").add(7)).isTrue();
     assertThat(host.<Set<Integer>>getView("sortedSet").remove(1)).isTrue();
     assertThat(host.commitEvent()).map(Claim::guard).endsWith(Guard.PRESENT, Guard.ABSENT);

@@ -3,16 +3,17 @@ package dev.tenure.core.collection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.OwnershipException;
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.cache.PlanningView;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.hook.RunScope;
-import dev.tenure.core.run.CacheMissException;
-import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -23,28 +24,31 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Stores one {@link Warehouse} in memory, and runs a sequence of events on its collection fields.
  */
-final class WarehouseHost extends ItemResolver implements CollectionHost, StateView, AutoCloseable {
+final class WarehouseHost extends ItemResolver implements CollectionHost, AutoCloseable {
   private static final ClassModel MODEL = Warehouse.SCHEMA.getClassModel(Warehouse.class);
   private static final ContextKey KEY = new ContextKey(MODEL.getId(), "w");
 
   final List<ContextKey> members = new ArrayList<>();
 
-  /** Whether reading an entry misses, as on a remote shard with an empty cache. */
-  boolean isRemote;
+  /** The node leads no shard, so its cache stores the warehouse. */
+  private final NodeState node = new NodeState(1, true, Long.MAX_VALUE);
 
-  private final NavigableMap<byte[], byte[]> storedUnits = new TreeMap<>(UnitKeys::compare);
   private final Map<String, CollectionField> fields = new LinkedHashMap<>();
   private final RunScope scope = RunScope.openWithoutEvent(Long.MAX_VALUE);
-  private Transaction transaction = new Transaction(this, scope, new CounterProfiles());
+  private Transaction transaction = createTransaction();
 
   WarehouseHost() {
-    storedUnits.put(UnitKeys.HEADER, new Header.Resident(MODEL.getId(), 1, 1).encode());
+    Unit header = new Unit(UnitKeys.HEADER, new Header.Resident(MODEL.getId(), 1, 1).encode());
+    node.getCache().putSlice(0, new Slice(KEY, UnitKeys.MIN, UnitKeys.MAX, List.of(header)));
+  }
+
+  /** Makes every later read of an entry miss the cache. */
+  void forgetEntries() {
+    node.getCache().forgetRange(0, KEY, UnitKeys.ENTRIES, UnitKeys.END);
   }
 
   CollectionField getField(String name) {
@@ -70,22 +74,18 @@ final class WarehouseHost extends ItemResolver implements CollectionHost, StateV
   List<Claim> commitEvent() {
     AliasDetector aliases = new AliasDetector();
     fields.values().forEach(field -> field.flush(aliases));
-    List<Claim> claims =
-        transaction.buildFootprint(true).contexts().stream()
-            .flatMap(context -> context.claims().stream().skip(1))
-            .toList();
-    claims.forEach(claim ->
-        storedUnits.compute(claim.key(), (_, value) -> Effect.applyTo(claim.effect(), value)));
+    List<ContextClaims> contexts = transaction.buildFootprint(true).contexts();
+    contexts.forEach(node.getCache()::applyEffects);
     fields.clear();
-    transaction = new Transaction(this, scope, new CounterProfiles());
-    return claims;
+    transaction = createTransaction();
+    return contexts.stream().flatMap(context -> context.claims().stream().skip(1)).toList();
   }
 
   List<ContextKey> findStoredMembers() {
     List<ContextKey> found = new ArrayList<>();
-    storedUnits
-        .tailMap(UnitKeys.FIELDS)
-        .forEach((key, value) -> Members.findMembers(new Unit(key, value), found::add));
+    getUnits()
+        .peekStoredUnits(UnitKeys.FIELDS, UnitKeys.END, false, Integer.MAX_VALUE)
+        .forEach(unit -> Members.findMembers(unit, found::add));
     return found;
   }
 
@@ -111,61 +111,11 @@ final class WarehouseHost extends ItemResolver implements CollectionHost, StateV
   public void countSteps(int stepCount) {}
 
   @Override
-  public int getShardCount() {
-    return 1;
-  }
-
-  @Override
-  public int getCoordinatorShard() {
-    return 0;
-  }
-
-  @Override
-  public boolean isPlacedByOwnership() {
-    return true;
-  }
-
-  @Override
-  public boolean isAbandoned() {
-    return false;
-  }
-
-  @Override
-  public int locateContext(ContextKey context) {
-    return 0;
-  }
-
-  @Override
-  public byte[] readUnit(int shard, ContextKey context, byte[] key) {
-    if (isRemote && UnitKeys.hasPrefix(key, UnitKeys.ENTRIES)) {
-      throw new CacheMissException();
-    }
-    return storedUnits.get(key);
-  }
-
-  @Override
-  public byte[] readUnitOrAssume(int shard, ContextKey context, byte[] key, byte[] assumed) {
-    return isRemote ? assumed : storedUnits.get(key);
-  }
-
-  @Override
-  public List<Unit> scanUnits(
-      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
-    NavigableMap<byte[], byte[]> range = storedUnits.subMap(from, true, to, false);
-    List<Unit> units = new ArrayList<>();
-    for (var entries = (isDescending ? range.descendingMap() : range).entrySet().iterator();
-        entries.hasNext() && units.size() < limit; ) {
-      var entry = entries.next();
-      units.add(new Unit(entry.getKey(), entry.getValue()));
-    }
-    return units;
-  }
-
-  @Override
-  public void prefetchContext(ContextKey context) {}
-
-  @Override
   public void close() {
     scope.close();
+  }
+
+  private Transaction createTransaction() {
+    return new Transaction(new PlanningView(node, 0), scope, new CounterProfiles());
   }
 }

@@ -85,7 +85,7 @@ final class ClusterModel {
   /** Runs one sweep, and returns whether it changed the map. */
   boolean runSweep() {
     MapDraft draft = new MapDraft(map, createView(), counters);
-    Planner.planSweep(draft, OPTIONS, (_, split) -> splits.add(split));
+    SweepPlanner.planSweep(draft, OPTIONS, (_, split) -> splits.add(split));
     boolean isChanged = !draft.getMap().equals(map);
     if (isChanged) {
       map = ClusterMap.readFrom(new ByteReader(draft.getMap().withNextVersion().encode()));

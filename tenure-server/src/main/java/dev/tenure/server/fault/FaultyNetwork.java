@@ -1,15 +1,14 @@
 package dev.tenure.server.fault;
 
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.AttemptId;
-import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.node.ClusterNetwork;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -73,21 +72,15 @@ final class FaultyNetwork implements Network {
   }
 
   private void detectLargeAttempt(Message message) {
-    ByteWriter writer = new ByteWriter();
-    message.writeTo(writer);
-    if (writer.getSize() >= LARGE_DEMAND_BYTES
-        && decodeMessage(writer.toByteArray()) instanceof ShardMessage.Prepare prepare) {
+    byte[] encoded = message.encode();
+    if (encoded.length >= LARGE_DEMAND_BYTES
+        && decodeMessage(encoded) instanceof ShardMessage.Prepare prepare) {
       largeAttempt = prepare.attempt();
     }
   }
 
-  /**
-   * Decodes a message of the commit channel, which starts with the four bytes of the cluster's tag.
-   */
   private static ShardMessage decodeMessage(byte[] envelope) {
-    ByteReader reader = new ByteReader(envelope);
-    reader.skipBytes(Integer.BYTES);
-    return Envelope.readFrom(reader).message();
+    return ClusterNetwork.decodeCommitMessage(envelope).message();
   }
 
   private boolean isDropped(

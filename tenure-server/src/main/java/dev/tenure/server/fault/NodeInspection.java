@@ -101,10 +101,8 @@ public final class NodeInspection {
   }
 
   private static int findHomeShard(LeaderTerm leader, ContextKey context) {
-    byte[] header = leader.getStore().getValue(context, UnitKeys.HEADER);
-    return header != null && Header.decode(header) instanceof Header.Forward forward
-        ? forward.homeShard()
-        : leader.getShard();
+    return Header.findHomeShard(
+        leader.getShard(), leader.getStore().getValue(context, UnitKeys.HEADER));
   }
 
   private List<LeaderTerm> getLeaders() {

@@ -70,19 +70,11 @@ final class JsonInvocations {
   }
 
   private ClassModel findClass(String name) {
-    List<ClassModel> matches =
-        schema.getClasses().stream()
-            .filter(model ->
-                model.getType().getName().equals(name)
-                    || model.getType().getSimpleName().equals(name))
-            .toList();
-    if (matches.size() != 1) {
-      throw new HttpException(
-          HttpStatus.NOT_FOUND,
-          "'%s' names %d context classes; expected one of %s"
-              .formatted(name, matches.size(), describeClasses().keySet()));
+    try {
+      return schema.getClassModel(name);
+    } catch (IllegalArgumentException e) {
+      throw new HttpException(HttpStatus.NOT_FOUND, String.valueOf(e.getMessage()));
     }
-    return matches.getFirst();
   }
 
   private EncodedCall selectOverload(List<MethodModel> overloads, JsonArguments arguments) {

@@ -37,9 +37,7 @@ public final class FileDisk implements Disk, Closeable {
   private final BootMarker marker;
   private final ExecutorService logQueue = createQueue("tenure-log");
   private final ExecutorService backgroundQueue = createQueue("tenure-disk");
-  private final Counter logSyncs;
   private final Counter logSyncMicroseconds;
-  private final Counter logBytes;
 
   // The open log segment, which only the log thread uses.
   private @Nullable FileChannel segment;
@@ -51,9 +49,7 @@ public final class FileDisk implements Disk, Closeable {
     this.scheduler = scheduler;
     directory = new DataDirectory(path);
     marker = BootMarker.open(address);
-    logSyncs = counters.getCounter("disk.log_syncs");
     logSyncMicroseconds = counters.getCounter("disk.log_sync_microseconds");
-    logBytes = counters.getCounter("disk.log_bytes");
   }
 
   @Override
@@ -87,9 +83,7 @@ public final class FileDisk implements Disk, Closeable {
           writeFully(openSegment(file), offset, data, length);
           long durationNs = System.nanoTime() - startNs;
           return () -> {
-            logSyncs.increment();
             logSyncMicroseconds.add(durationNs / 1_000);
-            logBytes.add(length);
             completion.onComplete(null);
           };
         });

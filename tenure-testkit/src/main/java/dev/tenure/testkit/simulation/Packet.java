@@ -5,6 +5,7 @@ import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.node.ClusterNetwork;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,6 @@ public record Packet(Address sender, Address destination, Channel channel, byte[
 
   /** Decodes a packet between two nodes on the commit channel. */
   public Envelope readEnvelope() {
-    ByteReader reader = openPayload();
-    reader.skipBytes(Integer.BYTES); // The cluster's tag.
-    return Envelope.readFrom(reader);
+    return ClusterNetwork.decodeCommitMessage(payload);
   }
 }

@@ -21,7 +21,6 @@ public final class Simulation {
 
   private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private final SplittableRandom random;
-  private final long seed;
   private long nowNs;
   private long submittedCount;
   private long traceHash;
@@ -52,12 +51,7 @@ public final class Simulation {
   }
 
   public Simulation(long seed) {
-    this.seed = seed;
     this.random = new SplittableRandom(seed);
-  }
-
-  public long getSeed() {
-    return seed;
   }
 
   /** Returns the time since the simulation started. No simulated process sees this clock. */

@@ -26,17 +26,9 @@ record ClusterImage(List<ShardImage> shards) implements StateView {
   }
 
   @Override
-  public boolean isAbandoned() {
-    return false;
-  }
-
-  @Override
   public int locateContext(ContextKey context) {
     int hashShard = context.getHashShard(shards.size());
-    byte[] header = readUnit(hashShard, context, UnitKeys.HEADER);
-    return header != null && Header.decode(header) instanceof Header.Forward forward
-        ? forward.homeShard()
-        : hashShard;
+    return Header.findHomeShard(hashShard, readUnit(hashShard, context, UnitKeys.HEADER));
   }
 
   @Override

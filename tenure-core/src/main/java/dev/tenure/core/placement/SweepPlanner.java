@@ -8,8 +8,8 @@ import java.util.function.BiConsumer;
  * Orders the planners by priority. Repairs always run. Balancing waits for a healthy cluster, and
  * leaders and contexts move only while no replica does.
  */
-final class Planner {
-  private Planner() {}
+final class SweepPlanner {
+  private SweepPlanner() {}
 
   /**
    * Edits {@code draft}, and passes each split and the leader of its shard to {@code splitSender}.

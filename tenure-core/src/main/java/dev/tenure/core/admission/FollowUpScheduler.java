@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A follow-up's run deletes its own outbox unit, so it takes effect exactly once however often
  * it is started, by this leader or the next.
  */
-public final class Outbox {
+public final class FollowUpScheduler {
   private static final int MAX_RUNNING_EVENTS = 256;
   private static final int MAX_DELAYED_EVENTS = 4096;
   private static final long RETRY_DELAY_NS = 1_000_000_000;
@@ -41,7 +41,7 @@ public final class Outbox {
   private boolean isScanScheduled;
   private Scheduler.@Nullable Cancellable wakeUp;
 
-  public Outbox(LeaderTerm leader, EventCoordinator events) {
+  public FollowUpScheduler(LeaderTerm leader, EventCoordinator events) {
     this.leader = leader;
     this.events = events;
     this.refusals = new FollowUpRefusals(leader);
