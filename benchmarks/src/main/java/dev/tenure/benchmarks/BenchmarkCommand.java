@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       ElasticityCommand.class,
       HostileCommand.class,
       ScenarioCommand.class,
+      FeaturesCommand.class,
       PlotCommand.class
     })
 public final class BenchmarkCommand {

@@ -61,6 +61,17 @@ class BenchmarkCommandIT {
   }
 
   @Test
+  void checksAndTimesEveryFeature(@TempDir Path directory) throws Exception {
+    String output =
+        BENCHMARK
+            .withArguments("features", "--duration-ms=0", "--scale=0.01", "--data", directory)
+            .run();
+
+    assertThat(output)
+        .containsPattern("delete those contexts \\| 1( \\| [0-9.]+){2} \\| 10( \\| [0-9.]+){2}");
+  }
+
+  @Test
   void namesAnInvalidOption() throws Exception {
     List<String> output = new ArrayList<>();
 

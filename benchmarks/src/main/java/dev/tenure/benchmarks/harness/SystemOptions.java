@@ -66,6 +66,11 @@ public final class SystemOptions {
     return Path.of(System.getProperty("tenure.home", "."));
   }
 
+  /** Returns this program's jar, which is also the application that has its context classes. */
+  public static Path getOwnJar() {
+    return getOwnHome().resolve("benchmarks/target/benchmarks.jar");
+  }
+
   public Path resolveInHome(String relativePath) {
     return home.resolve(relativePath);
   }

@@ -64,8 +64,7 @@ public final class ScenarioRunner {
   public void runScenarios(Map<String, Scenario> scenariosByName)
       throws IOException, InterruptedException, SQLException {
     if (system.postgresVariant == null) {
-      Path applicationJar = SystemOptions.getOwnHome().resolve("benchmarks/target/benchmarks.jar");
-      try (TenureCluster cluster = TenureCluster.start(system, applicationJar)) {
+      try (TenureCluster cluster = TenureCluster.start(system, SystemOptions.getOwnJar())) {
         for (Map.Entry<String, Scenario> entry : scenariosByName.entrySet()) {
           runOnTenure(cluster, entry.getKey(), entry.getValue());
         }

@@ -1,0 +1,165 @@
+package dev.tenure.benchmarks.feature;
+
+import dev.tenure.MethodReference.Procedure1;
+import dev.tenure.client.TenureClient;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Prepares the state and the operations of one {@link Feature} for inputs of {@code size}. */
+record OperationFactory(ShopFixture fixture, int size) {
+  /** Returns operations that can be repeated, in their order, any number of times. */
+  List<Operation> createOperations(Feature feature) throws IOException, InterruptedException {
+    return switch (feature) {
+      case READ -> List.of(prepareRead());
+      case WRITE -> List.of(prepareIncrements(Shop::incrementCounter, size));
+      case FOLLOW_UPS -> List.of(prepareDeferredIncrements(Shop::sendIncrements));
+      case DUE_TIMERS -> List.of(prepareDeferredIncrements(Shop::scheduleIncrements));
+      case STORED_TIMERS -> prepareStoredTimers();
+      case CART -> List.of(prepareCart());
+      case CONTEXTS -> prepareContexts();
+      case SORTED_MAP -> List.of(prepareRange());
+      case QUEUE -> prepareQueue();
+      case LIST -> List.of(prepareInsertion());
+      case MUTABLE_OBJECT -> List.of(prepareRowChange());
+      case DECIMALS -> List.of(prepareDecimals());
+      case RECORDS -> List.of(prepareIncrements(Shop::addQuantities, Shop.createLines(size)));
+      case BYTES -> List.of(prepareBytes());
+      case EXCEPTION -> List.of(prepareException());
+      case LOOK_UP -> List.of(prepareLookUp());
+    };
+  }
+
+  private Operation prepareRead() {
+    fixture.runSetupEvent(Shop::incrementCounter, 1);
+    return fixture.callFunction(Shop::getScaledCounter, size, size);
+  }
+
+  private <A> Operation prepareIncrements(Procedure1<Shop, A> method, A argument) {
+    return fixture
+        .callProcedure(method, argument)
+        .withCheck(fixture.expectState(Shop::getCounter, callCount -> callCount * size));
+  }
+
+  private Operation prepareDeferredIncrements(Procedure1<Shop, Integer> method) {
+    return prepareIncrements(method, size)
+        .withWait(callCount -> fixture.awaitCounter(callCount * size));
+  }
+
+  private List<Operation> prepareStoredTimers() {
+    return List.of(
+        fixture
+            .callProcedure(Shop::storeTimers, size)
+            .withCheck(fixture.expectState(Shop::getTimerCount, _ -> size)),
+        fixture.callFunction(Shop::cancelTimers, size, size));
+  }
+
+  private Operation prepareCart() {
+    List<String> ids =
+        IntStream.range(0, size).mapToObj(index -> fixture.shop().getId() + "-" + index).toList();
+    var creations = ids.stream().map(id -> fixture.client().submitCreate(Item::new, id)).toList();
+    List<Item> cart =
+        creations.stream()
+            .map(creation -> TenureClient.asContext(creation.join().getOrThrow()))
+            .toList();
+    fixture.runSetupEvent(Shop::adoptItems, cart);
+    return fixture
+        .callProcedure(Shop::sellItems, cart, ids)
+        .withCheck(fixture.expectState(Shop::sumSaleCounts, callCount -> callCount * size));
+  }
+
+  private List<Operation> prepareContexts() {
+    return List.of(
+        fixture
+            .callProcedure(Shop::createItems, size)
+            .withCheck(fixture.expectState(Shop::getItemCount, _ -> size)),
+        fixture
+            .callProcedure(Shop::deleteItems, size)
+            .withCheck(fixture.expectState(Shop::getItemCount, _ -> 0)));
+  }
+
+  private Operation prepareRange() {
+    fixture.runSetupEvent(Shop::fillSortedMap, 2 * size);
+    return fixture.callFunction(Shop::getRange, size, Shop.createNames(size));
+  }
+
+  private List<Operation> prepareQueue() {
+    return List.of(
+        fixture
+            .callProcedure(Shop::addToQueue, size)
+            .withCheck(fixture.expectState(Shop::getQueueSize, _ -> size)),
+        fixture.callFunction(Shop::removeFromQueue, size, Shop.createNames(size).getLast()));
+  }
+
+  private Operation prepareInsertion() {
+    fixture.runSetupEvent(Shop::fillList, size);
+    return fixture
+        .callProcedure(Shop::insertIntoList, size / 2)
+        .withCheck(
+            fixture.expectState(Shop::getMiddleElement, callCount -> "inserted" + callCount));
+  }
+
+  private Operation prepareRowChange() {
+    fixture.runSetupEvent(Shop::fillTable, size);
+    return fixture
+        .callProcedure(Shop::incrementFirstRow, 1)
+        .withCheck(fixture.expectState(Shop::getFirstRowQuantity, callCount -> callCount));
+  }
+
+  private Operation prepareDecimals() {
+    IntConsumer check =
+        fixture.expectState(
+            Shop::getTotal, callCount -> BigDecimal.valueOf((long) callCount * size, 2));
+    return fixture.callProcedure(Shop::addCents, size).withCheck(check);
+  }
+
+  private Operation prepareBytes() {
+    return fixture
+        .callProcedure(Shop::storeBytes, createBytes(0))
+        .withCheck(fixture.expectState(Shop::getBytes, this::createBytes));
+  }
+
+  private byte[] createBytes(int firstByte) {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(size).nextBytes(bytes);
+    bytes[0] = (byte) firstByte;
+    return bytes;
+  }
+
+  private Operation prepareException() {
+    return new Operation(
+        this::catchLines,
+        fixture.encodeRequest((Procedure1<Shop, Integer>) Shop::throwLines, size),
+        "/exception/fields/lines",
+        Shop.createLines(size));
+  }
+
+  private List<Shop.Line> catchLines() {
+    try {
+      fixture.client().call(fixture.shop(), Shop::throwLines, size);
+      return List.of();
+    } catch (Shop.LinesException e) {
+      return e.lines;
+    }
+  }
+
+  private Operation prepareLookUp() throws IOException, InterruptedException {
+    fixture.runSetupEvent(Shop::fillSortedMap, size);
+    // Only a request with a key keeps its outcome after the answer.
+    byte[] request =
+        fixture
+            .encodeRequest((Procedure1<Shop, Integer>) Shop::getRange, size, "Idempotency-Key: " + fixture.shop().getId());
+    String requestId =
+        JsonClient.selectMember(fixture.jsonClient().sendRequest(request), "/request_id")
+            .asString();
+    return new Operation(
+            () -> fixture.client().lookUpOutcome(requestId).join().getOrThrow(),
+            fixture.jsonClient().encodeGet("outcomes/" + requestId),
+            "/result",
+            Shop.createNames(size))
+        .withoutJavaResult();
+  }
+}
