@@ -29,6 +29,11 @@ public interface Connection {
   /** Looks up the outcome of a request, and calls {@code callback} exactly once. */
   void lookUpOutcome(RequestId id, Consumer<Completion> callback);
 
+  /** Returns the number of shards of the cluster. */
+  default int getShardCount() {
+    return 1;
+  }
+
   /** Throws {@link IllegalStateException} if the current thread must not call {@link #await}. */
   default void requireBlockingAllowed() {}
 

@@ -84,6 +84,11 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public int getShardCount() {
+    return protocol.resultNow().getShardCount();
+  }
+
+  @Override
   public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
     executeIfOpen(() -> protocol.resultNow().lookUpOutcome(id, callback));
   }

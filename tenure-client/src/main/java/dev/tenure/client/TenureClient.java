@@ -8,8 +8,10 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
+import dev.tenure.core.value.StoredNames;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +32,22 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   private final Connection connection;
   private final boolean isExclusive;
   private final @Nullable String idempotencyKey;
+  private final @Nullable Integer shard;
 
   /** Creates a client on any {@code connection}. Applications call {@link #connect} instead. */
   public TenureClient(Connection connection) {
-    this(connection, false, null);
+    this(connection, false, null, null);
   }
 
   private TenureClient(
-      Connection connection, boolean isExclusive, @Nullable String idempotencyKey) {
+      Connection connection,
+      boolean isExclusive,
+      @Nullable String idempotencyKey,
+      @Nullable Integer shard) {
     this.connection = connection;
     this.isExclusive = isExclusive;
     this.idempotencyKey = idempotencyKey;
+    this.shard = shard;
   }
 
   /**
@@ -64,7 +71,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
 
   /** Returns a view of this client whose events queue at their dominator and run one at a time. */
   public TenureClient withExclusiveAdmission() {
-    return new TenureClient(connection, true, idempotencyKey);
+    return new TenureClient(connection, true, idempotencyKey, shard);
   }
 
   /**
@@ -76,7 +83,29 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     if (key.isEmpty()) {
       throw new IllegalArgumentException("the idempotency key must not be empty");
     }
-    return new TenureClient(connection, isExclusive, key);
+    return new TenureClient(connection, isExclusive, key, shard);
+  }
+
+  public int getShardCount() {
+    return connection.getShardCount();
+  }
+
+  /**
+   * Returns the shard that the id of {@code ref} hashes to. A context that is created without an
+   * owner lives there until it is moved.
+   */
+  public int getHashShard(Ref<?> ref) {
+    return StoredNames.getContextKey(ref).getHashShard(getShardCount());
+  }
+
+  /**
+   * Returns a view of this client whose events go to {@code coordinatorShard}, unless they have an
+   * idempotency key. That never changes an outcome, but an event is cheapest on the shard that has
+   * most of its contexts.
+   */
+  public TenureClient withShard(int coordinatorShard) {
+    Objects.checkIndex(coordinatorShard, getShardCount());
+    return new TenureClient(connection, isExclusive, idempotencyKey, coordinatorShard);
   }
 
   /**
@@ -128,7 +157,11 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     CompletableFuture<Completion> completion = new CompletableFuture<>();
     connection.submit(
         new Submission(
-            invocation.findRoutingContext(), invocation.encode(), isExclusive, idempotencyKey),
+            invocation.findRoutingContext(),
+            invocation.encode(),
+            isExclusive,
+            idempotencyKey,
+            shard),
         completion::complete);
     return completion.thenApply(OutcomeDecoder.<R>forMethod(model)::decode);
   }

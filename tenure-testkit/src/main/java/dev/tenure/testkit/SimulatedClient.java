@@ -53,6 +53,11 @@ public final class SimulatedClient implements Connection {
   }
 
   @Override
+  public int getShardCount() {
+    return protocol.getShardCount();
+  }
+
+  @Override
   public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
     process.execute(() -> protocol.lookUpOutcome(id, callback));
   }

@@ -88,6 +88,11 @@ public final class ClientProtocol {
     pollContacts(contacts, nowNs + PROBE_TIMEOUT_NS, onDone);
   }
 
+  /** Unlike the other methods, any thread may call this. */
+  public int getShardCount() {
+    return shards.length;
+  }
+
   public void submit(Submission submission, Consumer<Completion> callback) {
     submit(submission, scheduler.getNowNs(), callback);
   }
@@ -101,7 +106,10 @@ public final class ClientProtocol {
     Consumer<Completion> countedCallback = countUntilCompletion(payloadSize, callback);
     String idempotencyKey = submission.idempotencyKey();
     if (idempotencyKey == null) {
-      int shard = homeShards.getHomeShard(submission.routingContext());
+      int shard =
+          submission.shard() != null
+              ? submission.shard()
+              : homeShards.getHomeShard(submission.routingContext());
       addRequest(
           shard,
           PendingRequest.createEvent(submission, submittedNs, countedCallback),

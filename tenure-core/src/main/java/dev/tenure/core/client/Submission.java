@@ -10,9 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param isExclusive whether to use exclusive admission from the start
  * @param idempotencyKey if not null, all submissions with this key, from any client, are one
  *     request
+ * @param shard if not null, the shard to use instead of that of {@code routingContext}
  */
 public record Submission(
     ContextKey routingContext,
     byte[] payload,
     boolean isExclusive,
-    @Nullable String idempotencyKey) {}
+    @Nullable String idempotencyKey,
+    @Nullable Integer shard) {
+  public Submission(
+      ContextKey routingContext,
+      byte[] payload,
+      boolean isExclusive,
+      @Nullable String idempotencyKey) {
+    this(routingContext, payload, isExclusive, idempotencyKey, null);
+  }
+}

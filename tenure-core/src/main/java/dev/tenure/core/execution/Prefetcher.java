@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks for every context that the run has a reference to. In a bulk event it also predicts
  * that a collection that the run has read in one context will be read in all others of that class,
- * and that their members will be used.
+ * that their members will be used, and that the ownership check will walk up to their owners.
  */
 final class Prefetcher {
   /** A run that refers to more contexts than this is taken to be iterating over them. */
@@ -80,9 +81,15 @@ final class Prefetcher {
   private void requestContents(ContextKey context, Set<byte[]> collectionPrefixes) {
     requestMembers(context, UnitKeys.FIELDS);
     collectionPrefixes.forEach(prefix -> requestMembers(context, prefix));
+    forEachCachedUnit(
+        context, UnitKeys.OWNERS, edge -> requestContext(UnitKeys.parseOwnerKey(edge.key())));
   }
 
   private void requestMembers(ContextKey context, byte[] prefix) {
+    forEachCachedUnit(context, prefix, unit -> Members.findMembers(unit, this::requestContext));
+  }
+
+  private void forEachCachedUnit(ContextKey context, byte[] prefix, Consumer<Unit> action) {
     try {
       for (Unit unit :
           view.scanUnits(
@@ -92,7 +99,7 @@ final class Prefetcher {
               UnitKeys.getPrefixEnd(prefix),
               false,
               LOOKAHEAD_UNITS)) {
-        Members.findMembers(unit, this::requestContext);
+        action.accept(unit);
       }
     } catch (CacheMissException _) {
       // The view has noted what to fetch.

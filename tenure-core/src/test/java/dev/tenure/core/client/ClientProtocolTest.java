@@ -235,6 +235,14 @@ class ClientProtocolTest {
   }
 
   @Test
+  void explicitShardOverridesTheRoutingContext() {
+    int shard = (SHARD + 1) % SHARD_COUNT;
+    client.submit(new Submission(CONTEXT, new byte[0], false, null, shard), completions::add);
+    cluster.runFor(0);
+    assertThat(cluster.getRequest(0).id().shard()).isEqualTo(shard);
+  }
+
+  @Test
   void requestsBeyondTheLimitsAreRefusedWithoutSending() {
     client.submit(
         new Submission(CONTEXT, new byte[Request.MAX_PAYLOAD_BYTES + 1], false, null),

@@ -18,6 +18,9 @@ public class Department {
   /** Three counts of the department's enrollments, which are always equal. */
   public record Audit(int quotaUsed, int courseTotal, int sectionTotal) {}
 
+  /** A course with its sections. */
+  public record Offering(Course.Definition course, List<Section.Definition> sections) {}
+
   @Id private final String id;
   private final String name;
   private final Quota quota;
@@ -63,6 +66,13 @@ public class Department {
   public void addCourse(Course.Definition course, List<Section.Definition> sections) {
     if (!courses.containsKey(course.id())) {
       courses.put(course.id(), new Course(id, course, sections));
+    }
+  }
+
+  /** Adds many courses in one event. Idempotent. */
+  public void addCourses(List<Offering> offerings) {
+    for (Offering offering : offerings) {
+      addCourse(offering.course(), offering.sections());
     }
   }
 

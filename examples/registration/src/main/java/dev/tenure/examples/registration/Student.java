@@ -11,6 +11,9 @@ import java.util.Set;
 /** A student, who is owned by every department that the student belongs to. */
 @Context
 public class Student {
+  /** What the catalog says about a student, apart from the departments. */
+  public record Definition(String id, int maxCredits) {}
+
   /** The state of a student. Both lists are sorted. */
   public record Schedule(int version, List<String> sectionIds, List<String> departmentIds) {}
 

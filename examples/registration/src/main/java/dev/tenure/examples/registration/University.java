@@ -18,6 +18,9 @@ public class University {
   /** A new student, and the departments that admit the student. */
   public record Admission(Student student, List<Department> departments) {}
 
+  /** An enrollment that predates registration. */
+  public record Enrollment(Student student, Section section) {}
+
   @Id private final String id;
   private final Map<String, Department> departments = new HashMap<>();
 
@@ -108,6 +111,15 @@ public class University {
     departments.put(department.getId(), department);
   }
 
+  /** Creates the students that do not exist yet. They have no owner until they are admitted. */
+  public void createStudents(List<Student.Definition> students) {
+    for (Student.Definition student : students) {
+      if (Tenure.findContext(Student.class, student.id()).isEmpty()) {
+        var _ = new Student(student.id(), student.maxCredits());
+      }
+    }
+  }
+
   /** Makes a new student a member of departments, without changing the version. Idempotent. */
   public void admitStudent(Student student, List<Department> studentDepartments) {
     for (Department department : studentDepartments) {
@@ -122,10 +134,12 @@ public class University {
     }
   }
 
-  /** Records an enrollment that predates registration, without changing the version. Idempotent. */
-  public void importEnrollment(Student student, Section section) {
-    if (!student.getListings().contains(section.getListing())) {
-      addEnrollment(student, section);
+  /** Records enrollments without changing the students' versions. Idempotent. */
+  public void importEnrollments(List<Enrollment> enrollments) {
+    for (Enrollment enrollment : enrollments) {
+      if (!enrollment.student().getListings().contains(enrollment.section().getListing())) {
+        addEnrollment(enrollment.student(), enrollment.section());
+      }
     }
   }
 

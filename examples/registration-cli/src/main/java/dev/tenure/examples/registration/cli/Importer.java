@@ -6,6 +6,7 @@ import static dev.tenure.examples.registration.cli.Operation.asSection;
 import static dev.tenure.examples.registration.cli.Operation.asStudent;
 
 import dev.tenure.DuplicateContextException;
+import dev.tenure.MethodReference.Procedure1;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
@@ -22,10 +23,13 @@ import dev.tenure.examples.registration.cli.Catalog.SectionRow;
 import dev.tenure.examples.registration.cli.Catalog.StudentRow;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * Loads a validated catalog into a cluster. Every event is idempotent, so an interrupted import is
@@ -33,22 +37,33 @@ import java.util.stream.Gatherers;
  *
  * <p>Departments and students are created as roots, which spreads them over the shards, and are
  * then adopted. Quotas, courses and sections are created by their owner, and so can live with it.
+ *
+ * <p>An event costs a round trip and log records for each shard that it touches. So a batch has the
+ * students of one shard, or the courses of one department, and runs on that shard.
  */
 final class Importer {
-  private static final int MAX_PENDING_COUNT = 4096;
-  private static final int STUDENTS_PER_BATCH = 200;
-  private static final int MAX_PENDING_BATCH_COUNT = 32;
+  private static final int MAX_CONTEXTS_PER_BATCH = 2000;
+
+  /** A student, a section, a course and a department. */
+  private static final int CONTEXTS_PER_ENROLLMENT = 4;
+
+  /** Bounds the queue at a shard that every batch touches, such as that of a large department. */
+  private static final int MAX_PENDING_COUNT = 64;
+
   private static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
 
   private final TenureClient client;
   private final Catalog catalog;
   private final PrintWriter progress;
-  private final RequestPipeline pipeline = new RequestPipeline(MAX_PENDING_COUNT);
+  private final RequestPipeline pipeline;
 
   Importer(TenureClient client, Catalog catalog, PrintWriter progress) {
     this.client = client;
     this.catalog = catalog;
     this.progress = progress;
+    this.pipeline =
+        new RequestPipeline(
+            Math.min(MAX_PENDING_COUNT, client.getShardCount()));
   }
 
   /** Returns false, and changes nothing, if the cluster has this catalog completely already. */
@@ -116,34 +131,69 @@ final class Importer {
           .computeIfAbsent(listing.courseId(), _ -> new ArrayList<>())
           .add(new Section.Definition(listing.sectionId(), section.capacity(), listing.meeting()));
     }
-    for (CourseRow course : catalog.courses().values()) {
-      Ref<Department> department = Ref.of(Department.class, course.departmentId());
-      List<Section.Definition> sections =
-          sectionsByCourseId.getOrDefault(course.definition().id(), List.of());
-      pipeline.submit(
-          () -> client.submit(department, Department::addCourse, course.definition(), sections));
-    }
+    Function<CourseRow, Department.Offering> toOffering =
+        course ->
+            new Department.Offering(
+                course.definition(),
+                sectionsByCourseId.getOrDefault(course.definition().id(), List.of()));
+    submitBatches(
+        catalog.courses().values(),
+        CourseRow::departmentId,
+        course -> 1 + toOffering.apply(course).sections().size(),
+        batch ->
+            client.submit(
+                Ref.of(Department.class, batch.key()),
+                Department::addCourses,
+                batch.mapRows(toOffering)));
   }
 
   private void createStudents() {
-    for (StudentRow student : catalog.students().values()) {
-      pipeline.submit(
-          () -> client.submitCreate(Student::new, student.id(), student.maxCredits()),
-          Importer::requireExistence);
+    submitBatches(
+        catalog.students().values(),
+        student -> getStudentShard(student.id()),
+        _ -> 1,
+        batch -> submitToUniversity(batch, University::createStudents, Importer::createDefinition));
+  }
+
+  private void admitStudents() {
+    submitBatches(
+        catalog.students().values(),
+        student -> getStudentShard(student.id()),
+        student -> 1 + student.departmentIds().size(),
+        batch -> submitToUniversity(batch, University::admitStudents, Importer::createAdmission));
+  }
+
+  private void importEnrollments() {
+    submitBatches(
+        catalog.enrollments(),
+        enrollment -> getStudentShard(enrollment.studentId()),
+        _ -> CONTEXTS_PER_ENROLLMENT,
+        batch ->
+            submitToUniversity(batch, University::importEnrollments, Importer::createEnrollment));
+  }
+
+  private <K, R> void submitBatches(
+      Collection<R> rows,
+      Function<R, K> getKey,
+      ToIntFunction<R> countContexts,
+      Function<Batch<K, R>, CompletableFuture<Outcome<Void>>> submitBatch) {
+    for (Batch<K, R> batch :
+        Batch.partitionRows(rows, getKey, countContexts, MAX_CONTEXTS_PER_BATCH)) {
+      pipeline.submit(() -> submitBatch.apply(batch));
     }
   }
 
-  /**
-   * A batch asks each department's shard once for all its students, and shares none with another.
-   */
-  private void admitStudents() {
-    RequestPipeline batches = new RequestPipeline(MAX_PENDING_BATCH_COUNT);
-    catalog.students().values().stream()
-        .map(Importer::createAdmission)
-        .gather(Gatherers.windowFixed(STUDENTS_PER_BATCH))
-        .forEach(batch ->
-            batches.submit(() -> client.submit(UNIVERSITY, University::admitStudents, batch)));
-    batches.awaitCompletion();
+  private <R, A> CompletableFuture<Outcome<Void>> submitToUniversity(
+      Batch<Integer, R> batch, Procedure1<University, List<A>> method, Function<R, A> toArgument) {
+    return client.withShard(batch.key()).submit(UNIVERSITY, method, batch.mapRows(toArgument));
+  }
+
+  private int getStudentShard(String studentId) {
+    return client.getHashShard(Ref.of(Student.class, studentId));
+  }
+
+  private static Student.Definition createDefinition(StudentRow student) {
+    return new Student.Definition(student.id(), student.maxCredits());
   }
 
   private static University.Admission createAdmission(StudentRow student) {
@@ -152,15 +202,9 @@ final class Importer {
         student.departmentIds().stream().map(Operation::asDepartment).toList());
   }
 
-  private void importEnrollments() {
-    for (EnrollmentRow enrollment : catalog.enrollments()) {
-      pipeline.submit(() ->
-          client.submit(
-              UNIVERSITY,
-              University::importEnrollment,
-              asStudent(enrollment.studentId()),
-              asSection(enrollment.sectionId())));
-    }
+  private static University.Enrollment createEnrollment(EnrollmentRow enrollment) {
+    return new University.Enrollment(
+        asStudent(enrollment.studentId()), asSection(enrollment.sectionId()));
   }
 
   /** Accepts a creation that committed, or that an earlier attempt had committed already. */

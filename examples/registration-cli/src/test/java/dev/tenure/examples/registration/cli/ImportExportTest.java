@@ -59,6 +59,11 @@ class ImportExportTest {
     }
 
     @Override
+    public int getShardCount() {
+      return cluster.getClients().getFirst().getShardCount();
+    }
+
+    @Override
     public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
       throw new AssertionError("idempotent requests need no look-up");
     }
