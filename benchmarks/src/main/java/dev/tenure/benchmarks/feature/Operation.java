@@ -1,8 +1,8 @@
 package dev.tenure.benchmarks.feature;
 
-import java.nio.charset.StandardCharsets;
 import dev.tenure.benchmarks.scenario.ViolationException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -29,13 +29,11 @@ final class Operation {
    * {@code httpRequest} must equal {@code expected}, as JSON.
    */
   Operation(
-      Supplier<?> javaCall,
-      byte[] httpRequest,
-      String resultPointer,
-      @Nullable Object expected) {
+      Supplier<?> javaCall, byte[] httpRequest, String resultPointer, @Nullable Object expected) {
     this.javaCall = javaCall;
     this.httpRequest = httpRequest;
-this.requestLine = new String(httpRequest, StandardCharsets.UTF_8).lines().findFirst().orElseThrow();
+    this.requestLine =
+        new String(httpRequest, StandardCharsets.UTF_8).lines().findFirst().orElseThrow();
     this.resultPointer = resultPointer;
     this.expectedJson = JsonMapper.shared().writeValueAsString(expected);
   }

@@ -150,8 +150,10 @@ record OperationFactory(ShopFixture fixture, int size) {
     fixture.runSetupEvent(Shop::fillSortedMap, size);
     // Only a request with a key keeps its outcome after the answer.
     byte[] request =
-        fixture
-            .encodeRequest((Procedure1<Shop, Integer>) Shop::getRange, size, "Idempotency-Key: " + fixture.shop().getId());
+        fixture.encodeRequest(
+            (Procedure1<Shop, Integer>) Shop::getRange,
+            size,
+            "Idempotency-Key: " + fixture.shop().getId());
     String requestId =
         JsonClient.selectMember(fixture.jsonClient().sendRequest(request), "/request_id")
             .asString();

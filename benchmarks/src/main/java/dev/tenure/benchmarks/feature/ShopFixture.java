@@ -49,7 +49,8 @@ record ShopFixture(TenureClient client, JsonClient jsonClient, Ref<Shop> shop) {
   byte[] encodeRequest(MethodReference method, Object argument, String... headers) {
     return jsonClient.encodePost(
         "contexts/Shop/" + shop.getId() + "/" + MethodReferences.resolve(method).getName(),
-argument, headers);
+        argument,
+        headers);
   }
 
   /** Returns a check that {@code getter} returns what is expected after a number of calls. */

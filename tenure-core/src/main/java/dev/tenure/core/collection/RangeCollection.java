@@ -47,6 +47,12 @@ class RangeCollection<E extends @Nullable Object> extends AbstractCollection<E>
     return Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED);
   }
 
+  /** Omits the size, which takes a second scan if the range is bounded. */
+  @Override
+  public @Nullable Object[] toArray() {
+    return stream().toArray();
+  }
+
   @Override
   public void clear() {
     range.removeEntries();

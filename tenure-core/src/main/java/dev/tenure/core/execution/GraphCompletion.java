@@ -6,11 +6,14 @@ import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The work that follows a run's last ownership change: deletions, dominators and placement. */
@@ -32,33 +35,42 @@ final class GraphCompletion {
   }
 
   void completeChanges(Outbox outbox) {
-    transaction.forEachBatchingMisses(deleted, this::releaseMembers);
-    deleted.forEach(this::requireNoOwner);
+    // One scan of each context serves every step, so its deletion guards a single range.
+    Map<ContextUnits, List<Unit>> contents = new LinkedHashMap<>();
+    transaction.forEachBatchingMisses(
+        deleted, context -> contents.put(context, releaseMembers(context)));
+    contents.forEach(this::requireNoOwner);
     SystemEvents.sendDominatorTasks(
         new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
-    transaction.forEachBatchingMisses(deleted, this::deleteUnits);
+    contents.forEach(this::deleteUnits);
     if (transaction.getView().isPlacedByOwnership()) {
       placeNewContexts();
     }
   }
 
-  private void releaseMembers(ContextUnits owner) {
-    graph.readMembers(owner).forEach(member -> graph.removeReference(owner, member));
+  /** Removes the edges to the members of {@code owner}, and returns all its units. */
+  private List<Unit> releaseMembers(ContextUnits owner) {
+    List<Unit> units = new ArrayList<>();
+    owner.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, units::add);
+    graph.findMembers(owner, units).forEach(member -> graph.removeReference(owner, member));
+    return units;
   }
 
-  private void requireNoOwner(ContextUnits context) {
-    List<ContextKey> owners = graph.readOwners(context, 1);
-    if (!owners.isEmpty()) {
-      throw new OwnershipException(
-          catalog.describeContext(context.getKey())
-              + " cannot be deleted while "
-              + catalog.describeContext(owners.getFirst())
-              + " holds it. Remove it from all its owners, in this event or an earlier one.");
+  private void requireNoOwner(ContextUnits context, List<Unit> units) {
+    for (Unit unit : units) {
+      // An owner that is deleted too may have removed its edge since the scan.
+      if (UnitKeys.hasPrefix(unit.key(), UnitKeys.OWNERS) && context.isUnitPresent(unit.key())) {
+        throw new OwnershipException(
+            catalog.describeContext(context.getKey())
+                + " cannot be deleted while "
+                + catalog.describeContext(UnitKeys.parseOwnerKey(unit.key()))
+                + " holds it. Remove it from all its owners, in this event or an earlier one.");
+      }
     }
   }
 
-  private void deleteUnits(ContextUnits context) {
-    context.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, unit -> context.deleteUnit(unit.key()));
+  private void deleteUnits(ContextUnits context, List<Unit> units) {
+    units.forEach(unit -> context.deleteUnit(unit.key()));
     context.writeHeader(null);
     int hashShard = context.getKey().getHashShard(transaction.getView().getShardCount());
     if (hashShard != context.getShard()) {

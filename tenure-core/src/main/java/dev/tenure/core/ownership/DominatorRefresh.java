@@ -54,7 +54,7 @@ public final class DominatorRefresh {
    * @param deleted the contexts that this run is about to delete, which have no edges left
    */
   public List<Task> refreshChangedMembers(Set<ContextUnits> deleted) {
-    deleted.forEach(dominators::refreshContext);
+    deleted.forEach(dominators::clearOpenedSet);
     List<Task> tasks = new ArrayList<>();
     graph
         .getTransaction()

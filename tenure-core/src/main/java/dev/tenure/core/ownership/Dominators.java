@@ -87,7 +87,15 @@ public final class Dominators {
    * Recomputes the set that {@code member} opens, and adjusts the open counts by the difference.
    */
   void refreshContext(ContextUnits member) {
-    Set<Ancestor> opened = computeOpenedSet(readOwners(member));
+    replaceOpenedSet(member, computeOpenedSet(readOwners(member)));
+  }
+
+  /** Like {@link #refreshContext}, for a {@code member} that is known to have no owner. */
+  void clearOpenedSet(ContextUnits member) {
+    replaceOpenedSet(member, Set.of());
+  }
+
+  private void replaceOpenedSet(ContextUnits member, Set<Ancestor> opened) {
     byte[] stored = member.readUnit(OPENED_SET_KEY);
     Set<Ancestor> previous =
         new LinkedHashSet<>(

@@ -81,9 +81,24 @@ public final class OwnershipGraph {
 
   /** Returns and guards the members of {@code owner}, each as often as it is referenced. */
   public List<ContextKey> readMembers(ContextUnits owner) {
-    List<ContextKey> members = new ArrayList<>();
+    List<Unit> units = new ArrayList<>();
     for (ContextCatalog.KeyRange range : catalog.getMemberRanges(owner.peekHeader().classId())) {
-      owner.forEachUnit(range.from(), range.to(), unit -> Members.findMembers(unit, members::add));
+      owner.forEachUnit(range.from(), range.to(), units::add);
+    }
+    return findMembers(owner, units);
+  }
+
+  /** Returns the members in {@code units} of {@code owner}, which are in ascending order. */
+  public List<ContextKey> findMembers(ContextUnits owner, List<Unit> units) {
+    List<ContextKey> members = new ArrayList<>();
+    int index = 0;
+    for (ContextCatalog.KeyRange range : catalog.getMemberRanges(owner.peekHeader().classId())) {
+      while (index < units.size() && UnitKeys.compare(units.get(index).key(), range.to()) < 0) {
+        Unit unit = units.get(index++);
+        if (UnitKeys.compare(unit.key(), range.from()) >= 0) {
+          Members.findMembers(unit, members::add);
+        }
+      }
     }
     members.forEach(transaction::prefetchContext);
     return members;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ final class StructMembers {
   /** In ascending order of id. */
   private final Member[] members;
 
+  private final List<Member> membersInIdOrder;
+  private final List<String> names;
+
   StructMembers(SequencedMap<Field, ValueCodec> fields) {
     TreeMap<Integer, Member> membersById = new TreeMap<>();
     fields.forEach((field, codec) -> {
@@ -33,11 +37,18 @@ final class StructMembers {
       }
     });
     members = membersById.values().toArray(Member[]::new);
+    membersInIdOrder = List.of(members);
+    names = fields.keySet().stream().map(Field::getName).toList();
   }
 
   /** Returns the members in ascending order of id. */
   List<Member> listMembers() {
-    return List.of(members);
+    return membersInIdOrder;
+  }
+
+  /** Returns the names of the fields, in the order of the arrays of values. */
+  List<String> listNames() {
+    return names;
   }
 
   void writeMembers(Object object, ValueWriter writer) {
@@ -64,6 +75,12 @@ final class StructMembers {
    * fields}.
    */
   @Nullable Object[] readMembers(ValueReader reader) {
+    return readMembers(reader, reader::readValue);
+  }
+
+  /** Like {@link #readMembers(ValueReader)}, with {@code readValue} to read each member. */
+  @Nullable Object[] readMembers(
+      ValueReader reader, Function<ValueCodec, @Nullable Object> readValue) {
     @Nullable Object[] values = new Object[members.length];
     for (Member member : members) {
       values[member.index] = member.codec.getDefaultValue();
@@ -75,7 +92,7 @@ final class StructMembers {
         next++;
       }
       if (next < members.length && members[next].id == id) {
-        values[members[next].index] = reader.readValue(members[next].codec);
+        values[members[next].index] = readValue.apply(members[next].codec);
       } else {
         Members.skipValue(reader.input);
       }

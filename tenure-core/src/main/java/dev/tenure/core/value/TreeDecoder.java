@@ -4,7 +4,6 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,19 +96,10 @@ public final class TreeDecoder {
   }
 
   private Map<String, @Nullable Object> readMembers(StructMembers struct) {
-    List<StructMembers.Member> members = struct.listMembers();
-    Map<String, @Nullable Object> tree = new LinkedHashMap<>();
-    members.stream()
-        .sorted(Comparator.comparingInt(StructMembers.Member::index))
-        .forEach(member -> tree.put(member.field().getName(), member.codec().getDefaultValue()));
-    for (int remaining = reader.input.readCount(); remaining > 0; remaining--) {
-      int id = reader.input.readInt();
-      members.stream()
-          .filter(member -> member.id() == id)
-          .findAny()
-          .ifPresentOrElse(
-              member -> tree.put(member.field().getName(), readTree(member.codec())),
-              () -> Members.skipValue(reader.input));
+    @Nullable Object[] values = struct.readMembers(reader, this::readTree);
+    Map<String, @Nullable Object> tree = LinkedHashMap.newLinkedHashMap(values.length);
+    for (int index = 0; index < values.length; index++) {
+      tree.put(struct.listNames().get(index), values[index]);
     }
     return tree;
   }

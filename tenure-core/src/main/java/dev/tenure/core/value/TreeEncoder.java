@@ -152,7 +152,7 @@ public final class TreeEncoder {
 
   private void writeMembers(StructCodec codec, Map<?, ?> tree) {
     List<StructMembers.Member> members = codec.getMembers().listMembers();
-    List<String> names = members.stream().map(member -> member.field().getName()).toList();
+    List<String> names = codec.getMembers().listNames();
     for (Object name : tree.keySet()) {
       if (!names.contains(name)) {
         throw createMismatch("only the members " + names, name);

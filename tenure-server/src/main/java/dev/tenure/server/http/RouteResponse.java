@@ -1,6 +1,7 @@
 package dev.tenure.server.http;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,8 +21,10 @@ public record RouteResponse(HttpStatus status, String contentType, byte[] body) 
 
   /** Encodes {@code value}, which consists of maps, lists, records, scalars and JSON nodes. */
   public static RouteResponse ofJson(HttpStatus status, Object value) {
-    String line = Json.MAPPER.writeValueAsString(value) + "\n";
-    return new RouteResponse(status, "application/json", line.getBytes(StandardCharsets.UTF_8));
+    byte[] json = Json.MAPPER.writeValueAsBytes(value);
+    byte[] line = Arrays.copyOf(json, json.length + 1);
+    line[json.length] = '\n';
+    return new RouteResponse(status, "application/json", line);
   }
 
   static RouteResponse ofError(HttpStatus status, String message) {

@@ -310,6 +310,14 @@ class EventRoutesTest {
   }
 
   @Test
+  void preservesPairedAndUnpairedSurrogates() throws Exception {
+    String body = postJson("Echo/e1/echoObject", "[\"\\ud83d\\ude00 \\ud83dx \\ude00\"]").body();
+    assertThat(JsonMapper.shared().readTree(body).path("result").asString())
+        .as(body)
+        .isEqualTo("\ud83d\ude00 \ud83dx \ude00");
+  }
+
+  @Test
   void reportsRefusal() throws Exception {
     forcedStatus = Completion.Status.REFUSED;
     assertResponse(

@@ -61,9 +61,7 @@ final class Importer {
     this.client = client;
     this.catalog = catalog;
     this.progress = progress;
-    this.pipeline =
-        new RequestPipeline(
-            Math.min(MAX_PENDING_COUNT, client.getShardCount()));
+    this.pipeline = new RequestPipeline(Math.min(MAX_PENDING_COUNT, client.getShardCount()));
   }
 
   /** Returns false, and changes nothing, if the cluster has this catalog completely already. */
