@@ -7,6 +7,8 @@ import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.instrument.ApplicationLoader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,21 @@ class BulkEventTest {
     assertThat(cluster.getLastRunCount()).isLessThan(5);
     assertThat(client.call(root, Node::visitChildren)).isEqualTo(10_000);
     assertThat(cluster.getLastRunCount()).isLessThan(MAX_RUN_COUNT);
+  }
+
+  @Test
+  void fetchesTheOwnersOfManyArgumentsTogether() {
+    int childCount = 300;
+    client.call(root, Node::createChildren, "c", childCount);
+    List<Node> grandchildren = new ArrayList<>();
+    for (int index = 0; index < childCount; index++) {
+      client.call(Ref.of(Node.class, "c" + index), Node::insertNext, "g" + index);
+      grandchildren.add(asContext(Ref.of(Node.class, "g" + index)));
+    }
+
+    client.call(root, Node::incrementCounts, grandchildren);
+
+    assertThat(cluster.getLastRunCount()).isLessThan(10);
   }
 
   @Test

@@ -25,15 +25,18 @@ import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @TenureTest({University.class, CatalogImport.class})
 class ImportExportTest {
+  private static final int REQUEST_COUNT = 18;
+
   @TempDir Path catalogDirectory;
   @TempDir Path exportDirectory;
 
@@ -79,12 +82,16 @@ class ImportExportTest {
     catalog = CatalogReader.readCatalog(catalogDirectory);
   }
 
+  static IntStream listRequestIndexes() {
+    return IntStream.range(0, REQUEST_COUNT);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, 5, 7, 10, 14, 17, 18})
+  @MethodSource("listRequestIndexes")
   void interruptedImportResumes(int completedRequestCount) throws IOException {
     assertThatThrownBy(() -> importCatalog(completedRequestCount))
         .isInstanceOf(CancellationException.class);
-    assertThat(importCatalog(Integer.MAX_VALUE)).isTrue();
+    assertThat(importCatalog(REQUEST_COUNT)).isTrue();
     assertThat(importCatalog(Integer.MAX_VALUE)).isFalse();
 
     exportState();
