@@ -6,7 +6,6 @@ import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
@@ -97,11 +96,11 @@ final class DryRun implements Connection {
 
     @Override
     public void send(Address destination, Channel channel, Message message, Urgency urgency) {
-      Request request = Request.readFrom(serializeMessage(message));
+      Request request = Request.readFrom(new ByteReader(message.encode()));
       Reply.Status status =
           request.kind() == Request.Kind.PROBE ? Reply.Status.READY : Reply.Status.REFUSED;
       Reply reply = new Reply(status, request.id(), request.copy(), true, 1, 1, -1, new byte[0]);
-      loop.execute(() -> replyHandler.handleMessage(PEER, serializeMessage(reply)));
+      loop.execute(() -> replyHandler.handleMessage(PEER, new ByteReader(reply.encode())));
     }
 
     @Override
@@ -124,11 +123,5 @@ final class DryRun implements Connection {
 
     @Override
     public void addLeaderListener(IntConsumer listener) {}
-
-    private static ByteReader serializeMessage(Message message) {
-      ByteWriter writer = new ByteWriter();
-      message.writeTo(writer);
-      return new ByteReader(writer.toByteArray());
-    }
   }
 }

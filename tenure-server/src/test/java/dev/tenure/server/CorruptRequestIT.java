@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -87,9 +86,8 @@ class CorruptRequestIT {
             pickNumber(),
             pickNumber());
     Request.Kind kind = Request.Kind.values()[random.nextInt(Request.Kind.values().length)];
-    ByteWriter writer = new ByteWriter();
-    new Request(kind, id, 0, pickNumber(), 5_000, random.nextBoolean(), payload).writeTo(writer);
-    byte[] bytes = writer.toByteArray();
+    byte[] bytes =
+        new Request(kind, id, 0, pickNumber(), 5_000, random.nextBoolean(), payload).encode();
     bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
     try {
       Request request = Request.readFrom(new ByteReader(bytes));

@@ -45,7 +45,7 @@ public final class NodeState {
     for (int shard : ledShards) {
       UnitStore store = ledStores.get(shard);
       byte[] header = store == null ? null : store.getValue(context, UnitKeys.HEADER);
-      if (header != null && Header.isResident(header)) {
+      if (Header.isResident(header)) {
         return shard;
       }
     }

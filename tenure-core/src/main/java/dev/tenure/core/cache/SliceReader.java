@@ -117,6 +117,6 @@ public final class SliceReader {
     }
     ContextKey owner = UnitKeys.parseOwnerKey(slice.units().getLast().key());
     byte[] header = store.getValue(owner, UnitKeys.HEADER);
-    return header != null && Header.isResident(header) ? owner : null;
+    return Header.isResident(header) ? owner : null;
   }
 }

@@ -44,6 +44,15 @@ public final class ByteReader {
     return buffer[skipBytes(1)] & 0xFF;
   }
 
+  /** Reads a version byte, and throws unless it is {@code expectedVersion}. */
+  public void requireFormatVersion(String formatName, int expectedVersion) {
+    int version = readByte();
+    if (version != expectedVersion) {
+      throw new MalformedDataException(
+          "expected " + formatName + " format version " + expectedVersion + ", got " + version);
+    }
+  }
+
   public boolean readBoolean() {
     return readByte() != 0;
   }

@@ -2,7 +2,6 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.Digests;
 import java.util.HexFormat;
 import java.util.Map;
@@ -52,11 +51,7 @@ public final class CodeBundle {
 
   Map<String, byte[]> extractClassFiles() {
     ByteReader reader = new ByteReader(bytes);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "expected code bundle format " + FORMAT_VERSION + ", got " + version);
-    }
+    reader.requireFormatVersion("code bundle", FORMAT_VERSION);
     Map<String, byte[]> classFiles = new TreeMap<>();
     while (reader.hasRemaining()) {
       classFiles.put(reader.readString(), reader.readBytes());

@@ -2,7 +2,6 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.SchemaException;
 import java.util.Collection;
@@ -33,11 +32,7 @@ final class SchemaDescriptor {
 
   static SchemaDescriptor decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "expected schema descriptor format " + FORMAT_VERSION + ", got " + version);
-    }
+    reader.requireFormatVersion("schema descriptor", FORMAT_VERSION);
     return new SchemaDescriptor(reader.readList(StoredClass::readFrom));
   }
 

@@ -38,8 +38,7 @@ public final class ClusterCommands {
   static void registerCommands(AdminRegistry registry, NodeServices services) {
     ClusterCommands commands = new ClusterCommands(services);
     registry.registerCommand(
-        GET_MAP,
-        (_, callback) -> callback.accept(AdminResult.ofSuccess(services.getMap().encode())));
+        GET_MAP, (_, callback) -> callback.accept(AdminResult.ofSuccess(services.getMap())));
     registry.registerCommand(MapEditRequest.COMMAND, commands::editMap);
     registry.registerCommand(ContextMoveRequest.COMMAND, commands::moveContext);
     registry.registerCommand(RECOVER_SHARD, commands::recoverShard);

@@ -15,6 +15,7 @@ import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.shard.ShardHost;
+import dev.tenure.core.shard.ShardLeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -131,6 +132,11 @@ public final class Node {
   /** Returns the contents of the node's shards, or null until it has joined. */
   public @Nullable ShardHost getShardHost() {
     return services == null ? null : services.getShards();
+  }
+
+  /** Returns the leaders of the shards that this node leads. */
+  public List<ShardLeader> getLeaders() {
+    return services == null ? List.of() : services.getShards().getLeaders();
   }
 
   public ClusterRouter getRouter() {

@@ -160,8 +160,7 @@ final class ShardSplit {
   }
 
   private boolean isResident(ContextKey context) {
-    byte[] header = context.isSystem() ? null : store.getValue(context, UnitKeys.HEADER);
-    return header != null && Header.decode(header) instanceof Header.Resident;
+    return !context.isSystem() && Header.isResident(store.getValue(context, UnitKeys.HEADER));
   }
 
   private void scheduleTask(Runnable task) {

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,8 @@ public record ClusterMap(
     PlacementPolicy policy,
     int replicationFactor,
     List<Member> members,
-    List<Assignment> assignments) {
+    List<Assignment> assignments)
+    implements Message {
   /** The id of the metadata group, which is placed and routed to like any shard. */
   public static final int METADATA_SHARD = -1;
 
@@ -131,6 +133,7 @@ public record ClusterMap(
     return new ClusterMap(clusterId, version, policy, replicationFactor, newMembers, assignments);
   }
 
+  @Override
   public void writeTo(ByteWriter writer) {
     writer
         .writeByte(FORMAT_VERSION)
@@ -149,18 +152,8 @@ public record ClusterMap(
     }
   }
 
-  public byte[] encode() {
-    ByteWriter writer = new ByteWriter();
-    writeTo(writer);
-    return writer.toByteArray();
-  }
-
   public static ClusterMap readFrom(ByteReader reader) {
-    int format = reader.readByte();
-    if (format != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "expected cluster map format " + FORMAT_VERSION + ", got " + format);
-    }
+    reader.requireFormatVersion("cluster map", FORMAT_VERSION);
     long clusterId = reader.readLong();
     long version = reader.readVarLong();
     PlacementPolicy policy = reader.readEnum(POLICIES);

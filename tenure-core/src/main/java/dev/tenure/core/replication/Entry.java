@@ -10,9 +10,7 @@ record Entry(long term, boolean isMembership, byte[] data) {
   private static final int OBJECT_OVERHEAD_BYTES = 64;
 
   static Entry ofMembership(long term, Membership membership) {
-    ByteWriter writer = new ByteWriter();
-    membership.writeTo(writer);
-    return new Entry(term, true, writer.toByteArray());
+    return new Entry(term, true, membership.encode());
   }
 
   static Entry readFrom(ByteReader reader) {

@@ -2,7 +2,6 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Message;
 
 /** A message on the replication channel: its group, the sender's current term, and its body. */
@@ -11,11 +10,7 @@ record Envelope(int group, long term, RaftMessage body) implements Message {
   private static final RaftMessage.Kind[] KINDS = RaftMessage.Kind.values();
 
   static Envelope readFrom(ByteReader reader) {
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "expected replication format version " + FORMAT_VERSION + ", got " + version);
-    }
+    reader.requireFormatVersion("replication", FORMAT_VERSION);
     return new Envelope(
         (int) reader.readSignedVarLong(),
         reader.readVarLong(),

@@ -3,6 +3,7 @@ package dev.tenure.core.replication;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
  * @param version that of the goal toward which this membership is a step, or 0 before the first
  *     goal. It never decreases along a log
  */
-record Membership(List<Address> voters, List<Address> learners, long version) {
+record Membership(List<Address> voters, List<Address> learners, long version) implements Message {
   /** The membership of a replica that has yet to receive anything. */
   static final Membership UNKNOWN = new Membership(List.of(), List.of(), 0);
 
@@ -30,7 +31,8 @@ record Membership(List<Address> voters, List<Address> learners, long version) {
         reader.readVarLong());
   }
 
-  void writeTo(ByteWriter writer) {
+  @Override
+  public void writeTo(ByteWriter writer) {
     writer
         .writeList(voters, Address::writeTo)
         .writeList(learners, Address::writeTo)

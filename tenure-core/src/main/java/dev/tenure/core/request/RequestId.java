@@ -3,6 +3,7 @@ package dev.tenure.core.request;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Message;
 import java.util.HexFormat;
 import java.util.UUID;
 
@@ -17,7 +18,7 @@ import java.util.UUID;
  *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
  *     does not identify it
  */
-public record RequestId(int shard, UUID session, long sequence, long epoch) {
+public record RequestId(int shard, UUID session, long sequence, long epoch) implements Message {
   public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
 
   /** Returns the id of messages about {@code shard} that concern no request, such as probes. */
@@ -42,6 +43,7 @@ public record RequestId(int shard, UUID session, long sequence, long epoch) {
     }
   }
 
+  @Override
   public void writeTo(ByteWriter writer) {
     writer
         .writeVarInt(shard)
@@ -53,8 +55,6 @@ public record RequestId(int shard, UUID session, long sequence, long epoch) {
 
   @Override
   public String toString() {
-    ByteWriter writer = new ByteWriter();
-    writeTo(writer);
-    return HexFormat.of().formatHex(writer.toByteArray());
+    return HexFormat.of().formatHex(encode());
   }
 }

@@ -3,7 +3,6 @@ package dev.tenure.core.schema;
 import dev.tenure.Ref;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.Members;
@@ -71,11 +70,7 @@ public record Invocation(Kind kind, ContextKey target, int methodId, byte[] argu
 
   public static Invocation decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "expected invocation format " + FORMAT_VERSION + ", got " + version);
-    }
+    reader.requireFormatVersion("invocation", FORMAT_VERSION);
     return new Invocation(
         reader.readEnum(KINDS),
         ContextKey.readFrom(reader),

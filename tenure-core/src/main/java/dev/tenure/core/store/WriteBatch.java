@@ -2,7 +2,6 @@ package dev.tenure.core.store;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +26,7 @@ public final class WriteBatch {
 
   public static void decode(byte[] batch, Visitor visitor) {
     ByteReader reader = new ByteReader(batch);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "write batch has format version " + version + ", expected " + FORMAT_VERSION);
-    }
+    reader.requireFormatVersion("write batch", FORMAT_VERSION);
     ContextKey context = null;
     while (reader.hasRemaining()) {
       if (reader.readBoolean() || context == null) {

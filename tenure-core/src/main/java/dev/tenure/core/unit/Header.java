@@ -34,8 +34,8 @@ public sealed interface Header {
   }
 
   /** Returns whether {@code value} encodes a {@link Resident}. */
-  static boolean isResident(byte[] value) {
-    return value[0] == 0;
+  static boolean isResident(byte @Nullable [] value) {
+    return value != null && value[0] == 0;
   }
 
   default byte[] encode() {

@@ -23,18 +23,12 @@ public final class Members {
 
   /** Reports every owning reference in {@code values}, a sequence of encoded values, in order. */
   public static void findMembers(byte[] values, Consumer<ContextKey> action) {
-    ByteReader reader = new ByteReader(values);
-    while (reader.hasRemaining()) {
-      scanValue(reader, action, false, 0);
-    }
+    scanValues(values, action, false);
   }
 
   /** Reports every reference in {@code values}, owning or not. */
   public static void findMembersAndRefs(byte[] values, Consumer<ContextKey> action) {
-    ByteReader reader = new ByteReader(values);
-    while (reader.hasRemaining()) {
-      scanValue(reader, action, true, 0);
-    }
+    scanValues(values, action, true);
   }
 
   /** Reports every owning reference in the unit key of a collection's entry. */
@@ -47,6 +41,13 @@ public final class Members {
 
   static void skipValue(ByteReader reader) {
     scanValue(reader, _ -> {}, false, 0);
+  }
+
+  private static void scanValues(byte[] values, Consumer<ContextKey> action, boolean includesRefs) {
+    ByteReader reader = new ByteReader(values);
+    while (reader.hasRemaining()) {
+      scanValue(reader, action, includesRefs, 0);
+    }
   }
 
   private static void scanValue(

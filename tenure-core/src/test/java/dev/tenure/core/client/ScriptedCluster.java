@@ -1,7 +1,6 @@
 package dev.tenure.core.client;
 
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Message;
@@ -47,9 +46,9 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
   }
 
   void deliverReply(Sent copy, Reply.Status status, boolean isLogged, int homeShard) {
-    ByteWriter writer = new ByteWriter();
     long replyEpoch = status == Reply.Status.NOT_LEADER ? 0 : epoch;
-    new Reply(
+    Reply reply =
+        new Reply(
             status,
             copy.request().id(),
             copy.request().copy(),
@@ -57,9 +56,8 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
             replyEpoch,
             1,
             homeShard,
-            new byte[0])
-        .writeTo(writer);
-    handler.handleMessage(copy.destination(), new ByteReader(writer.toByteArray()));
+            new byte[0]);
+    handler.handleMessage(copy.destination(), new ByteReader(reply.encode()));
   }
 
   /** Moves every shard to another node, and reports the change for {@code shard}. */

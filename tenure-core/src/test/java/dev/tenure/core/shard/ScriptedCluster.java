@@ -218,8 +218,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
       calls.get((int) reply.id().sequence()).replies.add(reply);
       return;
     }
-    ByteWriter writer = new ByteWriter();
-    message.writeTo(writer);
+    byte[] encoded = message.encode();
     Runnable delivery =
         () ->
             clock.schedule(
@@ -229,7 +228,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
                         .get(destination)
                         .handlers
                         .get(channel)
-                        .handleMessage(sender, new ByteReader(writer.toByteArray())));
+                        .handleMessage(sender, new ByteReader(encoded)));
     if (message instanceof Envelope envelope) {
       sentEnvelopes.add(envelope);
       for (Gate gate : gates) {

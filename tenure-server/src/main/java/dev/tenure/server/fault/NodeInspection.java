@@ -6,7 +6,6 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.node.Node;
-import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.shard.ShardLeader;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
@@ -46,7 +45,7 @@ public final class NodeInspection {
   }
 
   private AdminResult sampleGauges() {
-    Collection<LeaderTerm> leaders = getLeaders();
+    Collection<LeaderTerm> leaders = getLeaderTerms();
     ByteWriter writer = new ByteWriter();
     for (Gauge gauge : Gauge.values()) {
       writer.writeVarLong(readGauge(gauge, leaders));
@@ -90,7 +89,7 @@ public final class NodeInspection {
   private AdminResult locateContexts(ByteReader arguments) {
     int shard = arguments.readVarInt();
     LeaderTerm leader =
-        getLeaders().stream().filter(term -> term.getShard() == shard).findAny().orElse(null);
+        getLeaderTerms().stream().filter(term -> term.getShard() == shard).findAny().orElse(null);
     if (leader == null) {
       return AdminResult.ofNotLeader();
     }
@@ -105,10 +104,7 @@ public final class NodeInspection {
         leader.getShard(), leader.getStore().getValue(context, UnitKeys.HEADER));
   }
 
-  private List<LeaderTerm> getLeaders() {
-    ShardHost host = node.getShardHost();
-    return host == null
-        ? List.of()
-        : host.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList();
+  private List<LeaderTerm> getLeaderTerms() {
+    return node.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList();
   }
 }

@@ -105,7 +105,7 @@ public final class InspectionCommands {
   }
 
   private HotReport profileAccess(ProfileRequest request) {
-    List<ShardLeader> leaders = loop.callAndWait(this::getLeaders);
+    List<ShardLeader> leaders = loop.callAndWait(node::getLeaders);
     AccessProfile profile = loop.callAndWait(() -> startProfile(leaders));
     try {
       long sampleNs = System.nanoTime();
@@ -167,11 +167,6 @@ public final class InspectionCommands {
         reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 
-  private List<ShardLeader> getLeaders() {
-    ShardHost shards = node.getShardHost();
-    return shards == null ? List.of() : shards.getLeaders();
-  }
-
   private @Nullable String findExactReadSite(UnitId unit) {
     return runner
         .getApplication()
@@ -180,7 +175,7 @@ public final class InspectionCommands {
   }
 
   private @Nullable String findEventName(AttemptId attempt) {
-    for (ShardLeader leader : getLeaders()) {
+    for (ShardLeader leader : node.getLeaders()) {
       byte[] invocation = leader.getEventCoordinator().findInvocation(attempt);
       if (invocation != null) {
         return EventName.decode(runner.getApplication(), invocation).toString();

@@ -90,11 +90,7 @@ public final class AdminSession implements AutoCloseable {
   /** Runs an idempotent command on the leader of {@code shard}. */
   public CompletableFuture<AdminResult> sendToLeader(
       int shard, String name, Message arguments, Duration timeout) throws IOException {
-    ClusterMap map = awaitMap();
-    if (!map.hasShard(shard)) {
-      throw new IllegalArgumentException(
-          "expected a shard from 0 to " + (map.getShardCount() - 1) + ", got " + shard);
-    }
+    awaitMap().requireShard(shard);
     return startCall(
         callback -> client.sendToLeader(router, shard, name, arguments, timeout, callback));
   }

@@ -8,7 +8,6 @@ import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Deployer;
@@ -90,11 +89,9 @@ class SimulatedDeploymentTest {
     CompletableFuture<Completion> completion = new CompletableFuture<>();
     Deployer.CommandSender clientSender =
         (_, _, arguments) -> {
-          ByteWriter writer = new ByteWriter();
-          arguments.writeTo(writer);
-          byte[] payload =
-              new ByteReader(writer.getBuffer(), Integer.BYTES, writer.getSize() - Integer.BYTES)
-                  .readBytes();
+          ByteReader reader = new ByteReader(arguments.encode());
+          reader.skipBytes(Integer.BYTES);
+          byte[] payload = reader.readBytes();
           cluster
               .getClients()
               .getFirst()

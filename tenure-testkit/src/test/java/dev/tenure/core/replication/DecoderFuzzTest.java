@@ -42,9 +42,8 @@ final class DecoderFuzzTest {
       } catch (MalformedDataException expected) {
         continue;
       }
-      byte[] encoded = RaftCluster.encodeMessage(decoded);
-      assertThat(RaftCluster.encodeMessage(decoder.apply(new ByteReader(encoded))))
-          .isEqualTo(encoded);
+      byte[] encoded = decoded.encode();
+      assertThat(decoder.apply(new ByteReader(encoded)).encode()).isEqualTo(encoded);
       decodedTypes.add(getType.apply(decoded));
     }
     return decodedTypes;

@@ -2,11 +2,9 @@ package dev.tenure.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
-import dev.tenure.core.environment.Message;
 import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedNetwork;
@@ -91,16 +89,9 @@ final class RaftCluster {
             && condition.test(Envelope.readFrom(packet.openPayload()).body()));
   }
 
-  static byte[] encodeMessage(Message message) {
-    ByteWriter writer = new ByteWriter();
-    message.writeTo(writer);
-    return writer.toByteArray();
-  }
-
   void injectMessage(RaftNode sender, RaftNode destination, Envelope envelope) {
     network.injectPacket(
-        new Packet(
-            sender.address, destination.address, Channel.REPLICATION, encodeMessage(envelope)));
+        new Packet(sender.address, destination.address, Channel.REPLICATION, envelope.encode()));
   }
 
   void runForMs(long durationMs) {
