@@ -23,13 +23,17 @@ public final class ClusterLoad implements AutoCloseable {
 
   private static final Duration RESOLVE_PASS_TIMEOUT = Duration.ofSeconds(10);
 
-  private final List<TenureClient> clients = new ArrayList<>();
+  private final List<TenureClient> clients;
+  private final Duration resolveInterval;
 
-  private ClusterLoad() {}
+  ClusterLoad(List<TenureClient> clients, Duration resolveInterval) {
+    this.clients = new ArrayList<>(clients);
+    this.resolveInterval = resolveInterval;
+  }
 
   /** Connects {@code clientCount} clients; see {@link OpenLoopDriver#computeSenderCount}. */
   public static ClusterLoad connect(Path descriptorFile, int clientCount) throws IOException {
-    ClusterLoad load = new ClusterLoad();
+    ClusterLoad load = new ClusterLoad(List.of(), RESOLVE_INTERVAL);
     try {
       while (load.clients.size() < clientCount) {
         load.clients.add(TenureClient.connect(descriptorFile));
@@ -80,7 +84,7 @@ public final class ClusterLoad implements AutoCloseable {
   private void resolvePeriodically(Recording recording) {
     try {
       while (true) {
-        Thread.sleep(RESOLVE_INTERVAL);
+        Thread.sleep(resolveInterval);
         recording.resolveUnknownOutcomes(clients.getFirst(), RESOLVE_PASS_TIMEOUT);
       }
     } catch (InterruptedException _) {

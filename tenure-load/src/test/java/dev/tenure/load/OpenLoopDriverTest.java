@@ -18,24 +18,6 @@ import org.junit.jupiter.api.Timeout;
 class OpenLoopDriverTest {
   private static final PrintWriter NO_OUTPUT = new PrintWriter(Writer.nullWriter());
 
-  private record UniformWorkload(int requestCount, long startUs, long intervalUs)
-      implements Workload {
-    @Override
-    public int getRequestCount() {
-      return requestCount;
-    }
-
-    @Override
-    public long getScheduledUs(int index) {
-      return startUs + index * intervalUs;
-    }
-
-    @Override
-    public String getOperationName(int index) {
-      return "write";
-    }
-  }
-
   @Test
   void sendsEveryRequestWithoutWaitingForAnswersAndNeverEarly() throws InterruptedException {
     Workload workload = new UniformWorkload(1000, -20_000, 100);
