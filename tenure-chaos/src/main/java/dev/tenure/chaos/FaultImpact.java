@@ -68,7 +68,8 @@ final class FaultImpact {
     if (isRefused || isUnknown || sample.getLatencyNs() > SLOW_REQUEST_NS) {
       disruptionNs = Math.max(disruptionNs, sample.completedNs() - fault.startNs());
     }
-    if (!fault.nodeIds().isEmpty() && Collections.disjoint(fault.ledShards(), sample.shards())) {
+    if (!fault.nodeIds().isEmpty()
+        && Collections.disjoint(fault.affectedShards(), sample.shards())) {
       unaffectedLatenciesNs.recordValue(sample.getLatencyNs());
     }
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +71,14 @@ final class Injection {
     return getMap().getAssignment(replicatedShard).replicas().stream()
         .map(cluster.getProcesses()::getNode)
         .toList();
+  }
+
+  /**
+   * Returns whether a majority of the replicas of {@code replicatedShard} meets {@code condition}.
+   */
+  boolean isMajority(int replicatedShard, Predicate<LocalNode> condition) {
+    List<LocalNode> replicas = getReplicas(replicatedShard);
+    return 2 * replicas.stream().filter(condition).count() > replicas.size();
   }
 
   /** Returns the leader of the target shard, and records it as faulty. */
@@ -137,18 +146,22 @@ final class Injection {
     ClusterStatus finalStatus = cluster.awaitHealth();
     long healthyNs = System.nanoTime();
     List<Integer> shards = getMap().getShardIds();
-    Set<Integer> ledShards =
-        shards.stream()
-            .filter(id -> faultyNodes.contains(getLeader(id)))
-            .collect(Collectors.toSet());
+    Set<Integer> affectedShards =
+        shards.stream().filter(this::isAffected).collect(Collectors.toSet());
     long otherElectionCount =
         shards.stream()
             .filter(id ->
-                !ledShards.contains(id) && getTerm(initialStatus, id) != getTerm(finalStatus, id))
+                !affectedShards.contains(id)
+                    && getTerm(initialStatus, id) != getTerm(finalStatus, id))
             .count();
     List<Integer> nodeIds = faultyNodes.stream().map(LocalNode::getId).toList();
     return new FaultRecord(
-        spec, nodeIds, ledShards, startNs, endNs, healthyNs, otherElectionCount, observation);
+        spec, nodeIds, affectedShards, startNs, endNs, healthyNs, otherElectionCount, observation);
+  }
+
+  private boolean isAffected(int candidateShard) {
+    return faultyNodes.contains(getLeader(candidateShard))
+        || isMajority(candidateShard, faultyNodes::contains);
   }
 
   private static long getTerm(ClusterStatus status, int shard) {

@@ -124,9 +124,7 @@ final class MajorityFaults {
     Predicate<LocalNode> isFailed =
         node -> node.equals(additionalNode) || failedNodes.contains(node);
     return IntStream.range(0, injection.getMap().getShardCount())
-        .filter(shard ->
-            injection.getReplicas(shard).stream().filter(isFailed).count()
-                >= getMajoritySize(injection))
+        .filter(shard -> injection.isMajority(shard, isFailed))
         .count();
   }
 
