@@ -43,6 +43,10 @@ final class LeaderContact {
     return isConfirmed && nowNs - heardNs < MAX_SILENCE_NS;
   }
 
+  boolean isMajorityLost(long sinceNs) {
+    return router.isMajorityLost(shard, sinceNs);
+  }
+
   boolean isConfirmed() {
     return isConfirmed;
   }

@@ -147,6 +147,10 @@ final class PendingRequest {
     return submission == null ? null : submission.routingContext();
   }
 
+  long getSubmittedNs() {
+    return submittedNs;
+  }
+
   long getAgeNs(long nowNs) {
     return nowNs - submittedNs;
   }

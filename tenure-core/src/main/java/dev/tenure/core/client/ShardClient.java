@@ -7,10 +7,13 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A client's requests to one shard.
@@ -106,6 +109,10 @@ final class ShardClient {
         PendingRequest.COORDINATOR_TIMEOUT_NS,
         PendingRequest.CLIENT_TIMEOUT_NS,
         () -> describeTimeout(nowNs));
+    if (!contact.isFresh(nowNs)
+        && contact.isMajorityLost(nowNs - PendingRequest.CLIENT_TIMEOUT_NS)) {
+      refuseRequestsWithoutLiveCopy();
+    }
     if (getPendingCount() > 0) {
       contact.checkSilence(nowNs);
       sendDueRequests(nowNs);
@@ -135,6 +142,22 @@ final class ShardClient {
     while (!held.isEmpty() && held.getFirst().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
       held.removeFirst().abandon(reason.get());
+    }
+  }
+
+  /**
+   * A request with a live copy would be unknown, so it waits for the majority until its timeout.
+   */
+  private void refuseRequestsWithoutLiveCopy() {
+    Predicate<PendingRequest> isRefusable =
+        request -> !request.hasLiveCopy() && contact.isMajorityLost(request.getSubmittedNs());
+    List<PendingRequest> refused =
+        Stream.concat(sent.values().stream(), held.stream()).filter(isRefusable).toList();
+    sent.values().removeIf(isRefusable);
+    held.removeIf(isRefusable);
+    for (PendingRequest request : refused) {
+      counters.increment("client.refused_without_majority");
+      request.abandon(describeLostContact());
     }
   }
 

@@ -116,8 +116,9 @@ public final class ShardLinks {
    * sinceNs}.
    */
   public boolean isUnreachable(int shard, long sinceNs, long nowNs) {
-    return nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
-        && nowNs - sinceNs > MIN_WAIT_NS;
+    return router.isMajorityLost(shard, sinceNs)
+        || (nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
+            && nowNs - sinceNs > MIN_WAIT_NS);
   }
 
   void recordAnswer(int shard, long sentNs) {

@@ -65,6 +65,7 @@ final class NodeServices implements ReplicationHost.Listener {
 
   void start() {
     routing.setLeaderSearchListener(replication::suspectLeader);
+    routing.setMajorityWaitPredicate(replication::isWaitingForMajority);
     replication.start();
     placement.start();
   }

@@ -55,6 +55,16 @@ final class Election {
     }
   }
 
+  /**
+   * Returns whether this leaderless replica is waiting for other members, and not for its own disk
+   * or for the votes that follow a successful pre-vote.
+   */
+  boolean isWaitingForMajority() {
+    return (campaign == null || campaign.request.isPreVote())
+        && !group.applier.isRestoring()
+        && group.host.sharedLog().getHealth() != DiskHealth.STALLED;
+  }
+
   void onLeaderKnown() {
     campaign = null;
     backoffTicks = MIN_CAMPAIGN_TIMEOUT_TICKS;

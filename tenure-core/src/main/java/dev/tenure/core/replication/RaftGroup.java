@@ -80,6 +80,10 @@ final class RaftGroup {
     return follower == null ? null : follower.getLeaderAddress();
   }
 
+  boolean isWaitingForMajority() {
+    return getLeaderAddress() == null && election.isWaitingForMajority();
+  }
+
   GroupStatus getStatus() {
     long commitIndex = log.getCommitIndex();
     Membership membership = log.getMembershipAt(commitIndex);

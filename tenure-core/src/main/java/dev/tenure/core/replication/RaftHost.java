@@ -110,6 +110,12 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
+  public boolean isWaitingForMajority(int group) {
+    RaftGroup replica = groups.get(group);
+    return replica != null && replica.isWaitingForMajority();
+  }
+
+  @Override
   public void forceSoleMembership(int group) {
     RaftGroup replica = groups.get(group);
     if (replica != null) {

@@ -77,6 +77,12 @@ public interface ReplicationHost {
   void suspectLeader(int group);
 
   /**
+   * Returns whether the local replica of {@code group} has no leader, and neither an election nor a
+   * disk operation in progress that could produce one.
+   */
+  boolean isWaitingForMajority(int group);
+
+  /**
    * Makes the local replica the only voter and the leader of a group that has lost its majority for
    * good. Entries that this replica lacks are lost. Every other replica must have been removed or
    * be lost for good, since its log may contradict this one.

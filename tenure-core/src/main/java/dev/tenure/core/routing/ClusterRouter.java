@@ -46,6 +46,7 @@ public final class ClusterRouter implements ShardRouter {
   /** The presumed leader of one shard, and the search for it. */
   private static final class Route {
     final int shard;
+    final MajorityLossDetector majorityLoss = new MajorityLossDetector();
     Address leader;
     long term;
     long searchStartNs;
@@ -131,8 +132,15 @@ public final class ClusterRouter implements ShardRouter {
     route.lastSuspicionNs = nowNs;
     if (route.nextQuery == null) {
       route.searchStartNs = nowNs;
+      route.majorityLoss.clearEvidence();
       scheduleQuery(route, Math.max(0, route.lastQueryNs + MIN_SEARCH_GAP_NS - nowNs));
     }
+  }
+
+  @Override
+  public boolean isMajorityLost(int shard, long sinceNs) {
+    Route route = getRoute(shard);
+    return route.nextQuery != null && route.majorityLoss.isConfirmedSince(sinceNs);
   }
 
   /** {@inheritDoc} It is never called for the metadata group. */
@@ -190,6 +198,7 @@ public final class ClusterRouter implements ShardRouter {
       queryMap(sender);
     }
     Route route = getRoute(reply.shard());
+    route.majorityLoss.recordReply(reply.isWaitingForMajority());
     // A lower term is normally a deposed leader's. But the forced recovery of a shard can lose
     // terms, so it is accepted once a long search has found nothing better.
     if (reply.term() == LeaderReply.NOT_LEADING
@@ -214,14 +223,15 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   private void scheduleQuery(Route route, long delayNs) {
-    route.nextQuery = scheduler.schedule(delayNs, () -> continueSearch(route));
+    route.nextQuery = scheduler.schedule(delayNs, () -> continueSearch(route, delayNs));
   }
 
-  private void continueSearch(Route route) {
+  private void continueSearch(Route route, long intervalNs) {
     if (scheduler.getNowNs() - route.lastSuspicionNs > SEARCH_TIMEOUT_NS) {
       route.nextQuery = null;
       return;
     }
+    route.majorityLoss.endQueryInterval(route.lastQueryNs, intervalNs);
     queryReplicas(route);
     boolean isLong = isSearchLong(route);
     if (isLong && isMapQueryDue()) {

@@ -15,7 +15,8 @@ sealed interface RoutingMessage extends Message {
       case MapReply.TAG -> new MapReply(ClusterMap.readFrom(reader));
       case LeaderQuery.TAG -> new LeaderQuery(reader.readLong(), reader.readInt());
       case LeaderReply.TAG ->
-          new LeaderReply(reader.readInt(), reader.readVarLong(), reader.readVarLong());
+          new LeaderReply(
+              reader.readInt(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
       default -> throw new MalformedDataException("unknown routing message " + tag);
     };
   }
@@ -52,14 +53,23 @@ sealed interface RoutingMessage extends Message {
 
   /**
    * Says that the sender leads {@code shard} in {@code term}, unless that is {@link #NOT_LEADING}.
+   *
+   * @param isWaitingForMajority whether the sender has a replica with no leader and no election in
+   *     progress
    */
-  record LeaderReply(int shard, long term, long mapVersion) implements RoutingMessage {
+  record LeaderReply(int shard, long term, long mapVersion, boolean isWaitingForMajority)
+      implements RoutingMessage {
     static final int TAG = 3;
     static final long NOT_LEADING = 0;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeInt(shard).writeVarLong(term).writeVarLong(mapVersion);
+      writer
+          .writeByte(TAG)
+          .writeInt(shard)
+          .writeVarLong(term)
+          .writeVarLong(mapVersion)
+          .writeBoolean(isWaitingForMajority);
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * A node's end of the routing channel: it answers queries, and owns the node's own router.
@@ -36,6 +37,7 @@ public final class RoutingService {
   private final Map<Integer, Long> leaderTerms = new HashMap<>();
   private final SequencedMap<DeniedQuery, Long> denialTimesNs = new LinkedHashMap<>();
   private IntConsumer leaderSearchListener = _ -> {};
+  private IntPredicate majorityWaitPredicate = _ -> false;
 
   /** Registers the handler of {@link Channel#ROUTING}, which is silent until there is a map. */
   public RoutingService(Environment environment) {
@@ -52,6 +54,11 @@ public final class RoutingService {
   /** Sets the listener for queries about a shard that this node does not lead. */
   public void setLeaderSearchListener(IntConsumer listener) {
     leaderSearchListener = listener;
+  }
+
+  /** Sets the source of {@link LeaderReply#isWaitingForMajority}, whose argument is a shard. */
+  public void setMajorityWaitPredicate(IntPredicate predicate) {
+    majorityWaitPredicate = predicate;
   }
 
   public void updateMap(ClusterMap map) {
@@ -115,6 +122,8 @@ public final class RoutingService {
   private void sendLeaderReply(Address destination, int shard) {
     long term = leaderTerms.getOrDefault(shard, LeaderReply.NOT_LEADING);
     network.send(
-        destination, Channel.ROUTING, new LeaderReply(shard, term, router.getMap().version()));
+        destination,
+        Channel.ROUTING,
+        new LeaderReply(shard, term, router.getMap().version(), majorityWaitPredicate.test(shard)));
   }
 }

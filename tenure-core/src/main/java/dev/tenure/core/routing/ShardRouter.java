@@ -15,6 +15,18 @@ public interface ShardRouter {
   void suspectLeader(int shard);
 
   /**
+   * Returns whether the reachable replicas of a suspected {@code shard} have been unable to start
+   * an election for longer than a failover takes. Silence alone never shows this, since the shard
+   * may only be slow.
+   *
+   * @param sinceNs when the caller's request started. The replicas must have confirmed the loss
+   *     since then, because the majority may have just returned
+   */
+  default boolean isMajorityLost(int shard, long sinceNs) {
+    return false;
+  }
+
+  /**
    * Calls {@code listener} with a shard whenever its presumed leader or that leader's term changes.
    */
   void addLeaderListener(IntConsumer listener);

@@ -77,6 +77,11 @@ final class Clusters {
         .toList();
   }
 
+  static List<SimulatedNode> getFollowers(SimulatedCluster cluster, int shard) {
+    SimulatedNode leader = cluster.awaitLeader(shard);
+    return getReplicas(cluster, shard).stream().filter(node -> !node.equals(leader)).toList();
+  }
+
   /** Returns the shards of which {@code node} really has a replica, without the metadata group. */
   static List<Integer> getHostedShards(SimulatedNode node) {
     return node.getNode().getStatus().replicas().stream()

@@ -21,8 +21,7 @@ class StaleMapTest {
   private final SimulatedCluster cluster = startCluster();
   private final SimulatedNode spare = cluster.getNodes().getFirst();
   private final SimulatedNode leader = cluster.awaitLeader(SHARD);
-  private final List<SimulatedNode> followers =
-      Clusters.getReplicas(cluster, SHARD).stream().filter(node -> !node.equals(leader)).toList();
+  private final List<SimulatedNode> followers = Clusters.getFollowers(cluster, SHARD);
   private final SimulatedNode movedFollower = followers.getFirst();
   private final SimulatedNode otherFollower = followers.getLast();
 
