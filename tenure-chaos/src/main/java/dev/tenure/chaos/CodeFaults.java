@@ -31,7 +31,7 @@ final class CodeFaults {
         "; ",
         "Error: " + faults.runEvent(DefectiveContext::throwError),
         "recursion: " + faults.runEvent(DefectiveContext::overflowStack),
-        "allocation: " + faults.runEvent(DefectiveContext::exhaustHeap),
+        "allocation: " + faults.runEvent(DefectiveContext::allocateHugeArray),
         "loop: " + faults.runEvent(DefectiveContext::loopForever));
   }
 

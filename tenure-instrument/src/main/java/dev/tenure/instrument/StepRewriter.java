@@ -13,6 +13,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -133,10 +134,24 @@ final class StepRewriter {
       case Opcodes.NEWARRAY, Opcodes.ANEWARRAY ->
           new CodeBuilder()
               .add(Opcodes.DUP)
+              .pushConstant(getElementBytes(instruction))
               .loadReference(scopeVariable)
-              .call(Hooks.class, "countElements");
+              .call(Hooks.class, "countArray");
       case Opcodes.MULTIANEWARRAY -> requireWorker();
       default -> new CodeBuilder();
+    };
+  }
+
+  /** Assumes compressed references, so that the result is the same on every node. */
+  private static int getElementBytes(AbstractInsnNode allocation) {
+    if (!(allocation instanceof IntInsnNode primitiveAllocation)) {
+      return Integer.BYTES;
+    }
+    return switch (primitiveAllocation.operand) {
+      case Opcodes.T_BOOLEAN, Opcodes.T_BYTE -> Byte.BYTES;
+      case Opcodes.T_CHAR, Opcodes.T_SHORT -> Short.BYTES;
+      case Opcodes.T_INT, Opcodes.T_FLOAT -> Integer.BYTES;
+      default -> Long.BYTES;
     };
   }
 

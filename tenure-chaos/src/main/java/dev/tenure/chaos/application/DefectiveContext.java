@@ -31,7 +31,7 @@ public class DefectiveContext {
     return countFrames(0);
   }
 
-  public long exhaustHeap() {
+  public long allocateHugeArray() {
     startCount++;
     return new long[Integer.MAX_VALUE - 8].length;
   }

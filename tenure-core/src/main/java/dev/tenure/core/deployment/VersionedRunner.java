@@ -108,7 +108,8 @@ public final class VersionedRunner implements EventRunner {
     } catch (IllegalArgumentException e) {
       return new RunResult.LimitExceeded(
           addClaims(new Footprint(List.of()), createClaims(version), view),
-          String.valueOf(e.getMessage()));
+          String.valueOf(e.getMessage()),
+          /* isStepLimit= */ false);
     }
     return runWithVersion(loaded, input, view);
   }
@@ -152,7 +153,9 @@ public final class VersionedRunner implements EventRunner {
           planned.result());
     } else if (result instanceof RunResult.LimitExceeded exceeded) {
       return new RunResult.LimitExceeded(
-          addClaims(exceeded.footprint(), version.claims, view), exceeded.reason());
+          addClaims(exceeded.footprint(), version.claims, view),
+          exceeded.reason(),
+          exceeded.isStepLimit());
     }
     return result;
   }

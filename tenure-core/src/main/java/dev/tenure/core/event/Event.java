@@ -118,7 +118,9 @@ final class Event implements Attempt.Listener, RunningEvent {
             () -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
       }
       events.standingAccess.recordReads(validated);
-    } else if (planner.raiseStepBudget()) {
+    } else if (run instanceof RunResult.LimitExceeded exceeded
+        && exceeded.isStepLimit()
+        && planner.raiseStepBudget()) {
       restartEvent();
     } else {
       refuseEvent(((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason());

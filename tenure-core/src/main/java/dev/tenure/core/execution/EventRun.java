@@ -184,7 +184,9 @@ final class EventRun implements RunHandler {
       return planDeadLetter(abortReason != null ? scope.getAbortMessage() : rejectionReason);
     } else if (abortReason != null) {
       return new RunResult.LimitExceeded(
-          transaction.buildFootprint(false), scope.getAbortMessage());
+          transaction.buildFootprint(false),
+          scope.getAbortMessage(),
+          abortReason == AbortReason.STEPS_EXHAUSTED);
     }
     return new RunResult.Planned(transaction.buildFootprint(!isRejected), isRejected, result);
   }

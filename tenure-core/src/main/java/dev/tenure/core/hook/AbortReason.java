@@ -6,6 +6,8 @@ public enum AbortReason {
   CACHE_MISS,
   /** The run has to be repeated off the event loop. */
   NEEDS_WORKER,
-  /** The run exceeded a limit, which {@link RunScope#getAbortMessage} names. */
+  /** The run used up its step budget on a worker. */
+  STEPS_EXHAUSTED,
+  /** The run exceeded another limit, which {@link RunScope#getAbortMessage} names. */
   LIMIT_EXCEEDED
 }

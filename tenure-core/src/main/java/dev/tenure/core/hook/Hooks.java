@@ -25,6 +25,9 @@ public final class Hooks {
   /** Library code handles about this many elements or characters in the time of one step. */
   private static final int ELEMENTS_PER_STEP = 16;
 
+  /** The JVM stops for several full collections before it fails an allocation that cannot fit. */
+  private static final long MAX_ARRAY_BYTES = 64 << 20;
+
   private static final Class<?> IMMUTABLE_LIST_CLASS = List.of().getClass();
 
   private Hooks() {}
@@ -54,11 +57,17 @@ public final class Hooks {
     scope.countSteps(1);
   }
 
-  /** Counts the steps for allocating or traversing {@code elementCount} elements. */
-  public static void countElements(int elementCount, RunScope scope) {
-    if (elementCount >= ELEMENTS_PER_STEP) {
-      scope.countSteps(elementCount / ELEMENTS_PER_STEP);
+  /** Precedes the allocation of an array: checks its size, and counts its steps. */
+  public static void countArray(int length, int elementBytes, RunScope scope) {
+    long sizeBytes = (long) length * elementBytes;
+    if (sizeBytes > MAX_ARRAY_BYTES) {
+      throw scope.abortAtLimit(
+          "the event allocates an array of "
+              + sizeBytes
+              + " bytes, and the limit is "
+              + MAX_ARRAY_BYTES);
     }
+    countElements(length, scope);
   }
 
   /** Counts the steps of a library call whose time is linear in the size of {@code operand}. */
@@ -89,6 +98,12 @@ public final class Hooks {
   public static int peekSize(Object collectionOrMap) {
     Counter counter = findSizeCounter(collectionOrMap);
     return counter == null ? getSize(collectionOrMap) : (int) counter.peekValue();
+  }
+
+  private static void countElements(int elementCount, RunScope scope) {
+    if (elementCount >= ELEMENTS_PER_STEP) {
+      scope.countSteps(elementCount / ELEMENTS_PER_STEP);
+    }
   }
 
   private static @Nullable Counter findSizeCounter(Object collectionOrMap) {

@@ -158,7 +158,8 @@ public final class RunScope implements AutoCloseable {
     if (abortReason != null) {
       throw new RunAbortedError();
     } else if (remainingSteps < 0) {
-      throw abortAtLimit(
+      throw abort(
+          isOnEventLoop ? AbortReason.NEEDS_WORKER : AbortReason.STEPS_EXHAUSTED,
           "the event exceeded its limit of "
               + stepBudget
               + " steps (loop iterations and method calls); check it for an infinite loop, or split it"
@@ -169,7 +170,7 @@ public final class RunScope implements AutoCloseable {
     startSlice(remainingSteps);
   }
 
-  private RunAbortedError abortAtLimit(String message) {
+  RunAbortedError abortAtLimit(String message) {
     return abort(isOnEventLoop ? AbortReason.NEEDS_WORKER : AbortReason.LIMIT_EXCEEDED, message);
   }
 }

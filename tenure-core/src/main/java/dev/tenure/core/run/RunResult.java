@@ -24,6 +24,9 @@ public sealed interface RunResult {
    * A run on a worker used up its steps, or a run exceeded another limit. A stale view may be the
    * cause, so the event is refused with {@code reason} only if {@code footprint}, which has no
    * effects, is validated.
+   *
+   * @param isStepLimit whether a run with a larger step budget could complete
    */
-  record LimitExceeded(Footprint footprint, String reason) implements RunResult {}
+  record LimitExceeded(Footprint footprint, String reason, boolean isStepLimit)
+      implements RunResult {}
 }
