@@ -1,6 +1,6 @@
 # Separate machines
 
-The first runs off loopback, on virtual machines with TLS. The figures are in docs/benchmarks.md and docs/faults.md.
+The first runs off loopback, on virtual machines with TLS. The figures are in docs/separate-machines.md.
 Nearly every configuration ran once, and up to four clusters ran at the same time, probably on shared hosts. One run at
 10,000/s had a p99 of 72 ms on machines that had given 37 ms at 20,000/s, so a factor of two means nothing here.
 
