@@ -1,6 +1,9 @@
 package dev.tenure.server.jvm;
 
 import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.util.Objects;
 import java.util.jar.JarEntry;
 import java.util.jar.JarInputStream;
 
@@ -27,9 +30,15 @@ public final class EagerCompilation {
   }
 
   private static void initializeJar(Class<?> representative) throws IOException {
-    try (JarInputStream jar =
-        new JarInputStream(
-            representative.getProtectionDomain().getCodeSource().getLocation().openStream())) {
+    // The code source of a cached class has no location if the jars moved after the cache was
+    // created.
+    URL classFile =
+        Objects.requireNonNull(
+            representative.getResource(representative.getSimpleName() + CLASS_SUFFIX));
+    if (!(classFile.openConnection() instanceof JarURLConnection connection)) {
+      return; // An AOT cache contains only classes from jars.
+    }
+    try (JarInputStream jar = new JarInputStream(connection.getJarFileURL().openStream())) {
       for (JarEntry entry = jar.getNextJarEntry(); entry != null; entry = jar.getNextJarEntry()) {
         String path = entry.getName();
         if (path.endsWith(CLASS_SUFFIX) && !path.endsWith("-info" + CLASS_SUFFIX)) {
