@@ -23,6 +23,7 @@ sealed interface ClusterMessage extends Message {
               reader.readVarLong(),
               reader.readList(ReplicaReport::readFrom));
       case Split.TAG -> new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
+      case RetainLeadership.TAG -> new RetainLeadership(reader.readVarInt(), reader.readVarLong());
       default -> throw new MalformedDataException("unknown cluster message " + tag);
     };
   }
@@ -115,6 +116,16 @@ sealed interface ClusterMessage extends Message {
           .writeVarInt(shard)
           .writeVarInt(destinationShard)
           .writeVarLong(byteCount);
+    }
+  }
+
+  /** Asks the controller to make the sender, which leads {@code shard}, its preferred leader. */
+  record RetainLeadership(int shard, long assignmentVersion) implements ClusterMessage {
+    static final int TAG = 8;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarInt(shard).writeVarLong(assignmentVersion);
     }
   }
 }

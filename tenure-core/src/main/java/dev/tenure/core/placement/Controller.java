@@ -6,6 +6,7 @@ import dev.tenure.core.placement.ClusterMessage.MapUpdate;
 import dev.tenure.core.placement.ClusterMessage.MapVersion;
 import dev.tenure.core.placement.ClusterMessage.Poll;
 import dev.tenure.core.placement.ClusterMessage.Report;
+import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -85,6 +86,20 @@ public final class Controller {
         && map.members().size() < FoundingPlan.MAX_NODE_COUNT) {
       environment.counters().increment("placement.members_admitted");
       commitMap(map.withMember(member));
+    }
+  }
+
+  /** Ignores a request that predates the assignment, so that it never reverts a planned change. */
+  void retainLeader(Address leader, RetainLeadership request) {
+    if (!options.isBalancerEnabled() || !map.hasShard(request.shard())) {
+      return;
+    }
+    Assignment assignment = map.getAssignment(request.shard());
+    if (assignment.version() == request.assignmentVersion()
+        && !assignment.isFounding()
+        && assignment.replicas().indexOf(leader) > 0) {
+      environment.counters().increment("placement.leaders_retained");
+      commitMap(map.withAssignment(request.shard(), assignment.withPreferredLeader(leader)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.LoadTable.Shift;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ final class LeaderBalancer {
     while (!chains.isEmpty()) {
       List<Shift> prefix = chains.remove();
       for (Shift shift :
-          getHandovers(prefix.isEmpty() ? source : prefix.getLast().destination(), draft)) {
+          getHandovers(prefix.isEmpty() ? source : prefix.getLast().destination(), draft, table)) {
         List<Shift> chain = new ArrayList<>(prefix);
         chain.add(shift);
         if (table.isWorthwhile(chain)) {
@@ -90,7 +91,8 @@ final class LeaderBalancer {
     return List.of();
   }
 
-  private static List<Shift> getHandovers(Address leader, MapDraft draft) {
+  /** Starts with the lightest shard, whose handover delays the fewest events. */
+  private static List<Shift> getHandovers(Address leader, MapDraft draft, LoadTable table) {
     List<Shift> handovers = new ArrayList<>();
     for (int shard : draft.getAssignedShards(leader)) {
       List<Address> replicas = draft.getMap().getAssignment(shard).replicas();
@@ -100,6 +102,7 @@ final class LeaderBalancer {
             .forEach(follower -> handovers.add(new Shift(shard, leader, follower)));
       }
     }
+    handovers.sort(Comparator.comparingDouble(shift -> table.getWeight(shift.shard())));
     return handovers;
   }
 }

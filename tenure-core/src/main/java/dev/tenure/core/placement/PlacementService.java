@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.placement.ClusterMessage.Admit;
 import dev.tenure.core.placement.ClusterMessage.Poll;
 import dev.tenure.core.placement.ClusterMessage.Report;
+import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.placement.ClusterMessage.Split;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.replication.StateMachine;
@@ -32,8 +33,7 @@ public final class PlacementService {
     this.maps = maps;
     this.replication = replication;
     this.shards = shards;
-    this.reconciler =
-        new Reconciler(environment, replication, shards, Objects.requireNonNull(maps.getMap()));
+    this.reconciler = new Reconciler(environment, replication, shards, maps);
     this.metadata =
         new MetadataStateMachine(
             maps.getStore(), replica -> new Controller(environment, maps, replica, options));
@@ -96,6 +96,8 @@ public final class PlacementService {
       controller.handleReport(report);
     } else if (message instanceof Admit admit && controller != null) {
       controller.admitMember(admit.member());
+    } else if (message instanceof RetainLeadership request && controller != null) {
+      controller.retainLeader(sender, request);
     }
   }
 }

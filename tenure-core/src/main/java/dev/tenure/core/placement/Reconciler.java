@@ -2,10 +2,14 @@ package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.placement.ReplicaReport.Role;
 import dev.tenure.core.replication.GroupStatus;
+import dev.tenure.core.replication.PeerStatus;
 import dev.tenure.core.replication.ReplicationHost;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +37,15 @@ final class Reconciler {
 
   private static final long TRANSFER_RETRY_NS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How long before a hot shard's return its leader starts asking to retain it. */
+  private static final long RETENTION_LEAD_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final Environment environment;
   private final Address self;
   private final ReplicationHost replication;
   private final LocalShards shards;
+  private final MapService maps;
+  private final HotShardDetector hotShards;
 
   /** For each shard that is led here while its preferred leader is healthy, when to hand over. */
   private final Map<Integer, Long> transferTimesNs = new HashMap<>();
@@ -47,12 +56,14 @@ final class Reconciler {
   private ClusterMap map;
 
   Reconciler(
-      Environment environment, ReplicationHost replication, LocalShards shards, ClusterMap map) {
+      Environment environment, ReplicationHost replication, LocalShards shards, MapService maps) {
     this.environment = environment;
     this.self = environment.network().getLocalAddress();
     this.replication = replication;
     this.shards = shards;
-    this.map = map;
+    this.maps = maps;
+    this.hotShards = new HotShardDetector(shards);
+    this.map = Objects.requireNonNull(maps.getMap());
   }
 
   void start() {
@@ -96,31 +107,35 @@ final class Reconciler {
     Assignment assignment = map.getAssignment(shard);
     replication.changeMembers(shard, assignment.replicas(), assignment.version());
     Address preferredLeader = assignment.getPreferredLeader();
-    if (!isStale(assignment, status) && isEligibleSuccessor(status, preferredLeader)) {
-      transferWhenDue(shard, preferredLeader);
-    } else {
-      transferTimesNs.remove(shard);
+    if (!isStale(assignment, status)
+        && findSuccessors(status).stream()
+            .anyMatch(peer -> peer.address().equals(preferredLeader))) {
+      transferWhenDue(shard, assignment);
+    } else if (transferTimesNs.remove(shard) != null) {
+      plannedTransfers.remove(shard);
     }
   }
 
   /**
    * Asks another replica to take over {@code shard}, and returns false if this node does not lead
-   * it or no replica can. Consecutive values of {@code rotation} choose different replicas.
+   * it or no replica can. A hot shard goes to the replica with the longest uptime. For other
+   * shards, consecutive values of {@code rotation} choose different replicas.
    */
   boolean handOverShard(int shard, int rotation) {
     GroupStatus status = replication.getStatus(shard);
     if (status == null || !self.equals(status.leader())) {
       return false;
     }
-    List<Address> successors =
-        status.voters().stream()
-            .filter(voter -> isEligibleSuccessor(status, voter))
-            .sorted()
-            .toList();
-    if (!successors.isEmpty()) {
-      replication.transferLeadership(shard, successors.get(rotation % successors.size()));
+    List<PeerStatus> successors = findSuccessors(status);
+    if (successors.isEmpty()) {
+      return false;
     }
-    return !successors.isEmpty();
+    PeerStatus successor =
+        hotShards.isHot(shard)
+            ? Collections.max(successors, Comparator.comparingLong(PeerStatus::uptimeNs))
+            : successors.get(rotation % successors.size());
+    replication.transferLeadership(shard, successor.address());
+    return true;
   }
 
   List<ReplicaReport> createReports() {
@@ -148,6 +163,7 @@ final class Reconciler {
   }
 
   private void reconcilePeriodically() {
+    hotShards.sampleRates(replication.getGroups(), environment.scheduler().getNowNs());
     replication.getGroups().forEach(this::reconcileShard);
     environment.scheduler().schedule(INTERVAL_NS, this::reconcilePeriodically);
   }
@@ -169,22 +185,34 @@ final class Reconciler {
     }
   }
 
-  private void transferWhenDue(int shard, Address preferredLeader) {
+  /**
+   * A hot shard returns only if the controller does not make this node its preferred leader in
+   * time. The balancer then moves lighter shards instead.
+   */
+  private void transferWhenDue(int shard, Assignment assignment) {
     long nowNs = environment.scheduler().getNowNs();
-    long delayNs = plannedTransfers.remove(shard) ? 0 : RETURN_DELAY_NS;
-    if (nowNs - transferTimesNs.computeIfAbsent(shard, _ -> nowNs + delayNs) >= 0) {
+    boolean isPlanned = plannedTransfers.contains(shard);
+    long remainingNs =
+        transferTimesNs.computeIfAbsent(shard, _ -> nowNs + (isPlanned ? 0 : RETURN_DELAY_NS))
+            - nowNs;
+    if (remainingNs <= 0) {
       transferTimesNs.put(shard, nowNs + TRANSFER_RETRY_NS);
       environment.counters().increment("placement.leadership_transfers");
-      replication.transferLeadership(shard, preferredLeader);
+      replication.transferLeadership(shard, assignment.getPreferredLeader());
+    } else if (remainingNs <= RETENTION_LEAD_NS && !isPlanned && hotShards.isHot(shard)) {
+      maps.sendToAll(
+          map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(),
+          new RetainLeadership(shard, assignment.version()));
     }
   }
 
-  private boolean isEligibleSuccessor(GroupStatus status, Address node) {
-    return !node.equals(self)
-        && status.voters().contains(node)
-        && replication.getPeers().stream()
-            .anyMatch(
-                peer -> peer.address().equals(node) && peer.isAlive() && peer.isDiskHealthy());
+  /** Returns the other voters that are alive and have a working disk, sorted by address. */
+  private List<PeerStatus> findSuccessors(GroupStatus status) {
+    return replication.getPeers().stream()
+        .filter(peer ->
+            status.voters().contains(peer.address()) && peer.isAlive() && peer.isDiskHealthy())
+        .sorted(Comparator.comparing(PeerStatus::address))
+        .toList();
   }
 
   private Role getRole(GroupStatus status) {

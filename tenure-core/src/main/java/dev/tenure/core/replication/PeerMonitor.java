@@ -14,8 +14,11 @@ import java.util.Set;
  * Exchanges heartbeats with the nodes that share a group with this one, and tracks their health.
  */
 final class PeerMonitor {
+  private static final long SLOW_TICK_NS = Ticks.SLOW_TICK_PERIOD * Ticks.INTERVAL_NS;
+
   private static final class Peer {
     long silentSlowTicks;
+    long uptimeSlowTicks;
     DiskHealth diskHealth = DiskHealth.HEALTHY;
   }
 
@@ -23,6 +26,7 @@ final class PeerMonitor {
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
   private DiskHealth reportedHealth = DiskHealth.HEALTHY;
+  private long uptimeSlowTicks;
 
   PeerMonitor(Network network) {
     this.network = network;
@@ -44,7 +48,9 @@ final class PeerMonitor {
       return;
     }
     reportedHealth = localHealth;
-    Envelope heartbeat = new Envelope(0, 0, new RaftMessage.Heartbeat(localHealth));
+    uptimeSlowTicks += isSlowTick ? 1 : 0;
+    Envelope heartbeat =
+        new Envelope(0, 0, new RaftMessage.Heartbeat(localHealth, uptimeSlowTicks));
     peers.forEach((address, peer) -> {
       peer.silentSlowTicks += isSlowTick ? 1 : 0;
       network.send(address, Channel.REPLICATION, heartbeat);
@@ -56,6 +62,7 @@ final class PeerMonitor {
     if (peer != null) {
       peer.silentSlowTicks = 0;
       peer.diskHealth = heartbeat.diskHealth();
+      peer.uptimeSlowTicks = heartbeat.uptimeSlowTicks();
     }
   }
 
@@ -71,7 +78,8 @@ final class PeerMonitor {
             new PeerStatus(
                 address,
                 peer.silentSlowTicks < Ticks.SILENCE_TIMEOUT,
-                peer.silentSlowTicks * Ticks.SLOW_TICK_PERIOD * Ticks.INTERVAL_NS,
+                peer.silentSlowTicks * SLOW_TICK_NS,
+                peer.uptimeSlowTicks * SLOW_TICK_NS,
                 peer.diskHealth == DiskHealth.HEALTHY)));
     return statuses;
   }

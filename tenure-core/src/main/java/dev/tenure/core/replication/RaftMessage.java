@@ -28,7 +28,7 @@ sealed interface RaftMessage extends Message {
 
   static RaftMessage readFrom(Kind kind, ByteReader reader) {
     return switch (kind) {
-      case HEARTBEAT -> new Heartbeat(reader.readEnum(DiskHealth.values()));
+      case HEARTBEAT -> new Heartbeat(reader.readEnum(DiskHealth.values()), reader.readVarLong());
       case APPEND ->
           new Append(
               LogPosition.readFrom(reader),
@@ -69,10 +69,10 @@ sealed interface RaftMessage extends Message {
   }
 
   /** From node to node. Its envelope's group and term are unused. */
-  record Heartbeat(DiskHealth diskHealth) implements RaftMessage {
+  record Heartbeat(DiskHealth diskHealth, long uptimeSlowTicks) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Kind.HEARTBEAT).writeEnum(diskHealth);
+      writer.writeEnum(Kind.HEARTBEAT).writeEnum(diskHealth).writeVarLong(uptimeSlowTicks);
     }
   }
 

@@ -72,6 +72,21 @@ class BalancerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void movesTheOtherShardsOfAnOverloadedLeaderAndNotTheHotShard(int hotShard) {
+    ClusterModel model = ClusterModel.createSettled(3);
+    model.eventRates.replaceAll((shard, _) -> shard == hotShard ? 6000.0 : 180.0);
+    model.sweepUntilStable();
+    Assignment assignment = model.map.getAssignment(hotShard);
+    Address successor = assignment.replicas().getLast();
+    model.editMap(map -> map.withAssignment(hotShard, assignment.withPreferredLeader(successor)));
+
+    model.sweepUntilStable();
+
+    assertThat(model.getLedShards(successor)).containsExactly(hotShard);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {20, 30, 40})
   void doesNotFlapWhenRatesVaryByAFifth(int nodeCount) {
     ClusterModel model = ClusterModel.createSettled(20);

@@ -29,10 +29,7 @@ class ElasticityTest {
     IntStream.range(0, 4).forEach(_ -> cluster.addNode());
     Clusters.waitUntil(cluster, "eight nodes are balanced", () -> Clusters.isBalanced(nodes, 8));
     for (SimulatedNode node : nodes) {
-      node.execute(() -> node.getNode().handOverLeadership(node::crash));
-      cluster.runFor(Duration.ofSeconds(3));
-      node.restart();
-      cluster.runUntil(() -> node.getNode().isReady(), node + " is ready");
+      restartGracefully(cluster, node);
     }
     drainNodes(cluster, nodes.subList(0, 3));
     Clusters.waitUntil(
@@ -126,6 +123,50 @@ class ElasticityTest {
   }
 
   @Test
+  void keepsAHotShardOffRestartedNodes() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    List<IncrementLoad> loads = startHotShard(cluster);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode leader = cluster.awaitLeader(0);
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+
+    restartGracefully(cluster, followers.getFirst());
+    restartGracefully(cluster, leader);
+    Clusters.waitUntil(
+        cluster,
+        "the node that was not restarted leads only the hot shard",
+        () -> {
+          assertThat(cluster.findLeader(0)).contains(followers.getLast());
+          return Clusters.getLedShards(followers.getLast()).size() == 1
+              && Clusters.getMap(cluster)
+                  .getAssignment(0)
+                  .getPreferredLeader()
+                  .equals(followers.getLast().getAddress());
+        });
+
+    loads.forEach(IncrementLoad::stop);
+    loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
+  }
+
+  @Test
+  void returnsAHotShardToItsPreferredLeaderWithoutTheBalancer() {
+    SimulatedCluster cluster =
+        Clusters.createBuilder(3)
+            .configureNodes(config -> config.setBalancerEnabled(false))
+            .start();
+    startHotShard(cluster);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode leader = cluster.awaitLeader(0);
+
+    restartGracefully(cluster, leader);
+    assertThat(cluster.awaitLeader(0)).isNotEqualTo(leader);
+    cluster.runFor(Duration.ofSeconds(12));
+
+    assertThat(cluster.awaitLeader(0)).isEqualTo(leader);
+  }
+
+  @Test
   void splitsASubtreeThatOutgrowsItsShardAtItsBranches() {
     SimulatedCluster cluster =
         Clusters.createBuilder(3)
@@ -182,6 +223,22 @@ class ElasticityTest {
     return IntStream.range(0, childCount)
         .mapToObj(index -> Ref.of(TreeNode.class, parent.getId() + "." + index))
         .toList();
+  }
+
+  /** Sends 2,500 increments per second to shard 0. */
+  private static List<IncrementLoad> startHotShard(SimulatedCluster cluster) {
+    Ref<TreeNode> root = Clusters.createOnShard(cluster, 0);
+    cluster.getClient().call(root, TreeNode::addChildren, 25);
+    return getChildren(root, 25).stream()
+        .map(child -> new IncrementLoad(cluster, List.of(child)))
+        .toList();
+  }
+
+  private static void restartGracefully(SimulatedCluster cluster, SimulatedNode node) {
+    node.execute(() -> node.getNode().handOverLeadership(node::crash));
+    cluster.runFor(Duration.ofSeconds(3));
+    node.restart();
+    cluster.runUntil(() -> node.getNode().isReady(), node + " is ready");
   }
 
   private static void drainNodes(SimulatedCluster cluster, List<SimulatedNode> nodes) {

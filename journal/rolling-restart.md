@@ -1,0 +1,23 @@
+# Rolling restarts under load
+
+## Problem
+Growing from 20 to 40 nodes, restarting each and draining to 30 at 20,000 requests/s refused 3,231 requests, with
+a p99 of 146 ms. TLS handshakes explained [most of the slow seconds](separate-machines.md). The refusals came within 3 s,
+and the one slow second that remained afterwards (827 ms) was the hot shard's return to its restarted node. That JVM gets
+a third of all events at once, with little of a leader's code compiled and an empty cache. [Eager compilation](jvm-options.md)
+shortened the backlog and did not remove it.
+
+## Options
+- **A longer return delay.** Not built. The node of a hot shard leads no other, so it learns nothing by waiting.
+- **The controller adopts whichever leader it sees.** Not built. It cannot tell a failover from a planned transfer that is
+  still under way. Its rates are also lost for 20 s whenever the metadata leader restarts, which a rolling restart causes.
+- **The leader asks to retain a hot shard.** Chosen. It knows its own rate, and whether its preferred leader was changed
+  on purpose. It asks 2 s before the return is due and not at once: the balancer then gives the restarted node other shards
+  without a delay, and must not do so before that node has been healthy for about 10 s.
+
+Two more changes keep the hot shard on a warm JVM:
+
+- The balancer tried a node's shards in the order of their ids. Moving the hot shard to an idle node also lowers the sum of
+  the squared loads, so it could undo the retention. It now tries the lightest shard first.
+- On SIGTERM, the successor was chosen by rotation, and could be the node that was restarted just before. Heartbeats now carry
+  the uptime. A restart can be shorter than the 1.5 to 2 s after which a peer counts as dead, so liveness could not tell.
