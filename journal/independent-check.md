@@ -1,8 +1,8 @@
 # An independent check of the promises
 
 The project's tests were written together with the protocol, so they can share its blind spots. This
-check was written afterwards, by someone who wrote none of the product. It has its own application,
-recorder and checker, which are not in this repository.
+check was written afterwards, separately from the product and its tests. Like them, it is a model's
+work. It has its own application, recorder and checker, which are not in this repository.
 
 ## Promises and how each was checked
 

@@ -39,14 +39,17 @@ With TLS, a node now connects to up to 64 others once it is ready, one every 100
 above 100 ms (827 ms). On one machine with 30 nodes, the worst second fell from 178 to 80 ms and from 736 to 186 ms. Other
 commits lie between the compared versions, a larger young generation among them, so the gain of this change alone is not isolated.
 
-Still open: the hot shard goes back to its restarted node after 10 s, when that JVM has compiled none of a leader's code.
+In these runs, the hot shard also went back to its restarted node after 10 s, when that JVM had compiled none of a leader's code.
+See [jvm-options.md](jvm-options.md#compiling-a-leaders-code-before-the-node-leads).
 
 ## Bugs that only these runs found
 
-- **A node exited during an import** on 200 nodes, twice. A run waited for a worker, the node lost the shard's leadership, and the read of the
+The run on 200 nodes passed at its third try.
+
+- **A node exited during an import** on 200 nodes, twice (fixed in 8720442). A run waited for a worker, the node lost the shard's leadership, and the read of the
   application version threw a cache miss, which nothing caught. The seeded scenarios use a runner without versions.
 - **A long replay could not resolve its unknown outcomes.** It looked them up only after the run, and 845 of 966 had expired
-  in the ten minutes since a power loss. That run failed. The load driver now also looks them up during the run.
+  in the ten minutes since a power loss. That run failed. The load driver now also looks them up during the run (e761f9c).
 
 ## Resident memory rose for 30 minutes, without a leak
 
@@ -63,14 +66,9 @@ outage, the inverses of the refused requests are rejected. Up to 89% of a second
 | --- | --- | --- |
 | 1aa9f56 | 400,000 | 4 in `lists`: two shards handed an event back and forth after a context had moved |
 | 8720442 | 100,800 | 2 in `graph` that created a member and reached the deadline, which pass since fbeb40e; and seed 3943 |
-| f48d19a | 100,000 | `graph` seed 3943, which is [open](simulator.md) |
+| f48d19a | 100,000 | `graph` seed 3943, [since fixed](cluster-map-as-a-goal.md#that-deletion-rule-was-wrong) |
 
 ## Runs without a figure
 
 Four overload runs on even traffic were stopped before their export, so they are unchecked. An import of 20,000 students into 200 nodes with
 400 shards on 8 cores failed at a load average of 213; that is the run in which the two nodes exited.
-
-## The 200-node run took three tries
-In the first the import failed, because two nodes exited (fixed in 8720442). In the second, 845 unknown
-outcomes stayed unresolved: the generator looked them up only after the run, and outcomes expire. It now
-looks them up during the run (e761f9c). The third passed.
