@@ -13,47 +13,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this node has seen of one context at one remote shard. The event loop writes; workers read.
+ * It inherits its units, because a second object would cost every read a cache miss.
  */
-final class CachedContext {
+final class CachedContext extends UnitMap {
   /** Returned for a unit about which nothing is known. Compared by identity. */
   static final byte[] UNKNOWN = {};
 
-  private static final int BYTES_PER_CONTEXT = 300;
+  private static final int BYTES_PER_CONTEXT = 100;
   private static final int BYTES_PER_RANGE = 100;
 
   final int shard;
-  final ContextKey context;
 
   /** Whether it was read since eviction last considered it. A race on this flag is harmless. */
   boolean isReferenced;
 
-  /** The size that the cache has accounted for. Event loop only. */
+  /** The size that the cache has accounted for, which is 0 once it is removed. Event loop only. */
   long accountedBytes;
 
   /** How many {@link UnitCache.Pins} exempt it from eviction. Event loop only. */
   int pinCount;
 
-  private final UnitMap units = new UnitMap();
-  private final KeyRanges knownKeys = new KeyRanges();
+  /** Whether it is in the eviction queue. Event loop only. */
+  boolean isQueued;
+
+  private KeyRanges knownKeys = KeyRanges.NONE;
 
   CachedContext(int shard, ContextKey context) {
+    super(context);
     this.shard = shard;
-    this.context = context;
   }
 
   /** Returns the unit's value, null if it is known to be absent, or else {@code fallback}. */
   synchronized byte @Nullable [] getValue(byte[] key, byte @Nullable [] fallback) {
-    return knownKeys.findEnd(key) == null ? fallback : units.getValue(key);
+    return knownKeys.findEnd(key) == null ? fallback : getValue(key);
   }
 
   /** Returns whether the context is known to have lived on {@link #shard}. */
   boolean isResident() {
-    byte[] header = context.isSystem() ? null : getValue(UnitKeys.HEADER, null);
+    byte[] header = getContext().isSystem() ? null : getValue(UnitKeys.HEADER, null);
     return header != null && Header.isResident(header);
   }
 
   /** Returns the result of a scan, or null if the known keys do not determine it. */
-  synchronized @Nullable List<Unit> scanUnits(
+  synchronized @Nullable List<Unit> scanKnownUnits(
       byte[] from, byte[] to, boolean isDescending, int limit) {
     byte[] knownFrom = isDescending ? knownKeys.findStart(to) : from;
     byte[] knownTo = isDescending ? to : knownKeys.findEnd(from);
@@ -61,18 +63,16 @@ final class CachedContext {
       return null;
     }
     if (UnitKeys.compare(knownFrom, from) <= 0 && UnitKeys.compare(to, knownTo) <= 0) {
-      return units.scanUnits(from, to, isDescending, limit);
+      return scanUnits(from, to, isDescending, limit);
     }
-    List<Unit> found = units.scanUnits(knownFrom, knownTo, isDescending, limit);
+    List<Unit> found = scanUnits(knownFrom, knownTo, isDescending, limit);
     return found.size() == limit ? found : null;
   }
 
   synchronized void putSlice(Slice slice) {
     removeUnits(slice.from(), slice.to());
-    for (Unit unit : slice.units()) {
-      units.putValue(unit.key(), unit.value());
-    }
-    knownKeys.addRange(slice.from(), slice.to());
+    putUnits(slice.units());
+    knownKeys = knownKeys.addRange(slice.from(), slice.to());
   }
 
   /** Applies a committed effect, if the unit is known. */
@@ -80,27 +80,27 @@ final class CachedContext {
     if (knownKeys.findEnd(claim.key()) == null) {
       return;
     }
-    byte[] value = units.getValue(claim.key());
+    byte[] value = getValue(claim.key());
     // The cached value may have changed since the plan, to one at which the addition overflows.
     if (!(claim.effect() instanceof Effect.Add) || Guard.holdsFor(claim.guard(), value)) {
-      units.putValue(claim.key(), Effect.applyTo(claim.effect(), value));
+      putValue(claim.key(), Effect.applyTo(claim.effect(), value));
     }
   }
 
   synchronized void forgetRange(byte[] from, byte[] to) {
     removeUnits(from, to);
-    knownKeys.removeRange(from, to);
+    knownKeys = knownKeys.removeRange(from, to);
   }
 
   synchronized long estimateBytes() {
     return BYTES_PER_CONTEXT
         + (long) BYTES_PER_RANGE * knownKeys.getRangeCount()
-        + units.getByteCount() * 3 / 2;
+        + getByteCount() * 3 / 2;
   }
 
   private void removeUnits(byte[] from, byte[] to) {
-    for (Unit unit : units.scanUnits(from, to, false, Integer.MAX_VALUE)) {
-      units.putValue(unit.key(), null);
+    for (Unit unit : scanUnits(from, to, false, Integer.MAX_VALUE)) {
+      putValue(unit.key(), null);
     }
   }
 }

@@ -9,16 +9,26 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A set of keys, kept as disjoint half-open ranges that do not touch. */
+/**
+ * A set of keys, kept as disjoint half-open ranges that do not touch. A change returns the set to
+ * use from then on, so that the commonest sets can be shared.
+ */
 final class KeyRanges {
   private static final NavigableMap<byte[], byte[]> NO_RANGES =
       Collections.unmodifiableNavigableMap(new TreeMap<>(UnitKeys.ORDER));
 
+  static final KeyRanges NONE = new KeyRanges(UnitKeys.MIN);
+  private static final KeyRanges SUMMARY = new KeyRanges(UnitKeys.ENTRIES);
+
   /** The end of the range that starts at the least key. Most cached contexts have no other. */
-  private byte[] firstEnd = UnitKeys.MIN;
+  private byte[] firstEnd;
 
   /** The other ranges, from start to end. */
   private NavigableMap<byte[], byte[]> ranges = NO_RANGES;
+
+  private KeyRanges(byte[] firstEnd) {
+    this.firstEnd = firstEnd;
+  }
 
   int getRangeCount() {
     return ranges.size() + 1;
@@ -42,14 +52,34 @@ final class KeyRanges {
     return range != null && UnitKeys.compare(end, range.getValue()) <= 0 ? range.getKey() : null;
   }
 
-  void addRange(byte[] from, byte[] to) {
+  KeyRanges addRange(byte[] from, byte[] to) {
+    KeyRanges changed = copyIfShared();
+    changed.mergeRange(from, to);
+    return changed.shareIfSummary();
+  }
+
+  KeyRanges removeRange(byte[] from, byte[] to) {
+    KeyRanges changed = copyIfShared();
+    changed.subtractRange(from, to);
+    return changed.shareIfSummary();
+  }
+
+  private KeyRanges copyIfShared() {
+    return equals(NONE) || equals(SUMMARY) ? new KeyRanges(firstEnd) : this;
+  }
+
+  private KeyRanges shareIfSummary() {
+    return ranges.isEmpty() && Arrays.equals(firstEnd, UnitKeys.ENTRIES) ? SUMMARY : this;
+  }
+
+  private void mergeRange(byte[] from, byte[] to) {
     byte[] start = Objects.requireNonNullElse(findStart(from), from);
     byte[] end = Objects.requireNonNullElse(findEnd(to), to);
     removeRangesStartingIn(start, end);
     putRange(start, end);
   }
 
-  void removeRange(byte[] from, byte[] to) {
+  private void subtractRange(byte[] from, byte[] to) {
     byte[] start = findStart(from);
     byte[] end = findEnd(to);
     removeRangesStartingIn(from, to);
@@ -69,8 +99,7 @@ final class KeyRanges {
 
   private void putRange(byte[] start, byte[] end) {
     if (start.length == 0) {
-      // Sharing the usual bound saves a cache miss in every read.
-      firstEnd = Arrays.equals(end, UnitKeys.ENTRIES) ? UnitKeys.ENTRIES : end;
+      firstEnd = end;
       return;
     }
     if (ranges.isEmpty()) {

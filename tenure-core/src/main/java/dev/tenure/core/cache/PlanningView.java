@@ -112,7 +112,7 @@ public final class PlanningView implements StateView {
       return store.scanUnits(context, from, to, isDescending, limit);
     }
     CachedContext cached = findCached(shard, context);
-    List<Unit> units = cached == null ? null : cached.scanUnits(from, to, isDescending, limit);
+    List<Unit> units = cached == null ? null : cached.scanKnownUnits(from, to, isDescending, limit);
     if (units != null) {
       scannedUnitCount += units.size();
       return units;
@@ -193,7 +193,9 @@ public final class PlanningView implements StateView {
   }
 
   private @Nullable CachedContext findCached(int shard, ContextKey context) {
-    if (lastCached == null || lastCached.shard != shard || !lastCached.context.equals(context)) {
+    if (lastCached == null
+        || lastCached.shard != shard
+        || !lastCached.getContext().equals(context)) {
       lastCached = state.getCache().findContext(shard, context);
       if (lastCached != null) {
         lastCached.isReferenced = true;

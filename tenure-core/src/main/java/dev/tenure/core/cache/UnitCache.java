@@ -1,17 +1,17 @@
 package dev.tenure.core.cache;
 
+import dev.tenure.core.store.ContextMap;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +22,22 @@ import org.jspecify.annotations.Nullable;
  * time.
  */
 public final class UnitCache {
-  private final List<Map<ContextKey, CachedContext>> shards = new ArrayList<>();
+  /** By shard, the copies that are not in {@link #homes}. */
+  private final List<ContextMap<CachedContext>> shards = new ArrayList<>();
 
   /**
    * The last copy of each context that had a resident header. It makes the directory unnecessary.
    */
-  private final Map<ContextKey, CachedContext> homes = new ConcurrentHashMap<>();
+  private final ContextMap<CachedContext> homes = new ContextMap<>();
 
-  private final LinkedHashSet<CachedContext> evictionOrder = new LinkedHashSet<>();
+  /** Every unpinned copy, and some that have been pinned or removed since they were added. */
+  private final Queue<CachedContext> evictionQueue = new ArrayDeque<>();
+
   private final long capacityBytes;
   private long byteCount;
+
+  /** At least the size of the removed copies that the eviction queue retains. */
+  private long removedBytes;
 
   /**
    * Exempts what was fetched or corrected for one event from eviction until the event ends. A full
@@ -47,16 +53,14 @@ public final class UnitCache {
       if (cached != null) {
         cached.pinCount++;
         pinned.add(cached);
-        evictionOrder.remove(cached);
       }
     }
 
     public void releaseAll() {
       while (!pinned.isEmpty()) {
         CachedContext cached = pinned.removeLast();
-        if (--cached.pinCount == 0 && cached.equals(findContext(cached.shard, cached.context))) {
-          evictionOrder.add(cached);
-        }
+        cached.pinCount--;
+        queueForEviction(cached);
       }
     }
   }
@@ -64,7 +68,7 @@ public final class UnitCache {
   public UnitCache(int shardCount, long capacityBytes) {
     this.capacityBytes = capacityBytes;
     for (int shard = 0; shard < shardCount; shard++) {
-      shards.add(new ConcurrentHashMap<>());
+      shards.add(new ContextMap<>());
     }
   }
 
@@ -90,13 +94,12 @@ public final class UnitCache {
     }
     if (cached == null) {
       cached = new CachedContext(shard, slice.context());
-      shards.get(shard).put(slice.context(), cached);
-      evictionOrder.add(cached);
     }
     cached.isReferenced = true;
     cached.putSlice(slice);
-    updateHome(cached);
+    indexContext(cached);
     updateSize(cached);
+    queueForEviction(cached);
   }
 
   /** Returns whether summaries that no run has asked for can be stored without evicting any. */
@@ -157,7 +160,7 @@ public final class UnitCache {
     CachedContext cached = findContext(shard, context);
     if (cached != null) {
       cached.forgetRange(from, to);
-      updateHome(cached);
+      indexContext(cached);
       updateSize(cached);
     }
   }
@@ -174,12 +177,13 @@ public final class UnitCache {
    * it.
    */
   public void evictExcess() {
-    while (byteCount > capacityBytes && !evictionOrder.isEmpty()) {
-      CachedContext oldest = evictionOrder.getFirst();
+    while (byteCount > capacityBytes && !evictionQueue.isEmpty()) {
+      CachedContext oldest = evictionQueue.remove();
+      oldest.isQueued = false;
       if (oldest.isReferenced) {
         oldest.isReferenced = false;
-        evictionOrder.addLast(oldest);
-      } else {
+        queueForEviction(oldest);
+      } else if (oldest.pinCount == 0) {
         removeContext(oldest);
       }
     }
@@ -187,19 +191,42 @@ public final class UnitCache {
 
   @Nullable CachedContext findContext(int shard, ContextKey context) {
     CachedContext home = findHome(context);
-    return home != null && home.shard == shard ? home : shards.get(shard).get(context);
+    return home != null && home.shard == shard ? home : shards.get(shard).findEntry(context);
   }
 
   /** Returns the copy of {@code context} at the shard on which it was last seen to live. */
   @Nullable CachedContext findHome(ContextKey context) {
-    return homes.get(context);
+    return homes.findEntry(context);
   }
 
-  private void updateHome(CachedContext cached) {
-    if (cached.isResident()) {
-      homes.put(cached.context, cached);
-    } else {
-      homes.remove(cached.context, cached);
+  /**
+   * Enters {@code cached} in exactly one map: {@link #homes} if it is resident, else its shard's.
+   */
+  private void indexContext(CachedContext cached) {
+    CachedContext home = findHome(cached.getContext());
+    if (!cached.isResident()) {
+      indexAwayFromHome(cached);
+    } else if (!cached.equals(home)) {
+      if (home != null) {
+        indexAwayFromHome(home);
+      }
+      homes.addEntry(cached);
+      shards.get(cached.shard).removeEntry(cached);
+    }
+  }
+
+  private void indexAwayFromHome(CachedContext cached) {
+    ContextMap<CachedContext> copies = shards.get(cached.shard);
+    if (copies.findEntry(cached.getContext()) == null) {
+      copies.addEntry(cached);
+      homes.removeEntry(cached);
+    }
+  }
+
+  private void queueForEviction(CachedContext cached) {
+    if (!cached.isQueued && cached.pinCount == 0 && cached.accountedBytes > 0) {
+      cached.isQueued = true;
+      evictionQueue.add(cached);
     }
   }
 
@@ -210,11 +237,17 @@ public final class UnitCache {
   }
 
   private void removeContext(@Nullable CachedContext cached) {
-    if (cached != null) {
-      shards.get(cached.shard).remove(cached.context);
-      homes.remove(cached.context, cached);
-      evictionOrder.remove(cached);
-      byteCount -= cached.accountedBytes;
+    if (cached == null) {
+      return;
+    }
+    shards.get(cached.shard).removeEntry(cached);
+    homes.removeEntry(cached);
+    byteCount -= cached.accountedBytes;
+    removedBytes += cached.isQueued ? cached.accountedBytes : 0;
+    cached.accountedBytes = 0;
+    if (removedBytes > byteCount / 8) {
+      evictionQueue.removeIf(queued -> queued.accountedBytes == 0);
+      removedBytes = 0;
     }
   }
 }

@@ -86,12 +86,18 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned: one byte below 128, ten bytes if negative. */
   public ByteWriter writeVarLong(long value) {
-    long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
-      writeByte((int) remaining | 0x80);
-      remaining >>>= 7;
+    return value >>> 7 == 0 ? writeByte((int) value) : writeWideVarLong(value);
+  }
+
+  private ByteWriter writeWideVarLong(long value) {
+    int length = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value), 7);
+    ensureSpace(length);
+    for (int index = 0; index < length; index++) {
+      buffer[size + index] = (byte) (value >>> (7 * index) | 0x80);
     }
-    return writeByte((int) remaining);
+    size += length;
+    buffer[size - 1] &= 0x7F;
+    return this;
   }
 
   /** Writes a non-negative {@code value}. */

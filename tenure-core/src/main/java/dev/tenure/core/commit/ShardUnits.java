@@ -35,11 +35,18 @@ final class ShardUnits {
     return corrections;
   }
 
+  static void prefetchContexts(LeaderTerm leader, List<ContextClaims> contexts) {
+    for (int index = 0; index < contexts.size(); index++) {
+      leader.getStore().prefetchContext(contexts.get(index).context());
+    }
+  }
+
   static void applyEffects(
       LeaderTerm leader,
       List<ContextClaims> contexts,
       byte @Nullable [] outcome,
       boolean isCoordinatedHere) {
+    prefetchContexts(leader, contexts);
     for (ContextClaims claims : contexts) {
       ContextKey context = claims.context();
       if (context.equals(SystemContexts.OUTCOMES)) {

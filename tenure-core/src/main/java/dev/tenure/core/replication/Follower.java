@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * durable.
  */
 final class Follower {
+  /** Nobody reads a follower's state, so it applies in batches, or else at the next heartbeat. */
+  private static final int APPLY_BATCH_BYTES = 32 << 10;
+
   /** How often the leader is expected to send. */
   private enum Mode {
     ACTIVE,
@@ -89,7 +92,9 @@ final class Follower {
     }
     matchIndex = Math.max(matchIndex, index);
     log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
-    group.applier.applyCommittedEntries();
+    if (append.entries().isEmpty() || group.applier.getUnappliedBytes() >= APPLY_BATCH_BYTES) {
+      group.applier.applyCommittedEntries();
+    }
     group.applier.evictAppliedEntries(append.replicatedIndex());
     if (mode == Mode.IDLE) {
       sendReply();

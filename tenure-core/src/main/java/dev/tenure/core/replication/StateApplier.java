@@ -39,6 +39,10 @@ final class StateApplier {
     return activeReader != null;
   }
 
+  long getUnappliedBytes() {
+    return log.getEntries().getBytesBetween(appliedIndex, log.getCommitIndex());
+  }
+
   void applyCommittedEntries() {
     while (appliedIndex < log.getCommitIndex() && !isRestoring()) {
       Entry entry = log.getEntries().getEntry(++appliedIndex);

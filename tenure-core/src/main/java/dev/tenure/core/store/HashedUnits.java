@@ -1,5 +1,6 @@
 package dev.tenure.core.store;
 
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Units that are deleted milliseconds after they are written, and that only recovery and snapshots
  * scan. A write copies no bytes, and the first scan after a write sorts all units.
  */
-final class HashedUnits implements UnitTable {
+final class HashedUnits extends UnitTable {
   private record Key(byte[] bytes) {
     @Override
     public boolean equals(@Nullable Object other) {
@@ -35,6 +36,10 @@ final class HashedUnits implements UnitTable {
   private final Map<Key, byte[]> values = new HashMap<>();
   private @Nullable NavigableMap<byte[], Unit> sortedUnits;
   private long byteCount;
+
+  HashedUnits(ContextKey context) {
+    super(context);
+  }
 
   @Override
   public synchronized byte @Nullable [] getValue(byte[] key) {

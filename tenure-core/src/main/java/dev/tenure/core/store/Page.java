@@ -40,8 +40,39 @@ final class Page {
     return getEnd(page) == FIRST_OFFSET;
   }
 
+  static int getContentBytes(byte[] page) {
+    return getEnd(page) - FIRST_OFFSET;
+  }
+
+  static void prefetchContents(byte[] page) {
+    CacheLines.prefetchBytes(page, getEnd(page));
+  }
+
+  /**
+   * Returns a full page of {@code units}, or null if they exceed a page or are not in key order.
+   */
+  static byte @Nullable [] packUnits(List<Unit> units) {
+    int end = FIRST_OFFSET;
+    for (int index = 0; index < units.size(); index++) {
+      Unit unit = units.get(index);
+      end += getEntrySize(unit.key(), unit.value());
+      if (end > MAX_BYTES
+          || (index > 0 && UnitKeys.compare(units.get(index - 1).key(), unit.key()) >= 0)) {
+        return null;
+      }
+    }
+    byte[] page = new byte[end + 2 * PADDING_BYTES];
+    INT.set(page, 0, end);
+    int offset = FIRST_OFFSET;
+    for (Unit unit : units) {
+      offset = writeField(page, writeField(page, offset, unit.key()), unit.value());
+    }
+    return page;
+  }
+
   /** Returns the offset of {@code key}, or the complement of the offset at which it belongs. */
   static int findKey(byte[] page, byte[] key) {
+    prefetchContents(page);
     long keyWord = UnitKeys.packWord(key, 0, key.length);
     int end = getEnd(page);
     int offset = FIRST_OFFSET;

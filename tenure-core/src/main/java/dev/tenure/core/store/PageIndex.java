@@ -41,6 +41,10 @@ final class PageIndex {
     return boundWords[0];
   }
 
+  void prefetchBounds() {
+    CacheLines.prefetchLongs(boundWords, 2 * childCount);
+  }
+
   /** Returns the page of {@code key}, or null if {@code key} is below this node's bound. */
   byte @Nullable [] findPage(byte[] key) {
     int index = findChild(key);
@@ -135,6 +139,7 @@ final class PageIndex {
 
   /** Returns the index of the last child whose bound does not exceed {@code key}, or -1. */
   private int findChild(byte[] key) {
+    prefetchBounds();
     long firstWord = packWord(key, 0);
     long secondWord = packWord(key, Long.BYTES);
     int low = 0;

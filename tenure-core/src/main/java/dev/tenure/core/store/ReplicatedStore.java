@@ -7,6 +7,7 @@ import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicatedStore implements StateMachine {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int SNAPSHOT_SCAN_UNITS = 64;
+  private static final int PREFETCHED_WRITES = 64;
 
   /** Learns when this replica starts and stops leading. */
   public interface LeadershipListener {
@@ -55,7 +57,7 @@ public final class ReplicatedStore implements StateMachine {
     if (log != null) {
       log.onEntryCommitted();
     } else {
-      WriteBatch.decode(entry, this::applyWrite);
+      applyWrites(entry);
     }
   }
 
@@ -84,13 +86,34 @@ public final class ReplicatedStore implements StateMachine {
 
   @Override
   public void restoreChunk(byte[] chunk) {
-    WriteBatch.decode(chunk, this::applyWrite);
+    applyWrites(chunk);
   }
 
-  private void applyWrite(ContextKey context, byte[] key, byte @Nullable [] value) {
-    store.putValue(context, key, value);
-    if (value == null && !context.isSystem()) {
-      store.removeIfEmpty(context);
+  private void applyWrites(byte[] batch) {
+    List<Write> writes = new ArrayList<>(PREFETCHED_WRITES);
+    WriteBatch.decode(batch, (context, key, value) -> writes.add(new Write(context, key, value)));
+    for (int index = 0; index < writes.size(); index++) {
+      if (index % PREFETCHED_WRITES == 0) {
+        prefetchContexts(writes, index);
+      }
+      Write write = writes.get(index);
+      store.putValue(write.context(), write.key(), write.value());
+      if (write.value() == null && !write.context().isSystem()) {
+        store.removeIfEmpty(write.context());
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Consecutive writes of a context share its key.
+  private void prefetchContexts(List<Write> writes, int start) {
+    int end = Math.min(writes.size(), start + PREFETCHED_WRITES);
+    ContextKey previous = null;
+    for (int index = start; index < end; index++) {
+      ContextKey context = writes.get(index).context();
+      if (context != previous) {
+        store.prefetchContext(context);
+        previous = context;
+      }
     }
   }
 

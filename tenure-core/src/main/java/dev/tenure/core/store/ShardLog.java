@@ -25,11 +25,9 @@ public final class ShardLog {
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  private record Undo(ContextKey context, byte[] key, byte @Nullable [] previous) {}
-
   private static final class Entry {
     final WriteBatch writes = new WriteBatch();
-    final List<Undo> undos = new ArrayList<>();
+    final List<Write> undos = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
   }
 
@@ -64,7 +62,7 @@ public final class ShardLog {
     if (isClosed) {
       throw new IllegalStateException("write to " + context + " after leadership ended");
     }
-    openEntry.undos.add(new Undo(context, key, store.putValue(context, key, value)));
+    openEntry.undos.add(new Write(context, key, store.putValue(context, key, value)));
     openEntry.writes.addWrite(context, key, value);
     if (value == null && !context.isSystem() && store.getByteCount(context) == 0) {
       emptiedContexts.put(context, openEntry);
@@ -106,7 +104,7 @@ public final class ShardLog {
   void onEntryCommitted() {
     Entry entry = uncommitted.removeFirst();
     if (!emptiedContexts.isEmpty()) {
-      for (Undo undo : entry.undos) {
+      for (Write undo : entry.undos) {
         if (emptiedContexts.remove(undo.context(), entry)) {
           store.removeIfEmpty(undo.context());
         }
@@ -124,8 +122,8 @@ public final class ShardLog {
   }
 
   private static void visitUndoWrites(Entry entry, WriteBatch.Visitor visitor) {
-    for (Undo undo : entry.undos.reversed()) {
-      visitor.visitWrite(undo.context(), undo.key(), undo.previous());
+    for (Write undo : entry.undos.reversed()) {
+      visitor.visitWrite(undo.context(), undo.key(), undo.value());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.core.store;
 
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The units of one context, sorted by key and packed into {@link Page}s. */
-public final class UnitMap implements UnitTable {
+public non-sealed class UnitMap extends UnitTable {
   private static final long MAX_WORD = -1;
 
   /** The units below the index's bound. It holds the summary and is all that most contexts have. */
@@ -24,10 +25,34 @@ public final class UnitMap implements UnitTable {
   private long byteCount;
   private int unitCount;
 
+  public UnitMap(ContextKey context) {
+    super(context);
+  }
+
+  /** Stores {@code units}, which are in ascending key order. */
+  public synchronized void putUnits(List<Unit> units) {
+    byte[] page = unitCount == 0 ? Page.packUnits(units) : null;
+    if (page == null) {
+      units.forEach(unit -> putValue(unit.key(), unit.value()));
+    } else {
+      firstPage = page;
+      unitCount = units.size();
+      byteCount = Page.getContentBytes(page);
+    }
+  }
+
   @Override
   public synchronized byte @Nullable [] getValue(byte[] key) {
     byte[] page = findPage(key);
     return Page.readValue(page, Page.findKey(page, key));
+  }
+
+  /** Starts to load the first page and the index into the processor's cache. Event loop only. */
+  void prefetchPages() {
+    Page.prefetchContents(firstPage);
+    if (index != null) {
+      index.prefetchBounds();
+    }
   }
 
   @Override

@@ -4,12 +4,10 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * On a leader it includes writes that are not yet committed.
  */
 public final class UnitStore {
-  private final Map<ContextKey, UnitTable> contexts = new ConcurrentHashMap<>();
+  private final ContextMap<UnitTable> contexts = new ContextMap<>();
 
   /**
    * How many standing holders each context records, so that most writes need not search for any.
@@ -27,7 +25,7 @@ public final class UnitStore {
   private long byteCount;
 
   public byte @Nullable [] getValue(ContextKey context, byte[] key) {
-    UnitTable units = contexts.get(context);
+    UnitTable units = contexts.findEntry(context);
     return units == null ? null : units.getValue(key);
   }
 
@@ -36,8 +34,18 @@ public final class UnitStore {
    */
   public List<Unit> scanUnits(
       ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
-    UnitTable units = contexts.get(context);
+    UnitTable units = contexts.findEntry(context);
     return units == null ? List.of() : units.scanUnits(from, to, isDescending, limit);
+  }
+
+  /**
+   * Starts to load {@code context} into the processor's cache. The cache misses of consecutive
+   * calls overlap. Event loop only.
+   */
+  public void prefetchContext(ContextKey context) {
+    if (contexts.findEntry(context) instanceof UnitMap units) {
+      units.prefetchPages();
+    }
   }
 
   public List<Unit> getAllUnits(ContextKey context) {
@@ -46,7 +54,7 @@ public final class UnitStore {
 
   /** Returns a live, weakly consistent view of the stored contexts. Some may have no units. */
   public Set<ContextKey> getContexts() {
-    return Collections.unmodifiableSet(contexts.keySet());
+    return contexts.getContexts();
   }
 
   /** Returns the size of all keys and values. Event loop only. */
@@ -55,12 +63,12 @@ public final class UnitStore {
   }
 
   public int getUnitCount(ContextKey context) {
-    UnitTable units = contexts.get(context);
+    UnitTable units = contexts.findEntry(context);
     return units == null ? 0 : units.getUnitCount();
   }
 
   public long getByteCount(ContextKey context) {
-    UnitTable units = contexts.get(context);
+    UnitTable units = contexts.findEntry(context);
     return units == null ? 0 : units.getByteCount();
   }
 
@@ -73,10 +81,10 @@ public final class UnitStore {
   }
 
   public byte @Nullable [] putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
-    UnitTable units = contexts.get(context);
+    UnitTable units = contexts.findEntry(context);
     if (units == null) {
-      units = hasShortLivedUnits(context) ? new HashedUnits() : new UnitMap();
-      contexts.put(context, units);
+      units = hasShortLivedUnits(context) ? new HashedUnits(context) : new UnitMap(context);
+      contexts.addEntry(units);
     }
     byte[] previous = units.putValue(key, value);
     byteCount += Page.getEntrySize(key, value) - Page.getEntrySize(key, previous);
@@ -92,8 +100,9 @@ public final class UnitStore {
   }
 
   void removeIfEmpty(ContextKey context) {
-    if (getByteCount(context) == 0) {
-      contexts.remove(context);
+    UnitTable units = contexts.findEntry(context);
+    if (units != null && units.getByteCount() == 0) {
+      contexts.removeEntry(units);
     }
   }
 

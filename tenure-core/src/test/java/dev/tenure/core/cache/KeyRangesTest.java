@@ -13,16 +13,16 @@ class KeyRangesTest {
   @Test
   void behavesLikeABitSet() {
     Random random = new Random(5);
-    KeyRanges actual = new KeyRanges();
+    KeyRanges actual = KeyRanges.NONE;
     BitSet expected = new BitSet();
     for (int step = 0; step < 5_000; step++) {
       int from = random.nextInt(KEY_COUNT);
       int to = Math.min(KEY_COUNT, from + 1 + random.nextInt(6));
       if (random.nextBoolean()) {
-        actual.addRange(toKey(from), toKey(to));
+        actual = actual.addRange(toKey(from), toKey(to));
         expected.set(from, to);
       } else {
-        actual.removeRange(toKey(from), toKey(to));
+        actual = actual.removeRange(toKey(from), toKey(to));
         expected.clear(from, to);
       }
       for (int index = 0; index < KEY_COUNT; index++) {

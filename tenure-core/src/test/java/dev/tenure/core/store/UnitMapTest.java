@@ -2,6 +2,7 @@ package dev.tenure.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,12 +26,12 @@ class UnitMapTest {
   @ValueSource(ints = {0, 6, 14, 20})
   void behavesLikeASortedMap(int commonPrefixLength) {
     prefixLength = commonPrefixLength;
-    compareWithSortedMap(new UnitMap());
+    compareWithSortedMap(new UnitMap(SystemContexts.OUTCOMES));
   }
 
   @Test
   void hashedUnitsBehaveLikeASortedMap() {
-    compareWithSortedMap(new HashedUnits());
+    compareWithSortedMap(new HashedUnits(SystemContexts.PREPARES));
   }
 
   @Test
@@ -40,7 +41,7 @@ class UnitMapTest {
       keys.add(UnitKeys.createFieldKey(number));
     }
     List<byte[]> sortedKeys = List.copyOf(keys);
-    UnitMap units = new UnitMap();
+    UnitMap units = new UnitMap(SystemContexts.OUTCOMES);
     Collections.shuffle(keys, random);
     keys.forEach(key -> units.putValue(key, new byte[300]));
     assertThat(
