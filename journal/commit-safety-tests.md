@@ -1,7 +1,8 @@
 # Removing each safety rule of the commit layer
 
 ## Problem
-The known races had scripted tests, but that does not show that every rule has one.
+The known races had scripted tests, but that does not show that every rule has one. A test named `trapNN_...` is for
+item NN in the starting design's list of known races.
 
 ## Method
 Each of 53 rules was disabled in turn by a one-line edit, and the scripted tests of `core.shard` and

@@ -6,10 +6,7 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.core.deployment.VersionedRunner;
-import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.placement.PlacementPolicy;
-import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.system.deployment.ApplicationJars;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.testkit.SimulatedCluster;
@@ -17,19 +14,16 @@ import dev.tenure.testkit.SimulatedNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts, backs up and restores simulated clusters. */
 final class SimulatedBackups {
   static final int SHARD_COUNT = 6;
-  private static final Map<String, ApplicationCode> LOADED_CODE = new ConcurrentHashMap<>();
 
   private SimulatedBackups() {}
 
   static SimulatedCluster startCluster(Class<?> application, int nodeCount, long seed) {
     CodeBundle bundle = CodeBundle.of(ApplicationJars.readClassFiles(application));
-    return SimulatedCluster.builder(() -> new VersionedRunner(bundle, SimulatedBackups::loadCode))
+    return SimulatedCluster.builder(() -> ApplicationJars.createRunner(bundle))
         .setSeed(seed)
         .setNodeCount(nodeCount)
         .configureNodes(
@@ -67,12 +61,6 @@ final class SimulatedBackups {
 
   static BackupFile verifyBackup(byte[] backup) throws IOException {
     return new BackupFile(() -> new ByteArrayInputStream(backup));
-  }
-
-  /** Shares loaded code between simulated nodes, so that a restart does not rewrite it again. */
-  private static ApplicationCode loadCode(Map<String, byte[]> classFiles) {
-    return LOADED_CODE.computeIfAbsent(
-        CodeBundle.of(classFiles).getDigest(), _ -> ApplicationLoader.loadClassFiles(classFiles));
   }
 
   private static long createId(SimulatedCluster cluster) {

@@ -101,12 +101,6 @@ class StoredFormatTest {
     Files.writeString(fixture.resolve(STATE_FILE), client.call(ARCHIVE, Archive::describeState));
   }
 
-  private static List<DeadLetter> listDeadLetters(SimulatedCluster cluster) {
-    return listUnits(cluster, SystemContexts.DEAD_LETTERS).stream()
-        .map(DeadLetter::decode)
-        .toList();
-  }
-
   /** Returns the units of a system context, from the leaders of all shards. */
   private static List<Unit> listUnits(SimulatedCluster cluster, ContextKey context) {
     return IntStream.range(0, cluster.getShardCount())
@@ -129,7 +123,7 @@ class StoredFormatTest {
         .containsKeys("participant.recovered_grants", "coordinator.recovered_decisions");
     assertThat(client.call(ARCHIVE, Archive::describeState))
         .isEqualTo(Files.readString(fixture.resolve(STATE_FILE)));
-    assertThat(listDeadLetters(cluster))
+    assertThat(cluster.listDeadLetters())
         .singleElement()
         .extracting(DeadLetter::target)
         .asString()

@@ -1,5 +1,9 @@
 package dev.tenure.system.deployment;
 
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -7,12 +11,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
 /** Packages a test class and its nested classes as an application. */
 public final class ApplicationJars {
+  /** By bundle digest. Simulated nodes share it, so that a restart rewrites no class again. */
+  private static final Map<String, ApplicationCode> LOADED_CODE = new ConcurrentHashMap<>();
+
   private ApplicationJars() {}
+
+  public static VersionedRunner createRunner(CodeBundle bundle) {
+    return new VersionedRunner(
+        bundle,
+        classFiles ->
+            LOADED_CODE.computeIfAbsent(
+                CodeBundle.of(classFiles).getDigest(),
+                _ -> ApplicationLoader.loadClassFiles(classFiles)));
+  }
 
   public static Map<String, byte[]> readClassFiles(Class<?> outerClass) {
     Map<String, byte[]> classFiles = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.tenure.system.deployment;
 
+import static dev.tenure.system.deployment.ApplicationJars.createRunner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.admin.AdminResult;
@@ -12,12 +13,10 @@ import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.VersionedRunner;
-import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.placement.PlacementPolicy;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.system.deployment.second.Logbook;
 import dev.tenure.testkit.Fault;
@@ -29,11 +28,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -46,9 +42,6 @@ class SimulatedDeploymentTest {
       CodeBundle.of(ApplicationJars.readClassFiles(Journal.class));
   private static final CodeBundle SECOND =
       CodeBundle.of(ApplicationJars.readClassFiles(Logbook.class));
-
-  /** Shared by all simulated nodes, so that a restart does not rewrite the classes again. */
-  private static final Map<Set<String>, ApplicationCode> LOADED_CODE = new ConcurrentHashMap<>();
 
   @Test
   void versionChangesAtomicallyUnderLoadAndFaults() {
@@ -183,13 +176,5 @@ class SimulatedDeploymentTest {
     return Arrays.stream(Fault.values())
         .filter(fault -> seed % 2 == 0 ? fault != Fault.NODE_LOSS : !fault.needsAllReplicas())
         .toList();
-  }
-
-  private static VersionedRunner createRunner(CodeBundle bundle) {
-    return new VersionedRunner(
-        bundle,
-        classFiles ->
-            LOADED_CODE.computeIfAbsent(
-                classFiles.keySet(), _ -> ApplicationLoader.loadClassFiles(classFiles)));
   }
 }

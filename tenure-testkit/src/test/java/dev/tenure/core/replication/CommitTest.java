@@ -61,14 +61,7 @@ final class CommitTest extends ThreeVoterScenario {
 
   @Test
   void syncOfAReplacedEntryDoesNotAcknowledgeItsReplacement() {
-    cluster.runForMs(200);
-    cluster.isolateNode(second);
-    LogPosition last = new LogPosition(1, getStatus(second).lastIndex());
-    cluster.injectMessage(
-        leader,
-        second,
-        new Envelope(
-            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0, false)));
+    LogPosition last = appendUncommittedEntryToSecond();
     cluster.runForMs(50);
     second.disk.setHealth(SimulatedDisk.Health.STALLED);
     PacketFilter acknowledgments =
@@ -90,14 +83,7 @@ final class CommitTest extends ThreeVoterScenario {
 
   @Test
   void followerCommitsOnlyEntriesKnownToMatchTheLeader() {
-    cluster.runForMs(200);
-    cluster.isolateNode(second);
-    LogPosition last = new LogPosition(1, getStatus(second).lastIndex());
-    cluster.injectMessage(
-        leader,
-        second,
-        new Envelope(
-            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0, false)));
+    LogPosition last = appendUncommittedEntryToSecond();
     cluster.injectMessage(
         third,
         second,
@@ -158,5 +144,20 @@ final class CommitTest extends ThreeVoterScenario {
     third.process.crash();
     leader.restartProcess();
     cluster.commitValue(GROUP);
+  }
+
+  /**
+   * Isolates {@code second}, appends an entry to it alone, and returns that entry's predecessor.
+   */
+  private LogPosition appendUncommittedEntryToSecond() {
+    cluster.runForMs(200);
+    cluster.isolateNode(second);
+    LogPosition last = new LogPosition(1, getStatus(second).lastIndex());
+    cluster.injectMessage(
+        leader,
+        second,
+        new Envelope(
+            GROUP, 1, new Append(last, List.of(new Entry(1, false, new byte[8])), 0, 0, 0, false)));
+    return last;
   }
 }

@@ -128,26 +128,12 @@ final class ElectionTest extends ThreeVoterScenario {
 
   @Test
   void candidateRequestsVotesOnlyOnceItsTermIsDurable() {
-    PacketFilter requests = cluster.holdMessages(second, third, VoteRequest.class);
-    second.disk.setHealth(SimulatedDisk.Health.STALLED);
-    leader.host.transferLeadership(GROUP, second.address);
-    cluster.runForMs(100);
-    assertThat(requests.hasPackets()).isFalse();
-
-    second.disk.setHealth(SimulatedDisk.Health.WORKING);
-    cluster.runUntil(requests::hasPackets);
+    assertElectionMessageWaitsForSync(second, third, VoteRequest.class);
   }
 
   @Test
   void voteIsSentOnlyOnceItIsDurable() {
-    PacketFilter votes = cluster.holdMessages(third, second, VoteReply.class);
-    third.disk.setHealth(SimulatedDisk.Health.STALLED);
-    leader.host.transferLeadership(GROUP, second.address);
-    cluster.runForMs(100);
-    assertThat(votes.hasPackets()).isFalse();
-
-    third.disk.setHealth(SimulatedDisk.Health.WORKING);
-    cluster.runUntil(votes::hasPackets);
+    assertElectionMessageWaitsForSync(third, second, VoteReply.class);
   }
 
   @ParameterizedTest
@@ -173,5 +159,17 @@ final class ElectionTest extends ThreeVoterScenario {
 
     cluster.injectMessage(third, leader, new Envelope(GROUP, term + 1, request));
     cluster.runUntil(votes::hasPackets);
+  }
+
+  private void assertElectionMessageWaitsForSync(
+      RaftNode sender, RaftNode destination, Class<? extends RaftMessage> type) {
+    PacketFilter messages = cluster.holdMessages(sender, destination, type);
+    sender.disk.setHealth(SimulatedDisk.Health.STALLED);
+    leader.host.transferLeadership(GROUP, second.address);
+    cluster.runForMs(100);
+    assertThat(messages.hasPackets()).isFalse();
+
+    sender.disk.setHealth(SimulatedDisk.Health.WORKING);
+    cluster.runUntil(messages::hasPackets);
   }
 }
