@@ -50,8 +50,7 @@ final class CachedContext extends UnitMap {
 
   /** Returns whether the context is known to have lived on {@link #shard}. */
   boolean isResident() {
-    byte[] header = getContext().isSystem() ? null : getValue(UnitKeys.HEADER, null);
-    return header != null && Header.isResident(header);
+    return !getContext().isSystem() && Header.isResident(getValue(UnitKeys.HEADER, null));
   }
 
   /** Returns the result of a scan, or null if the known keys do not determine it. */
@@ -67,6 +66,21 @@ final class CachedContext extends UnitMap {
     }
     List<Unit> found = scanUnits(knownFrom, knownTo, isDescending, limit);
     return found.size() == limit ? found : null;
+  }
+
+  /**
+   * Returns {@code read} without the known keys at its beginning, if they could fill a reply.
+   * Fetching them again refreshes a small context, but would never get past a truncated slice.
+   */
+  synchronized RangeRead skipKnownKeys(RangeRead read) {
+    if (getByteCount() < SliceReader.MAX_REPLY_BYTES / 2) {
+      return read;
+    }
+    byte[] from = read.isDescending() ? read.from() : knownKeys.findEnd(read.from());
+    byte[] to = read.isDescending() ? knownKeys.findStart(read.to()) : read.to();
+    return from == null || to == null || UnitKeys.compare(from, to) >= 0
+        ? read
+        : new RangeRead(read.context(), from, to, read.isDescending(), read.limit());
   }
 
   synchronized void putSlice(Slice slice) {

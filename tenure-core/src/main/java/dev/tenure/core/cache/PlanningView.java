@@ -120,9 +120,8 @@ public final class PlanningView implements StateView {
     // Reading ahead in proportion to what was scanned makes a long iteration repeat only a few
     // times.
     int readAhead = (int) Math.min(4L * scannedUnitCount, MAX_SCAN_READ_AHEAD);
-    misses.add(
-        new Miss(
-            shard, new RangeRead(context, from, to, isDescending, Math.max(limit, readAhead))));
+    RangeRead read = new RangeRead(context, from, to, isDescending, Math.max(limit, readAhead));
+    misses.add(new Miss(shard, cached == null ? read : cached.skipKnownKeys(read)));
     throw new CacheMissException();
   }
 
@@ -171,7 +170,7 @@ public final class PlanningView implements StateView {
     }
     byte[] header = readUnitOrAssume(homeShard, context, UnitKeys.HEADER, CachedContext.UNKNOWN);
     if (header != CachedContext.UNKNOWN) {
-      if (header != null && Header.isResident(header)) {
+      if (Header.isResident(header)) {
         return homeShard;
       }
       // The directory and the home disagree, and either may be the stale one.

@@ -21,7 +21,7 @@ public final class SliceReader {
   private static final int MAX_OWNER_DEPTH = 2;
 
   /** Reads that would make the reply larger are left out, and the next run asks for them again. */
-  private static final int MAX_REPLY_BYTES = 8 << 20;
+  static final int MAX_REPLY_BYTES = 8 << 20;
 
   private final UnitStore store;
   private final List<Slice> slices = new ArrayList<>();

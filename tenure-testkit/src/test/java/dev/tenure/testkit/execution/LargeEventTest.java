@@ -1,5 +1,6 @@
 package dev.tenure.testkit.execution;
 
+import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,13 +11,17 @@ import dev.tenure.client.RefusedException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.value.ValueCodec;
+import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No event produces a log entry or a message above the size that the network carries. */
-@TenureTest(LargeEventTest.Archive.class)
+@TenureTest(value = LargeEventTest.Archive.class, nodeCount = 6)
 class LargeEventTest {
   private static final int BLOCK_BYTES = 100_000;
 
@@ -47,6 +52,15 @@ class LargeEventTest {
     public int countBlocks() {
       return blocks.size();
     }
+
+    /** {@code routingContext} only selects the event's coordinator. */
+    public int sumBlockBytes(Archive routingContext, boolean isDescending) {
+      int byteCount = 0;
+      for (byte[] block : isDescending ? blocks.reversed() : blocks) {
+        byteCount += block.length;
+      }
+      return byteCount;
+    }
   }
 
   private final TenureClient client;
@@ -62,6 +76,22 @@ class LargeEventTest {
     int blockCount = Transaction.MAX_BYTES / BLOCK_BYTES;
     client.call(archive, Archive::addBlocks, blockCount);
     assertThat(client.call(archive, Archive::countBlocks)).isEqualTo(blockCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remoteScanContinuesAfterATruncatedFetch(boolean isDescending, SimulatedCluster cluster) {
+    int blockCount = 140;
+    client.call(archive, Archive::addBlocks, blockCount);
+    Ref<Archive> remote =
+        IntStream.range(0, 100)
+            .mapToObj(index -> client.create(Archive::new, "remote" + index))
+            .filter(ref -> !cluster.awaitLeader(ref).equals(cluster.awaitLeader(archive)))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(client.call(archive, Archive::sumBlockBytes, asContext(remote), isDescending))
+        .isEqualTo(blockCount * BLOCK_BYTES);
   }
 
   @Test
