@@ -101,6 +101,11 @@ public final class SimulatedNode {
             List.of(address), cluster.getNodes().stream().map(SimulatedNode::getAddress).toList());
   }
 
+  /** Sets the CPU time that the current process spends on each message that it receives. */
+  public void setMessageCost(Duration cost) {
+    process.setMessageCost(cost);
+  }
+
   /** Sets how far this machine's wall clock is ahead of the cluster's. */
   public void setClockSkew(Duration skew) {
     clockSkew = skew;

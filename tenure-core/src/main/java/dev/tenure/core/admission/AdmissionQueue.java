@@ -25,6 +25,8 @@ final class AdmissionQueue {
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
   private static final int TICKET_OVERHEAD_BYTES = 256;
+  private static final long SLOW_EVENT_NS = 100_000_000;
+  private static final long MAX_WINDOW_TIMEOUT_NS = 2_000_000_000;
 
   /** Which events share a queue. */
   enum Kind {
@@ -32,7 +34,6 @@ final class AdmissionQueue {
     SHARD(
         MIN_WINDOW_EVENTS,
         200_000_000,
-        Backlog.DEFAULT_OVERLOAD_DELAY_NS,
         "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
@@ -41,19 +42,16 @@ final class AdmissionQueue {
      */
     CONTEXT(
         512,
-        2_000_000_000,
-        1_000_000_000,
+        MAX_WINDOW_TIMEOUT_NS,
         "overloaded: a context on shard %d receives more events than it can finish");
 
     private final int maxWindowEvents;
     private final long windowTimeoutNs;
-    private final long overloadDelayNs;
     private final String refusalFormat;
 
-    Kind(int maxWindowEvents, long windowTimeoutNs, long overloadDelayNs, String refusalFormat) {
+    Kind(int maxWindowEvents, long windowTimeoutNs, String refusalFormat) {
       this.maxWindowEvents = maxWindowEvents;
       this.windowTimeoutNs = windowTimeoutNs;
-      this.overloadDelayNs = overloadDelayNs;
       this.refusalFormat = refusalFormat;
     }
   }
@@ -88,7 +86,9 @@ final class AdmissionQueue {
       isRunning = false;
       event = null;
       runningCount--;
-      window.remove(this);
+      if (window.remove(this)) {
+        meanDurationNs += (leader.getNowNs() - startedNs - meanDurationNs) / 16;
+      }
       if (!queue.isEmpty() && !isStartScheduled) {
         isStartScheduled = true;
         leader.runBeforeFlush(AdmissionQueue.this::startQueuedEvents);
@@ -104,12 +104,16 @@ final class AdmissionQueue {
 
   private final LeaderTerm leader;
   private final Kind kind;
-  private final Backlog<Ticket> queue;
+  private final Backlog<Ticket> queue = new Backlog<>();
   private final LinkedHashSet<Ticket> window = new LinkedHashSet<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
   private @Nullable EventOutcome refusal;
   private int windowCapacity = MIN_WINDOW_EVENTS;
+
+  /** The moving average of the time for which events that finished in the window were in it. */
+  private long meanDurationNs;
+
   private int runningCount;
   private long totalByteCount;
   private boolean isStartScheduled;
@@ -117,7 +121,6 @@ final class AdmissionQueue {
   AdmissionQueue(LeaderTerm leader, Kind kind) {
     this.leader = leader;
     this.kind = kind;
-    this.queue = new Backlog<>(kind.overloadDelayNs);
     this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         leader.getEnvironment().counters().getCounter("admission.overload_refusals");
@@ -162,7 +165,7 @@ final class AdmissionQueue {
       startQueuedEvents();
     }
     while (queue.isFirstOverdue(leader.getNowNs())) {
-      Ticket overdue = queue.removeFirst();
+      Ticket overdue = queue.removeFirst(leader.getNowNs());
       overdue.releaseTicket();
       refuseTicket(overdue);
     }
@@ -177,14 +180,15 @@ final class AdmissionQueue {
   }
 
   private void resizeWindow() {
-    long stalledCount =
+    long nowNs = leader.getNowNs();
+    long slowCount =
         window.stream()
-            .filter(ticket -> ticket.event != null && ticket.event.findStall() != null)
+            .filter(ticket ->
+                nowNs - ticket.startedNs > SLOW_EVENT_NS
+                    || (ticket.event != null && ticket.event.findStall() != null))
             .count();
     int capacity =
-        stalledCount > window.size() / 8
-            ? windowCapacity / 2
-            : windowCapacity + MIN_WINDOW_EVENTS / 2;
+        slowCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + MIN_WINDOW_EVENTS / 2;
     windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, kind.maxWindowEvents);
   }
 
@@ -192,6 +196,8 @@ final class AdmissionQueue {
   private boolean evictFromWindow() {
     int initialSize = window.size();
     long nowNs = leader.getNowNs();
+    // Under a lack of CPU all events are slow, and replacing them would only make them slower.
+    long timeoutNs = Math.clamp(4 * meanDurationNs, kind.windowTimeoutNs, MAX_WINDOW_TIMEOUT_NS);
     for (Ticket ticket : new ArrayList<>(window)) {
       RunningEvent event = ticket.event;
       Stall stall = event == null ? null : event.findStall();
@@ -201,7 +207,7 @@ final class AdmissionQueue {
           leader.incrementCounter("admission.stall_refusals");
           event.refuseEvent(leader.getLinks().describeStall(stall));
         }
-      } else if (nowNs - ticket.startedNs > kind.windowTimeoutNs) {
+      } else if (nowNs - ticket.startedNs > timeoutNs) {
         window.remove(ticket);
       }
     }
@@ -212,7 +218,7 @@ final class AdmissionQueue {
     isStartScheduled = false;
     long nowNs = leader.getNowNs();
     while (!queue.isEmpty() && hasCapacity()) {
-      startEvent(queue.removeFirst(), nowNs);
+      startEvent(queue.removeFirst(nowNs), nowNs);
     }
   }
 

@@ -53,7 +53,7 @@ public final class HandedEvents {
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY));
       return;
     }
-    events.recordHandDown(sender, fromShard, message.contended());
+    events.recordHandDown(fromShard, message.contended());
     EventSpec spec =
         new EventSpec(
             EventInput.Origin.CLIENT,

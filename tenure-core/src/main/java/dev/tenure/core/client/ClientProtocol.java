@@ -42,6 +42,8 @@ public final class ClientProtocol {
   private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
   private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);
   private static final String CLOSED_REASON = "closed: the client was closed";
+  private static final String THROTTLED_REASON =
+      "overloaded: the shard refuses most of this client's requests, so this one was not sent";
 
   private final Scheduler scheduler;
   private final HomeShardCache homeShards;
@@ -176,7 +178,7 @@ public final class ClientProtocol {
   }
 
   private void addRequest(int shard, PendingRequest request, int payloadSize, long nowNs) {
-    String reason = findRefusalReason(shards[shard], payloadSize, nowNs);
+    String reason = findRefusalReason(shards[shard], request, payloadSize, nowNs);
     if (reason == null) {
       shards[shard].addRequest(request, nowNs);
       scheduleTick();
@@ -185,7 +187,8 @@ public final class ClientProtocol {
     }
   }
 
-  private @Nullable String findRefusalReason(ShardClient shard, int payloadSize, long nowNs) {
+  private @Nullable String findRefusalReason(
+      ShardClient shard, PendingRequest request, int payloadSize, long nowNs) {
     if (isClosed) {
       return CLOSED_REASON;
     }
@@ -211,7 +214,9 @@ public final class ClientProtocol {
           + MAX_PENDING_BYTES
           + " bytes pending";
     }
-    return null;
+    return request.isLookUp() || shard.getThrottle().tryAcquirePermit(nowNs)
+        ? null
+        : THROTTLED_REASON;
   }
 
   private void handleReply(Address sender, ByteReader reader) {

@@ -114,6 +114,10 @@ final class PendingRequest {
     wasAdmitted |= wasCopyAdmitted;
   }
 
+  boolean isLookUp() {
+    return initialKind == Request.Kind.LOOK_UP;
+  }
+
   boolean hasLiveCopy() {
     return liveCopyMask != 0 || initialKind != Request.Kind.ONLY_COPY;
   }

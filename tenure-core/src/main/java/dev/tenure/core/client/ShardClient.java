@@ -40,6 +40,7 @@ final class ShardClient {
   private final ArrayDeque<PendingRequest> held = new ArrayDeque<>();
   private final SequencedMap<RequestKey, PendingRequest> sent = new LinkedHashMap<>();
 
+  private final OverloadThrottle throttle = new OverloadThrottle();
   private Session session;
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
@@ -61,6 +62,10 @@ final class ShardClient {
 
   LeaderContact getContact() {
     return contact;
+  }
+
+  OverloadThrottle getThrottle() {
+    return throttle;
   }
 
   int getPendingCount() {
@@ -184,6 +189,7 @@ final class ShardClient {
   }
 
   private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
+    throttle.recordOutcome(reply, nowNs);
     RequestKey key = new RequestKey(reply.id());
     PendingRequest request = sent.get(key);
     if (request == null) {

@@ -51,7 +51,7 @@ public final class Attempt {
     default void onWaiting(Wait wait) {}
 
     /** The part on this shard is queued. Must not call the attempt. */
-    default void onWaitingLocally() {}
+    default void onWaitingLocally(Wait wait) {}
   }
 
   /** Why an attempt failed. */

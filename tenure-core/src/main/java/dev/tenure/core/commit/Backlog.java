@@ -6,32 +6,47 @@ import java.util.ArrayDeque;
  * A first-in, first-out queue that tells a burst from overload.
  *
  * <p>A burst, such as the retries after a failover, may queue for a long time, because it drains. A
- * queue that does not drain is overload, and then only what will start soon is worth accepting.
+ * queue that is served and still does not drain is overload, and then only what will start soon is
+ * worth accepting.
  */
 public final class Backlog<T> {
-  /** Long enough for the backlog of a failover to drain on a busy cluster. */
-  public static final long DEFAULT_OVERLOAD_DELAY_NS = 3_000_000_000L;
+  /** How long a queue may stay non-empty while it is served, grows and has a long wait. */
+  private static final long OVERLOAD_DELAY_NS = 1_000_000_000;
+
+  /**
+   * How long any queue may stay non-empty. The backlog of a failover or a warm-up drains sooner.
+   */
+  private static final long BURST_DELAY_NS = 3_000_000_000L;
+
+  /** A queue whose oldest element has waited for less does not become overloaded. */
+  private static final long ONSET_WAIT_NS = 100_000_000;
 
   /** Under overload, arrivals are refused while the oldest element has waited this long. */
-  private static final long OVERLOAD_WAIT_NS = 100_000_000;
+  private static final long OVERLOAD_WAIT_NS = 50_000_000;
 
   /** Overload ends after this long without a refusal. */
   private static final long RECOVERY_DELAY_NS = 500_000_000;
 
+  private static final long MAX_WAIT_NS = 6_000_000_000L;
+
+  /**
+   * Below the time after which a client resends, since refusing a second copy costs a log write.
+   */
+  private static final long MAX_OVERLOAD_WAIT_NS = 400_000_000;
+
+  /** The interval at which the size is compared, and the shortest interruption of service. */
+  private static final long SAMPLE_INTERVAL_NS = 250_000_000;
+
   private record Queued<T>(T element, long sinceNs) {}
 
   private final ArrayDeque<Queued<T>> queue = new ArrayDeque<>(1);
-  private final long overloadDelayNs;
   private long lastEmptyNs;
+  private long lastServedNs;
+  private long sampleNs;
+  private int sampledSize;
+  private boolean isShrinking;
+  private boolean wasInterrupted;
   private long overloadedUntilNs = Long.MIN_VALUE;
-
-  /**
-   * Creates a queue that counts as overloaded once it has been non-empty for {@code
-   * overloadDelayNs}.
-   */
-  public Backlog(long overloadDelayNs) {
-    this.overloadDelayNs = overloadDelayNs;
-  }
 
   public int getSize() {
     return queue.size();
@@ -45,22 +60,50 @@ public final class Backlog<T> {
   public boolean tryAdd(T element, long nowNs) {
     if (queue.isEmpty()) {
       lastEmptyNs = nowNs;
-    } else if (nowNs - queue.getFirst().sinceNs() > OVERLOAD_WAIT_NS
-        && (nowNs - lastEmptyNs > overloadDelayNs || nowNs < overloadedUntilNs)) {
+      lastServedNs = nowNs;
+      wasInterrupted = false;
+    } else if (shouldRefuse(nowNs)) {
       overloadedUntilNs = nowNs + RECOVERY_DELAY_NS;
       return false;
     }
     return queue.add(new Queued<>(element, nowNs));
   }
 
-  /**
-   * Returns whether the oldest element has waited for twice the overload delay, so it was no burst.
-   */
+  /** Returns whether the oldest element has waited for so long that it should be refused. */
   public boolean isFirstOverdue(long nowNs) {
-    return !queue.isEmpty() && nowNs - queue.getFirst().sinceNs() > 2 * overloadDelayNs;
+    return !queue.isEmpty()
+        && getWaitNs(nowNs) > (nowNs < overloadedUntilNs ? MAX_OVERLOAD_WAIT_NS : MAX_WAIT_NS);
   }
 
-  public T removeFirst() {
+  public T removeFirst(long nowNs) {
+    sampleProgress(nowNs);
+    lastServedNs = nowNs;
     return queue.removeFirst().element();
+  }
+
+  private boolean shouldRefuse(long nowNs) {
+    if (nowNs < overloadedUntilNs) {
+      return getWaitNs(nowNs) > OVERLOAD_WAIT_NS;
+    }
+    sampleProgress(nowNs);
+    return nowNs - lastEmptyNs > BURST_DELAY_NS
+        ? getWaitNs(nowNs) > ONSET_WAIT_NS
+        : nowNs - lastEmptyNs > OVERLOAD_DELAY_NS
+            && getWaitNs(nowNs) > MAX_OVERLOAD_WAIT_NS
+            && !isShrinking
+            && !wasInterrupted;
+  }
+
+  private void sampleProgress(long nowNs) {
+    wasInterrupted |= nowNs - lastServedNs > SAMPLE_INTERVAL_NS;
+    if (nowNs - lastEmptyNs < SAMPLE_INTERVAL_NS || nowNs - sampleNs >= SAMPLE_INTERVAL_NS) {
+      isShrinking = queue.size() < sampledSize * 0.95;
+      sampledSize = queue.size();
+      sampleNs = nowNs;
+    }
+  }
+
+  private long getWaitNs(long nowNs) {
+    return nowNs - queue.getFirst().sinceNs();
   }
 }

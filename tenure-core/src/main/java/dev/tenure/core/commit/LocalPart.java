@@ -71,7 +71,7 @@ final class LocalPart extends Part implements AttemptAccess {
   private void updateState() {
     queuedAt = acquisition.getWait();
     if (queuedAt != null) {
-      attempt.listener.onWaitingLocally();
+      attempt.listener.onWaitingLocally(queuedAt);
       state = State.PENDING;
       return;
     }

@@ -84,7 +84,7 @@ final class RemotePart extends Part {
   void leaveWindow() {
     if (isInWindow) {
       isInWindow = false;
-      leader.getLinks().getPrepareWindow(shard).removePrepare();
+      leader.getLinks().getPrepareWindow(shard).removePrepare(lastContactNs);
     }
   }
 

@@ -1,15 +1,17 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.access.AccessInspector;
+import dev.tenure.core.commit.AttemptAccess;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
-import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -37,7 +39,7 @@ final class ContentionMonitor {
   private static final class Period {
     final long startNs;
     final Map<byte[], Integer> conflictCounts = new TreeMap<>(UnitKeys.ORDER);
-    final Set<Address> notifiedNodes = new HashSet<>();
+    final Set<Integer> notifiedShards = new HashSet<>();
     int eventCount;
     int previousEventCount;
     byte @Nullable [] contendedKey;
@@ -57,16 +59,26 @@ final class ContentionMonitor {
     this.contendedUnits = contendedUnits;
   }
 
-  void recordHandDown(Address sender, int fromShard, ContextKey context) {
+  void recordHandDown(int fromShard, ContextKey context) {
     Period period = getCurrentPeriod(context);
     period.eventCount++;
-    if (period.contendedKey != null && period.notifiedNodes.add(sender)) {
-      Contended notice =
-          new Contended(
-              context, period.contendedKey, period.previousEventCount + period.eventCount);
-      leader.sendReply(sender, fromShard, notice, Urgency.SOON);
-      // This shard's own events must not be handed down for a less contended unit either.
-      contendedUnits.renewMark(notice, leader.getNowNs());
+    notifyShard(fromShard, context, period);
+  }
+
+  /**
+   * Reports that a writer waits for {@code key}. Its holders are notified, because a rare remote
+   * writer among many local ones blocks them all and never has to wait itself.
+   */
+  void recordWait(ContextKey context, byte[] key) {
+    recordConflict(context, key);
+    Period period = getCurrentPeriod(context);
+    if (Arrays.equals(key, period.contendedKey)) {
+      for (AccessInspector.UnitUse holder :
+          AccessInspector.listHolders(leader.getAccessTable(), context, key)) {
+        if (holder.listener() instanceof AttemptAccess access) {
+          notifyShard(access.getAttemptId().shard(), context, period);
+        }
+      }
     }
   }
 
@@ -95,6 +107,17 @@ final class ContentionMonitor {
       // The Misra-Gries summary, which keeps the frequent keys.
       period.conflictCounts.replaceAll((_, count) -> count - 1);
       period.conflictCounts.values().removeIf(count -> count == 0);
+    }
+  }
+
+  private void notifyShard(int shard, ContextKey context, Period period) {
+    if (period.contendedKey != null && period.notifiedShards.add(shard)) {
+      Contended notice =
+          new Contended(
+              context, period.contendedKey, period.previousEventCount + period.eventCount);
+      leader.sendMessage(shard, notice, Urgency.SOON);
+      // This shard's own events must not be handed down for a less contended unit either.
+      contendedUnits.renewMark(notice, leader.getNowNs());
     }
   }
 

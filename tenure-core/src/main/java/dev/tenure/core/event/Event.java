@@ -7,6 +7,7 @@ import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.PrepareWindow;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.Stall;
@@ -73,7 +74,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   void start() {
     if (leader.getNowNs() - spec.deadlineNs() >= 0) {
       refuseEvent("deadline exceeded before the event could start");
-    } else if (isExclusive && admission == null) {
+    } else if (isExclusive && admission == null && spec.queuesAtDominator()) {
       leader.incrementCounter("event.exclusive_admissions");
       trace.enterPhase(Phase.WAITING);
       admission =
@@ -146,7 +147,7 @@ final class Event implements Attempt.Listener, RunningEvent {
       } else if (shard != leader.getShard()) {
         cache.putValue(shard, context, correction.key(), correction.value());
         planner.getPins().pinContext(shard, context);
-      } else if (context.equals(spec.handedDownFor())) {
+      } else if (!context.isSystem()) {
         events.contention.recordConflict(context, correction.key());
       }
     }
@@ -187,8 +188,12 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   @Override
-  public void onWaitingLocally() {
+  public void onWaitingLocally(Wait wait) {
     trace.enterPhase(Phase.WAITING);
+    byte[] contendedKey = wait.contendedKey();
+    if (contendedKey != null && !wait.position().context().isSystem()) {
+      events.contention.recordWait(wait.position().context(), contendedKey);
+    }
   }
 
   @Override
@@ -293,10 +298,12 @@ final class Event implements Attempt.Listener, RunningEvent {
   private void deferPlan(Plan next, int shard) {
     ShardLinks links = leader.getLinks();
     long deferredNs = leader.getNowNs();
-    Runnable resumption =
-        () -> {
+    PrepareWindow.Waiter resumption =
+        isOverdue -> {
           if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
             refuseEvent(ShardLinks.describeUnreachable(shard));
+          } else if (isOverdue) {
+            refuseEvent(links.describeBacklog(shard));
           } else {
             prepareWithinWindows(next);
           }

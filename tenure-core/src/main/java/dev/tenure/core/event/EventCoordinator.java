@@ -7,7 +7,6 @@ import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.Contended;
-import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.run.EventRunner;
@@ -76,11 +75,9 @@ public final class EventCoordinator {
     return event;
   }
 
-  /**
-   * Reports that {@code fromShard}, on {@code sender}, handed an event down for {@code context}.
-   */
-  public void recordHandDown(Address sender, int fromShard, ContextKey context) {
-    contention.recordHandDown(sender, fromShard, context);
+  /** Reports that {@code fromShard} handed an event down for {@code context}. */
+  public void recordHandDown(int fromShard, ContextKey context) {
+    contention.recordHandDown(fromShard, context);
   }
 
   public void handleContended(Contended notice) {

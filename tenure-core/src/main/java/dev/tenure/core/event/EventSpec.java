@@ -34,6 +34,14 @@ public record EventSpec(
   }
 
   /**
+   * Returns whether exclusive admission includes a turn at the dominator. A colocation needs only
+   * the rank, and the moves beneath one dominator would otherwise run one at a time.
+   */
+  boolean queuesAtDominator() {
+    return !isExclusive || origin != EventInput.Origin.SYSTEM;
+  }
+
+  /**
    * Returns the encoded invocation. It is empty for a follow-up, whose payload is an outbox key.
    */
   byte[] getInvocation() {

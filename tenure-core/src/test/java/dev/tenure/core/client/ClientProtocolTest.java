@@ -257,6 +257,33 @@ class ClientProtocolTest {
   }
 
   @Test
+  void overloadedShardGetsFewRequestsUntilItsRefusalsCease() {
+    submitEvent();
+    cluster.refuseRequest(0, "overloaded: a queue is full");
+    for (int count = 0; count < 1_000; count++) {
+      submitEvent();
+    }
+    int sentCount = cluster.sent.size();
+    assertThat(sentCount).isBetween(200, 300);
+    assertThat(completions)
+        .hasSize(1_002 - sentCount)
+        .allMatch(completion -> completion.getReason().startsWith("overloaded"));
+
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    for (int count = 0; count < 10; count++) {
+      submitEvent();
+    }
+    assertThat(cluster.sent).hasSize(sentCount + 2);
+
+    cluster.runFor(1_000);
+    completions.clear();
+    for (int count = 0; count < 1_000; count++) {
+      submitEvent();
+    }
+    assertStatuses();
+  }
+
+  @Test
   void closingCompletesSentRequestsAsUnknownAndRefusesLaterOnes() {
     submitEvent();
     client.close();

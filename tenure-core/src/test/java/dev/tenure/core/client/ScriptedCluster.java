@@ -10,6 +10,7 @@ import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.routing.ShardRouter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -45,7 +46,17 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
     deliverReply(sent.get(index), status, false, -1);
   }
 
+  void refuseRequest(int index, String reason) {
+    deliverReply(
+        sent.get(index), Reply.Status.REFUSED, false, -1, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
   void deliverReply(Sent copy, Reply.Status status, boolean isLogged, int homeShard) {
+    deliverReply(copy, status, isLogged, homeShard, new byte[0]);
+  }
+
+  private void deliverReply(
+      Sent copy, Reply.Status status, boolean isLogged, int homeShard, byte[] body) {
     long replyEpoch = status == Reply.Status.NOT_LEADER ? 0 : epoch;
     Reply reply =
         new Reply(
@@ -56,7 +67,7 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
             replyEpoch,
             1,
             homeShard,
-            new byte[0]);
+            body);
     handler.handleMessage(copy.destination(), new ByteReader(reply.encode()));
   }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Admission queues, prepare windows and resends, under overload and beside a silent shard. */
 class OverloadTest {
   /** With this many shards a prepare window holds 64 prepares, fewer than an admission window. */
-  private final ScriptedCluster cluster = new ScriptedCluster(128, ProtocolOptions.DEFAULT);
+  private final ScriptedCluster cluster = new ScriptedCluster(64, ProtocolOptions.DEFAULT);
 
   private final ContextKey local = cluster.createContext(0, 1);
   private final ContextKey first = cluster.createContext(1, 2);
@@ -64,8 +64,8 @@ class OverloadTest {
 
   @Test
   void handedEventsThatNeedASilentShardDelayNoOtherEventOfTheirContext() {
-    // The third mark lasts 16 s.
-    for (int expiryMs : List.of(1_100, 4_100, 0)) {
+    // The first two marks last 4 s, and the third 16 s.
+    for (int expiryMs : List.of(4_100, 4_100, 0)) {
       makeContended(second);
       cluster.clock.runFor(expiryMs);
     }

@@ -73,6 +73,7 @@ final class Endpoint implements Network {
   void receivePacket(Packet packet) {
     process.execute(() -> {
       LOG.trace("{}: {}", network.getSimulation(), packet);
+      process.chargeForMessage();
       Handler handler = handlers.get(packet.channel());
       if (handler != null) {
         handler.handleMessage(packet.sender(), packet.openPayload());

@@ -31,6 +31,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
   private final long monotonicOffsetNs;
   private long wallClockOffsetMs;
+  private long messageCostNs;
+
+  /** The CPU time of the current iteration. */
+  private long iterationCostNs;
+
   private boolean isIterationScheduled;
   private boolean isPaused;
   private boolean isCrashed;
@@ -92,6 +97,14 @@ public final class SimulatedProcess implements Scheduler, Workers {
     wallClockOffsetMs = offset.toMillis();
   }
 
+  /**
+   * Sets the CPU time of handling one received message, which is 0 by default. An iteration flushes
+   * its output, and the next one starts, only after the sum for its messages has passed.
+   */
+  public void setMessageCost(Duration cost) {
+    messageCostNs = cost.toNanos();
+  }
+
   /** Stops the process as SIGSTOP does. Its clocks keep running. */
   public void pause() {
     isPaused = true;
@@ -124,6 +137,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
     wakeUp();
   }
 
+  void chargeForMessage() {
+    iterationCostNs += messageCostNs;
+  }
+
   private void wakeUp() {
     if (!isIterationScheduled && !isPaused && !isCrashed) {
       isIterationScheduled = true;
@@ -134,6 +151,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private void runIteration() {
     // Tasks that this input submits wait for the next iteration, so that time always advances.
     runTasks(input, input.size());
+    if (iterationCostNs == 0) {
+      finishIteration();
+    } else {
+      simulation.schedule(iterationCostNs, this::finishIteration);
+      iterationCostNs = 0;
+    }
+  }
+
+  private void finishIteration() {
     runTasks(beforeFlush, Integer.MAX_VALUE);
     runTasks(flushes, Integer.MAX_VALUE);
     isIterationScheduled = false;

@@ -1,0 +1,102 @@
+package dev.tenure.testkit.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.load.OpenLoad.Phase;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every event adds to one counter, so the CPU of that counter's leader is saturated first. */
+@TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
+class CpuOverloadTest {
+  private static final Duration MESSAGE_COST = Duration.ofNanos(100_000);
+
+  /** About the most that the leader can commit per second at {@link #MESSAGE_COST}. */
+  private static final int CAPACITY = 4_000;
+
+  private static final int NORMAL_RATE = CAPACITY * 8 / 10;
+  private static final long NORMAL_LATENCY_MS = 50;
+
+  private SimulatedCluster cluster;
+  private SimulatedNode hotNode;
+  private OpenLoad load;
+
+  @BeforeEach
+  void startLoad(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    load =
+        new OpenLoad(
+            cluster,
+            index ->
+                cluster
+                    .getClient()
+                    .submit(
+                        OpenLoad.GROUP,
+                        CounterGroup::incrementBoth,
+                        OpenLoad.getCounter(1 + index % (OpenLoad.COUNTER_COUNT - 1)),
+                        OpenLoad.getCounter(0)));
+    // The controller balances the leaders in the first seconds.
+    cluster.runFor(Duration.ofSeconds(3));
+    hotNode = cluster.awaitLeader(OpenLoad.getCounterRef(0));
+    hotNode.setMessageCost(MESSAGE_COST);
+    load.runPhase(CAPACITY / 2, 500);
+  }
+
+  @Test
+  void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
+    long initialElectionCount = countElections();
+    Phase onset = load.runPhase(3 * CAPACITY, 2_000, 5);
+    Phase overload = load.runPhase(3 * CAPACITY, 4_000, 5);
+    Phase recovery = load.runPhase(NORMAL_RATE, 2_000);
+    Phase recovered = load.runPhase(NORMAL_RATE, 500);
+    load.awaitOutcomes();
+
+    assertThat(List.of(onset, overload, recovery))
+        .flatMap(phase -> phase.failureReasons.stream().distinct().toList())
+        .isNotEmpty()
+        .allMatch(reason -> reason.toString().startsWith("overloaded"));
+    assertThat(countElections()).isEqualTo(initialElectionCount);
+    assertThat(onset.commitCount / 2).isGreaterThan(NORMAL_RATE);
+    assertThat(overload.commitCount / 4).isBetween(NORMAL_RATE, CAPACITY * 11 / 10);
+    assertThat(overload.maxLatencyMs).isLessThan(1_000);
+    assertThat(load.getMaxPendingCount()).isLessThan(4 * CAPACITY);
+    assertThat(recovered.failureReasons).isEmpty();
+    assertThat(recovered.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+  }
+
+  @Test
+  void shortPauseDrainsWithoutRefusals() {
+    hotNode.pause();
+    Phase pause = load.runPhase(NORMAL_RATE, 50);
+    hotNode.resume();
+    assertBacklogDrains(pause, 500);
+  }
+
+  @Test
+  void slowSecondDrainsWithoutRefusals() {
+    hotNode.setMessageCost(MESSAGE_COST.multipliedBy(3).dividedBy(2));
+    Phase warmUp = load.runPhase(NORMAL_RATE, 1_000);
+    hotNode.setMessageCost(MESSAGE_COST);
+    assertBacklogDrains(warmUp, 1_500);
+  }
+
+  private void assertBacklogDrains(Phase spike, int drainMs) {
+    Phase drain = load.runPhase(NORMAL_RATE, drainMs);
+    Phase drained = load.runPhase(NORMAL_RATE, 500);
+    load.awaitOutcomes();
+
+    assertThat(List.of(spike, drain, drained)).flatMap(phase -> phase.failureReasons).isEmpty();
+    assertThat(spike.maxLatencyMs).isGreaterThan(NORMAL_LATENCY_MS);
+    assertThat(drained.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+  }
+
+  private long countElections() {
+    return cluster.getCounters().get("replication.elections_started");
+  }
+}
