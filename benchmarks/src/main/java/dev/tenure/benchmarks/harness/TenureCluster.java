@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -59,32 +64,38 @@ public final class TenureCluster implements Closeable {
     fetchStatus()
         .required("counters")
         .forEachEntry((name, value) -> counters.put(name, value.asLong()));
-    for (long pid : readProcessIds()) {
-      ProcessHandle.of(pid)
-          .flatMap(process -> process.info().totalCpuDuration())
-          .ifPresent(cpuTime -> counters.merge("process.cpu_ms", cpuTime.toMillis(), Long::sum));
-    }
+    counters.put("process.cpu_ms", LongStream.of(readCpuTimesMs()).sum());
     return counters;
   }
 
-  /** Returns the changes since {@code initialCounters}, and the peak memory of the largest node. */
+  /** Returns the changes since {@code initialCounters}, and the nodes' peak memory. */
   public Map<String, Object> describeUsage(Map<String, Long> initialCounters) throws IOException {
-    long peakResidentKib = 0;
-    for (long pid : readProcessIds()) {
-      if (ProcessHandle.of(pid).isEmpty()) {
-        directory.retainFiles();
-        throw new IOException("the node with pid " + pid + " exited during the run");
-      }
-      Matcher matcher =
-          PEAK_RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + pid + "/status")));
-      if (matcher.find()) {
-        peakResidentKib = Math.max(peakResidentKib, Long.parseLong(matcher.group(1)));
-      }
-    }
     Map<String, Long> changes = fetchCounters();
     changes.replaceAll((name, value) -> value - initialCounters.getOrDefault(name, 0L));
     changes.values().removeIf(change -> change == 0);
-    return Map.of("counters", changes, "max_node_resident_mib", peakResidentKib / 1024);
+    LongSummaryStatistics residentMib = new LongSummaryStatistics();
+    for (long pid : readProcessIds()) {
+      Matcher matcher =
+          PEAK_RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + pid + "/status")));
+      if (matcher.find()) {
+        residentMib.accept(Long.parseLong(matcher.group(1)) / 1024);
+      }
+    }
+    return Map.of(
+        "counters", changes,
+        "mean_node_resident_mib", Math.round(residentMib.getAverage()),
+        "max_node_resident_mib", residentMib.getMax());
+  }
+
+  /** Waits for {@code duration}, and returns the nodes' CPU use in it, in percent of one core. */
+  public DoubleSummaryStatistics measureCpuPercent(Duration duration)
+      throws IOException, InterruptedException {
+    long[] initialMs = readCpuTimesMs();
+    Thread.sleep(duration);
+    long[] finalMs = readCpuTimesMs();
+    return IntStream.range(0, initialMs.length)
+        .mapToDouble(index -> 100.0 * (finalMs[index] - initialMs[index]) / duration.toMillis())
+        .summaryStatistics();
   }
 
   /** Stops a node with SIGSTOP, and resumes it after {@code duration}. Blocks until then. */
@@ -141,6 +152,22 @@ public final class TenureCluster implements Closeable {
 
   private long fetchMapVersion() throws IOException {
     return fetchStatus().required("map_version").asLong();
+  }
+
+  /** Returns each node's CPU time. If a node has exited, keeps the logs and throws. */
+  private long[] readCpuTimesMs() throws IOException {
+    List<Long> pids = readProcessIds();
+    long[] cpuTimesMs = new long[pids.size()];
+    for (int index = 0; index < cpuTimesMs.length; index++) {
+      Optional<Duration> cpuTime =
+          ProcessHandle.of(pids.get(index)).flatMap(process -> process.info().totalCpuDuration());
+      if (cpuTime.isEmpty()) {
+        directory.retainFiles();
+        throw new IOException("node " + index + " exited during the run");
+      }
+      cpuTimesMs[index] = cpuTime.get().toMillis();
+    }
+    return cpuTimesMs;
   }
 
   private List<Long> readProcessIds() {

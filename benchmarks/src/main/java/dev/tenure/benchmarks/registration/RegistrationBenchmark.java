@@ -90,7 +90,7 @@ public final class RegistrationBenchmark {
 
   private RegistrationSystem startSystem() throws IOException {
     return system.postgresVariant == null
-        ? new TenureRegistration(system, options.replayOptions)
+        ? new TenureRegistration(system, options)
         : new PostgresRegistration(system);
   }
 

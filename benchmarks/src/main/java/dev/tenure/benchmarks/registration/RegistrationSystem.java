@@ -8,7 +8,7 @@ import java.sql.SQLException;
 
 /** A fresh cluster that implements the registration rules. Closing it stops its processes. */
 interface RegistrationSystem extends Closeable {
-  void importCatalog(Path catalogDirectory) throws IOException, SQLException;
+  void importCatalog(Path catalogDirectory) throws IOException, InterruptedException, SQLException;
 
   Measurement replayTrace(Phase phase, Path historyFile)
       throws IOException, InterruptedException, SQLException;

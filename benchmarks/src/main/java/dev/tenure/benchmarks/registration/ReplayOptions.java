@@ -20,4 +20,11 @@ public final class ReplayOptions {
       paramLabel = "OPTION",
       description = "An option for 'registration replay', as in -R=--exclusive. Repeatable.")
   List<String> replayOptions = new ArrayList<>();
+
+  @Option(
+      names = "--idle-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "Leave Tenure idle after the import, and report its CPU use in the second half of that time.")
+  int idleSeconds;
 }
