@@ -40,6 +40,9 @@ final class Exporter {
   private static final int MAX_PENDING_COUNT = 2048;
   private static final int PAGE_SIZE = 2000;
 
+  /** Consecutive requests to one shard share packets, and the confirmation of its leader's term. */
+  private static final int REQUESTS_PER_SHARD = 128;
+
   private final TenureClient client;
   private final Path directory;
   private final RequestPipeline pipeline = new RequestPipeline(MAX_PENDING_COUNT);
@@ -142,10 +145,14 @@ final class Exporter {
   private <T, R> Map<String, R> callEach(
       Class<T> type, Collection<String> ids, Function0<T, R> method) {
     Map<String, R> results = new ConcurrentHashMap<>(ids.size());
-    for (String id : ids) {
-      pipeline.submit(
-          () -> client.submit(Ref.of(type, id), method),
-          outcome -> results.put(id, outcome.getOrThrow()));
+    for (Batch<Integer, String> batch :
+        Batch.partitionRows(
+            ids, id -> client.getHashShard(Ref.of(type, id)), _ -> 1, REQUESTS_PER_SHARD)) {
+      for (String id : batch.rows()) {
+        pipeline.submit(
+            () -> client.submit(Ref.of(type, id), method),
+            outcome -> results.put(id, outcome.getOrThrow()));
+      }
     }
     pipeline.awaitCompletion();
     return results;

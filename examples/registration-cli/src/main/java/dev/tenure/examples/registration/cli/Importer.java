@@ -42,7 +42,16 @@ import java.util.function.ToIntFunction;
  * students of one shard, or the courses of one department, and runs on that shard.
  */
 final class Importer {
-  private static final int MAX_CONTEXTS_PER_BATCH = 2000;
+  /**
+   * A batch of students touches nearly every shard that has a department. Unless its size grows
+   * with the shard count, the number of prepares is quadratic; see journal/catalog-import.md.
+   */
+  private static final int BATCH_CONTEXTS_PER_SHARD = 25;
+
+  private static final int MIN_CONTEXTS_PER_BATCH = 500;
+
+  /** Bounds the time for which one commit occupies its node's event loop. */
+  private static final int MAX_CONTEXTS_PER_BATCH = 10_000;
 
   /** A student, a section, a course and a department. */
   private static final int CONTEXTS_PER_ENROLLMENT = 4;
@@ -175,8 +184,12 @@ final class Importer {
       Function<R, K> getKey,
       ToIntFunction<R> countContexts,
       Function<Batch<K, R>, CompletableFuture<Outcome<Void>>> submitBatch) {
-    for (Batch<K, R> batch :
-        Batch.partitionRows(rows, getKey, countContexts, MAX_CONTEXTS_PER_BATCH)) {
+    int contextsPerBatch =
+        Math.clamp(
+            (long) BATCH_CONTEXTS_PER_SHARD * client.getShardCount(),
+            MIN_CONTEXTS_PER_BATCH,
+            MAX_CONTEXTS_PER_BATCH);
+    for (Batch<K, R> batch : Batch.partitionRows(rows, getKey, countContexts, contextsPerBatch)) {
       pipeline.submit(() -> submitBatch.apply(batch));
     }
   }

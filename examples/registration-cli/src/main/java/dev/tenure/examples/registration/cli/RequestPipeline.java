@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tenure.client.Outcome;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,13 +22,11 @@ final class RequestPipeline {
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(200, MILLISECONDS);
 
-  private final int maxPendingCount;
-  private final Semaphore permits;
+  private final RequestWindow window;
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
   RequestPipeline(int maxPendingCount) {
-    this.maxPendingCount = maxPendingCount;
-    this.permits = new Semaphore(maxPendingCount);
+    this.window = new RequestWindow(maxPendingCount);
   }
 
   /**
@@ -39,21 +37,23 @@ final class RequestPipeline {
   }
 
   /**
-   * Submits {@code request} when a permit is free, and passes its last outcome to {@code handler}.
+   * Submits {@code request} when the window has room, and passes its last outcome to {@code
+   * handler}.
    *
    * @throws CompletionException with the first exception that any handler has thrown
    */
   <R> void submit(Supplier<CompletableFuture<Outcome<R>>> request, Consumer<Outcome<R>> handler) {
-    permits.acquireUninterruptibly();
+    window.beginRequest();
     throwFirstFailure();
+    long startNs = System.nanoTime();
     var _ =
-        repeatUntilDecided(request, System.nanoTime() + RETRY_TIMEOUT_NS)
+        repeatUntilDecided(request, startNs + RETRY_TIMEOUT_NS)
             .thenAccept(handler)
             .whenComplete((_, failure) -> {
               if (failure != null) {
                 firstFailure.compareAndSet(null, failure.getCause());
               }
-              permits.release();
+              window.endRequest(Duration.ofNanos(System.nanoTime() - startNs));
             });
   }
 
@@ -64,8 +64,7 @@ final class RequestPipeline {
 
   /** Waits until every handler has run, and throws like {@link #submit}. */
   void awaitCompletion() {
-    permits.acquireUninterruptibly(maxPendingCount);
-    permits.release(maxPendingCount);
+    window.drainRequests();
     throwFirstFailure();
   }
 
