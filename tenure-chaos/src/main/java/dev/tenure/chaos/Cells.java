@@ -5,6 +5,7 @@ import dev.tenure.chaos.application.Cell;
 import dev.tenure.chaos.application.CellGroup;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.load.Retrier;
 import dev.tenure.testkit.history.Violation;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class Cells {
   private static final int BATCH_SIZE = 200;
 
   private final TenureClient client;
-  private final Requests requests;
+  private final Retrier retrier;
   private final Ref<CellGroup> group;
   private final List<Ref<Cell>> refs = new ArrayList<>();
   private final List<Cell> placeholders = new ArrayList<>();
@@ -26,10 +27,10 @@ final class Cells {
   /** Creates one cell on each element of {@code shards}. */
   Cells(ChaosCluster cluster, List<Integer> shards) {
     client = cluster.getClient();
-    requests = cluster.getRequests();
+    retrier = cluster.getRetrier();
     expectedCounts = new AtomicIntegerArray(shards.size());
     String groupId = cluster.getLocator().generateId(CellGroup.class, shards.getFirst());
-    group = requests.callWithRetries(() -> client.submitCreate(CellGroup::new, groupId));
+    group = retrier.callWithRetries(() -> client.submitCreate(CellGroup::new, groupId));
     shards.stream()
         .map(shard -> cluster.getLocator().generateId(Cell.class, shard))
         .gather(Gatherers.windowFixed(BATCH_SIZE))
@@ -54,15 +55,15 @@ final class Cells {
   /** Checks the deadline of a write of the cells at {@code indexes}, and resolves its outcome. */
   CompletableFuture<Outcome<Void>> recordOutcome(
       List<Integer> indexes, long sentNs, Outcome<Void> reported) {
-    Requests.checkDeadline(sentNs, reported);
-    return requests
+    Outcomes.checkDeadline(sentNs, reported);
+    return retrier
         .resolveOutcome(reported)
         .thenApply(resolved -> {
           if (resolved instanceof Outcome.Committed) {
             indexes.forEach(expectedCounts::incrementAndGet);
           } else if (!(resolved instanceof Outcome.Refused)) {
             throw new Violation(
-                "exactly once", "a write of cells ended as " + Requests.describeOutcome(resolved));
+                "exactly once", "a write of cells ended as " + Outcomes.describeOutcome(resolved));
           }
           return resolved;
         });
@@ -74,7 +75,7 @@ final class Cells {
     for (List<Cell> batch :
         placeholders.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
       for (int count :
-          requests.callWithRetries(() -> client.submit(group, CellGroup::getWriteCounts, batch))) {
+          retrier.callWithRetries(() -> client.submit(group, CellGroup::getWriteCounts, batch))) {
         if (count != expectedCounts.get(index)) {
           throw new Violation(
               "exactly once",
@@ -87,9 +88,9 @@ final class Cells {
   }
 
   private void createCells(List<String> ids) {
-    List<Ref<Cell>> created = requests.callForEach(ids, id -> client.submitCreate(Cell::new, id));
+    List<Ref<Cell>> created = retrier.callForEach(ids, id -> client.submitCreate(Cell::new, id));
     List<Cell> batch = created.stream().map(TenureClient::asContext).toList();
-    requests.callWithRetries(() -> client.submit(group, CellGroup::addCells, batch));
+    retrier.callWithRetries(() -> client.submit(group, CellGroup::addCells, batch));
     refs.addAll(created);
     placeholders.addAll(batch);
   }

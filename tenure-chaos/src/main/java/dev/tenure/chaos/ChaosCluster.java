@@ -13,6 +13,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.load.Retrier;
 import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.fault.Gauge;
 import dev.tenure.server.fault.NodeFault;
@@ -39,6 +40,7 @@ import java.util.function.UnaryOperator;
 
 /** A new local cluster with fault injection enabled, with a client and an admin session. */
 public final class ChaosCluster implements AutoCloseable {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -86,8 +88,8 @@ public final class ChaosCluster implements AutoCloseable {
     return client;
   }
 
-  public Requests getRequests() {
-    return new Requests(client);
+  public Retrier getRetrier() {
+    return new Retrier(client, RETRY_INTERVAL, Polling.PROGRESS_TIMEOUT);
   }
 
   public ContextLocator getLocator() {
@@ -181,7 +183,7 @@ public final class ChaosCluster implements AutoCloseable {
   /** Returns once each of {@code shards} has committed a write. */
   void writeShards(List<Integer> shards) {
     List<String> ids = shards.stream().map(shard -> locator.generateId(Cell.class, shard)).toList();
-    getRequests().callForEach(ids, id -> client.submitCreate(Cell::new, id));
+    getRetrier().callForEach(ids, id -> client.submitCreate(Cell::new, id));
   }
 
   private ByteReader runCommand(LocalNode node, String name, Message arguments) throws IOException {

@@ -5,6 +5,7 @@ import dev.tenure.Ref;
 import dev.tenure.chaos.application.DefectiveContext;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.load.Retrier;
 import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.testkit.history.Violation;
@@ -13,16 +14,16 @@ import java.io.IOException;
 /** Application code that does not return. */
 final class CodeFaults {
   private final TenureClient client;
-  private final Requests requests;
+  private final Retrier retrier;
   private final LocalNode node;
   private final Ref<DefectiveContext> context;
 
   private CodeFaults(Injection injection) {
     client = injection.cluster.getClient();
-    requests = injection.cluster.getRequests();
+    retrier = injection.cluster.getRetrier();
     node = injection.selectLeader();
     String id = injection.cluster.getLocator().generateId(DefectiveContext.class, injection.shard);
-    context = requests.callWithRetries(() -> client.submitCreate(DefectiveContext::new, id));
+    context = retrier.callWithRetries(() -> client.submitCreate(DefectiveContext::new, id));
   }
 
   static String runDefectiveEvents(Injection injection) {
@@ -48,9 +49,9 @@ final class CodeFaults {
   private String runEvent(MethodReference.Function0<DefectiveContext, Long> method) {
     long sentNs = System.nanoTime();
     Outcome<Long> outcome = client.submit(context, method).join();
-    Requests.checkDeadline(sentNs, outcome);
-    String description = Requests.describeOutcome(requests.resolveOutcome(outcome).join());
-    if (requests.callWithRetries(() -> client.submit(context, DefectiveContext::getStartCount))
+    Outcomes.checkDeadline(sentNs, outcome);
+    String description = Outcomes.describeOutcome(retrier.resolveOutcome(outcome).join());
+    if (retrier.callWithRetries(() -> client.submit(context, DefectiveContext::getStartCount))
         != 0) {
       throw new Violation(
           "atomicity", "an event that never returned took effect, and was " + description);

@@ -90,7 +90,7 @@ final class HolderFault {
         .formatted(
             CELL_COUNT,
             participantCount,
-            Requests.describeOutcome(outcome),
+            Outcomes.describeOutcome(outcome),
             failedWriteCount.sum(),
             TimeUnit.NANOSECONDS.toMillis(maxWriteLatencyNs.get()));
   }

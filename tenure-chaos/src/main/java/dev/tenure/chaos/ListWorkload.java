@@ -9,6 +9,7 @@ import dev.tenure.chaos.application.ListTable;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.load.OutcomeKind;
+import dev.tenure.load.Retrier;
 import dev.tenure.testkit.history.ListAppendChecker;
 import dev.tenure.testkit.history.ListTransaction;
 import dev.tenure.testkit.history.Operation;
@@ -41,7 +42,7 @@ final class ListWorkload implements ChaosWorkload {
       Operation<ListTransaction> operation, long scheduledNs, OutcomeKind reportedOutcome) {}
 
   private final TenureClient client;
-  private final Requests requests;
+  private final Retrier retrier;
   private final int requestsPerSecond;
   private final Path historyFile;
   private final ListGenerator generator;
@@ -57,7 +58,7 @@ final class ListWorkload implements ChaosWorkload {
       ChaosCluster cluster, int requestsPerSecond, RandomGenerator random, Path outputDirectory) {
     this.requestsPerSecond = requestsPerSecond;
     client = cluster.getClient();
-    requests = cluster.getRequests();
+    retrier = cluster.getRetrier();
     historyFile = outputDirectory.resolve("history.txt");
     ContextLocator locator = cluster.getLocator();
     generator =
@@ -67,13 +68,13 @@ final class ListWorkload implements ChaosWorkload {
                 requestsPerSecond / REQUESTS_PER_SECOND_PER_LIST),
             random);
     String tableId = locator.generateId(ListTable.class, 0);
-    table = requests.callWithRetries(() -> client.submitCreate(ListTable::new, tableId));
+    table = retrier.callWithRetries(() -> client.submitCreate(ListTable::new, tableId));
     List<String> bucketIds =
         IntStream.range(0, locator.getShardCount())
             .mapToObj(shard -> locator.generateId(ListBucket.class, shard))
             .toList();
-    buckets = requests.callForEach(bucketIds, id -> client.submitCreate(ListBucket::new, id));
-    requests.callForEach(
+    buckets = retrier.callForEach(bucketIds, id -> client.submitCreate(ListBucket::new, id));
+    retrier.callForEach(
         buckets, bucket -> client.submit(table, ListTable::addBucket, asContext(bucket)));
   }
 
@@ -115,7 +116,7 @@ final class ListWorkload implements ChaosWorkload {
   public String checkHistory() {
     List<Operation<ListTransaction>> history = entries.stream().map(Entry::operation).toList();
     Map<Integer, List<Integer>> finalLists = new HashMap<>();
-    requests
+    retrier
         .callForEach(buckets, bucket -> client.submit(bucket, ListBucket::getLists))
         .forEach(finalLists::putAll);
     OutcomeChecker.checkHistory(history);
@@ -150,7 +151,7 @@ final class ListWorkload implements ChaosWorkload {
   private CompletableFuture<Void> recordOutcome(
       ListTransaction transaction, long scheduledNs, long sentNs, Outcome<?> reported) {
     long answeredNs = System.nanoTime();
-    return requests
+    return retrier
         .resolveOutcome(reported)
         .thenAccept(resolved -> {
           Operation.Status status = Operation.Status.valueOf(OutcomeKind.of(resolved).name());
@@ -165,7 +166,7 @@ final class ListWorkload implements ChaosWorkload {
     return switch (outcome) {
       case Outcome.Committed<?> committed -> committed.result();
       case Outcome.Rejected<?>(ListTable.RollbackException rollback, _) -> rollback.getReads();
-      default -> Requests.describeOutcome(outcome);
+      default -> Outcomes.describeOutcome(outcome);
     };
   }
 

@@ -94,8 +94,8 @@ final class MajorityFaults {
         () -> {
           long sentNs = System.nanoTime();
           Outcome<?> outcome = injection.cluster.probeShard(injection.shard).join();
-          Requests.checkDeadline(sentNs, outcome);
-          descriptions.add(Requests.describeOutcome(outcome));
+          Outcomes.checkDeadline(sentNs, outcome);
+          descriptions.add(Outcomes.describeOutcome(outcome));
           return !(outcome instanceof Outcome.Unknown);
         });
     return "an event on shard "

@@ -88,7 +88,7 @@ final class AdmissionIT {
           Stream.generate(request)
               .limit(EVENTS_PER_POLL)
               .forEach(
-                  event -> events.add(event.thenCompose(cluster.getRequests()::resolveOutcome)));
+                  event -> events.add(event.thenCompose(cluster.getRetrier()::resolveOutcome)));
           return events.stream()
               .anyMatch(event ->
                   event.getNow(null) instanceof Outcome.Refused<?> refused
@@ -97,7 +97,7 @@ final class AdmissionIT {
     cluster.setFaultsOnAllNodes();
 
     List<Outcome<Integer>> outcomes = events.stream().map(CompletableFuture::join).toList();
-    cluster.getRequests().callWithRetries(request);
+    cluster.getRetrier().callWithRetries(request);
     long commitCount = 1 + outcomes.stream().filter(Outcome.Committed.class::isInstance).count();
     assertThat(fixture.readValues(chain)).containsOnly(commitCount);
   }

@@ -54,7 +54,7 @@ final class OwnershipCycleIT {
           .hasMessageContaining(describeCycle(ring, failedIndex));
       assertThat(
               cluster
-                  .getRequests()
+                  .getRetrier()
                   .callWithRetries(
                       () -> client.submit(ring.get(failedIndex), Vertex::getMemberCount)))
           .isZero();

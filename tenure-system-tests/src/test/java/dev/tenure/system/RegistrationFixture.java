@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.chaos.ChaosCluster;
-import dev.tenure.chaos.Requests;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.examples.registration.Course;
@@ -14,6 +13,7 @@ import dev.tenure.examples.registration.Meeting;
 import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
+import dev.tenure.load.Retrier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,7 +27,7 @@ final class RegistrationFixture {
 
   private final ChaosCluster cluster;
   private final TenureClient client;
-  private final Requests requests;
+  private final Retrier retrier;
   private final String name;
   private final Ref<University> university;
   private final Ref<Department> department;
@@ -37,11 +37,11 @@ final class RegistrationFixture {
     this.cluster = cluster;
     this.name = name;
     client = cluster.getClient();
-    requests = cluster.getRequests();
-    university = requests.callWithRetries(() -> client.submitCreate(University::new, name));
+    retrier = cluster.getRetrier();
+    university = retrier.callWithRetries(() -> client.submitCreate(University::new, name));
     department =
-        requests.callWithRetries(() -> client.submitCreate(Department::new, name, name, UNLIMITED));
-    requests.callWithRetries(
+        retrier.callWithRetries(() -> client.submitCreate(Department::new, name, name, UNLIMITED));
+    retrier.callWithRetries(
         () -> client.submit(university, University::addDepartment, asContext(department)));
   }
 
@@ -49,7 +49,7 @@ final class RegistrationFixture {
     String id = generateId();
     Course.Definition course = new Course.Definition(id, id, 1, UNLIMITED);
     Section.Definition section = new Section.Definition(id, capacity, new Meeting("", 0, 0));
-    requests.callWithRetries(
+    retrier.callWithRetries(
         () -> client.submit(department, Department::addCourse, course, List.of(section)));
     return Ref.of(Section.class, id);
   }
@@ -92,18 +92,18 @@ final class RegistrationFixture {
   }
 
   List<Ref<Student>> readRoster(Ref<Section> section) {
-    return requests.callWithRetries(() -> client.submit(section, Section::getRoster)).stream()
+    return retrier.callWithRetries(() -> client.submit(section, Section::getRoster)).stream()
         .map(id -> Ref.<Student>of(Student.class, id))
         .toList();
   }
 
   Student.Schedule readSchedule(Ref<Student> student) {
-    return requests.callWithRetries(() -> client.submit(student, Student::getSchedule));
+    return retrier.callWithRetries(() -> client.submit(student, Student::getSchedule));
   }
 
   void assertEnrollmentCount(int expected) {
     assertThat(
-            requests.callWithRetries(() -> client.submit(department, Department::auditEnrollments)))
+            retrier.callWithRetries(() -> client.submit(department, Department::auditEnrollments)))
         .isEqualTo(new Department.Audit(expected, expected, expected));
   }
 
@@ -111,7 +111,7 @@ final class RegistrationFixture {
       List<T> inputs, Function<T, CompletableFuture<Outcome<R>>> request) {
     return inputs.stream()
         .gather(Gatherers.windowFixed(BATCH_SIZE))
-        .flatMap(batch -> requests.callForEach(batch, request).stream())
+        .flatMap(batch -> retrier.callForEach(batch, request).stream())
         .toList();
   }
 

@@ -37,7 +37,7 @@ final class TestCluster {
   static <R> CompletableFuture<Outcome<R>> submitEvent(
       ChaosCluster cluster, Supplier<CompletableFuture<Outcome<R>>> request) {
     return cluster
-        .getRequests()
+        .getRetrier()
         .submitWithRetries(
             request, reason -> reason.startsWith("overloaded") || reason.startsWith("no majority"));
   }

@@ -42,7 +42,7 @@ record VertexFixture(ChaosCluster cluster) {
             .map(shard -> cluster.getLocator().generateId(Vertex.class, shard))
             .toList();
     return cluster
-        .getRequests()
+        .getRetrier()
         .callForEach(ids, id -> cluster.getClient().submitCreate(Vertex::new, id));
   }
 
@@ -51,7 +51,7 @@ record VertexFixture(ChaosCluster cluster) {
     List<Ref<Vertex>> chain = createVertices(length);
     for (List<Ref<Vertex>> edge : chain.stream().gather(Gatherers.windowSliding(2)).toList()) {
       cluster
-          .getRequests()
+          .getRetrier()
           .callWithRetries(() ->
               cluster
                   .getClient()
@@ -68,14 +68,14 @@ record VertexFixture(ChaosCluster cluster) {
 
   void addMember(Ref<Vertex> owner, Ref<Vertex> member) {
     cluster
-        .getRequests()
+        .getRetrier()
         .callWithRetries(
             () -> cluster.getClient().submit(owner, Vertex::addMember, asContext(member)));
   }
 
   List<Long> readValues(List<Ref<Vertex>> vertices) {
     return cluster
-        .getRequests()
+        .getRetrier()
         .callForEach(vertices, vertex -> cluster.getClient().submit(vertex, Vertex::getValue));
   }
 

@@ -2,11 +2,11 @@ package dev.tenure.benchmarks.scenario;
 
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.load.Retrier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -37,6 +37,7 @@ public final class BulkEvents {
       int windowSize,
       Stream<T> inputs,
       Function<T, CompletableFuture<Outcome<R>>> event) {
+    Retrier retrier = createRetrier(client);
     List<R> results = new ArrayList<>();
     inputs
         .gather(Gatherers.windowFixed(windowSize))
@@ -44,14 +45,14 @@ public final class BulkEvents {
           List<CompletableFuture<Outcome<R>>> attempts = window.stream().map(event).toList();
           for (int index = 0; index < window.size(); index++) {
             T input = window.get(index);
-            results.add(awaitResult(client, attempts.get(index), () -> event.apply(input)));
+            results.add(retrier.awaitResult(attempts.get(index), () -> event.apply(input)));
           }
         });
     return results;
   }
 
   public static <R> R runEvent(TenureClient client, Supplier<CompletableFuture<Outcome<R>>> event) {
-    return awaitResult(client, event.get(), event);
+    return createRetrier(client).callWithRetries(event);
   }
 
   /** Returns the numbers from 0 to {@code count - 1}. */
@@ -59,21 +60,7 @@ public final class BulkEvents {
     return IntStream.range(0, count).boxed();
   }
 
-  private static <R> R awaitResult(
-      TenureClient client,
-      CompletableFuture<Outcome<R>> firstAttempt,
-      Supplier<CompletableFuture<Outcome<R>>> retry) {
-    long deadlineNs = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-    Outcome<R> outcome = firstAttempt.join();
-    while ((outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)
-        && System.nanoTime() - deadlineNs < 0) {
-      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
-      outcome =
-          (outcome instanceof Outcome.Unknown<R> unknown
-                  ? client.lookUpOutcome(unknown)
-                  : retry.get())
-              .join();
-    }
-    return outcome.getOrThrow();
+  private static Retrier createRetrier(TenureClient client) {
+    return new Retrier(client, RETRY_INTERVAL, RETRY_TIMEOUT);
   }
 }

@@ -1,9 +1,7 @@
-package dev.tenure.chaos;
+package dev.tenure.load;
 
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
-import dev.tenure.testkit.history.OutcomeChecker;
-import dev.tenure.testkit.history.Violation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,18 +11,21 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Drives requests to a final outcome, on a cluster that is or will be repaired. Thread-safe. */
-public final class Requests {
-  private static final Executor RETRY_EXECUTOR =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
-
+/** Drives requests to a final outcome, so that each takes effect at most once. Thread-safe. */
+public final class Retrier {
   private final TenureClient client;
+  private final Executor retryExecutor;
+  private final Duration timeout;
 
-  Requests(TenureClient client) {
+  /** Repeats a request or a look-up after {@code interval}, for at most {@code timeout}. */
+  public Retrier(TenureClient client, Duration interval, Duration timeout) {
     this.client = client;
+    this.retryExecutor =
+        CompletableFuture.delayedExecutor(interval.toNanos(), TimeUnit.NANOSECONDS);
+    this.timeout = timeout;
   }
 
-  /** Looks {@code outcome} up while it is unknown, until the progress timeout at most. */
+  /** Looks {@code outcome} up while it is unknown. */
   public <R> CompletableFuture<Outcome<R>> resolveOutcome(Outcome<R> outcome) {
     return resolveOutcome(outcome, computeDeadlineNs());
   }
@@ -33,12 +34,12 @@ public final class Requests {
     if (outcome instanceof Outcome.Unknown<R> unknown && System.nanoTime() - deadlineNs < 0) {
       return client
           .lookUpOutcome(unknown)
-          .thenComposeAsync(next -> resolveOutcome(next, deadlineNs), RETRY_EXECUTOR);
+          .thenComposeAsync(next -> resolveOutcome(next, deadlineNs), retryExecutor);
     }
     return CompletableFuture.completedFuture(outcome);
   }
 
-  /** Repeats {@code request} while it is refused, until the progress timeout at most. */
+  /** Repeats {@code request} while it is refused. */
   public <R> CompletableFuture<Outcome<R>> submitWithRetries(
       Supplier<CompletableFuture<Outcome<R>>> request) {
     return submitWithRetries(request, _ -> true);
@@ -47,15 +48,21 @@ public final class Requests {
   /** Repeats {@code request} only after refusals whose reason {@code isRetried} accepts. */
   public <R> CompletableFuture<Outcome<R>> submitWithRetries(
       Supplier<CompletableFuture<Outcome<R>>> request, Predicate<String> isRetried) {
-    return submitWithRetries(request, isRetried, computeDeadlineNs());
+    return retryRequest(request.get(), request, isRetried, computeDeadlineNs());
   }
 
-  private <R> CompletableFuture<Outcome<R>> submitWithRetries(
+  /** Like {@link #callWithRetries}, for a request whose {@code firstAttempt} has been submitted. */
+  public <R> R awaitResult(
+      CompletableFuture<Outcome<R>> firstAttempt, Supplier<CompletableFuture<Outcome<R>>> request) {
+    return retryRequest(firstAttempt, request, _ -> true, computeDeadlineNs()).join().getOrThrow();
+  }
+
+  private <R> CompletableFuture<Outcome<R>> retryRequest(
+      CompletableFuture<Outcome<R>> attempt,
       Supplier<CompletableFuture<Outcome<R>>> request,
       Predicate<String> isRetried,
       long deadlineNs) {
-    return request
-        .get()
+    return attempt
         .thenCompose(this::resolveOutcome)
         .thenCompose(outcome -> {
           CompletableFuture<Outcome<R>> completed = CompletableFuture.completedFuture(outcome);
@@ -63,7 +70,7 @@ public final class Requests {
               && isRetried.test(refused.reason())
               && System.nanoTime() - deadlineNs < 0) {
             return completed.thenComposeAsync(
-                _ -> submitWithRetries(request, isRetried, deadlineNs), RETRY_EXECUTOR);
+                _ -> retryRequest(request.get(), request, isRetried, deadlineNs), retryExecutor);
           }
           return completed;
         });
@@ -71,7 +78,7 @@ public final class Requests {
 
   /** Repeats {@code request} while it is refused, and returns its result. */
   public <R> R callWithRetries(Supplier<CompletableFuture<Outcome<R>>> request) {
-    return submitWithRetries(request).join().getOrThrow();
+    return awaitResult(request.get(), request);
   }
 
   /** Like {@link #callWithRetries}, for all {@code inputs} concurrently. */
@@ -82,26 +89,7 @@ public final class Requests {
     return outcomes.stream().map(outcome -> outcome.join().getOrThrow()).toList();
   }
 
-  /** Checks that {@code outcome}, which has just arrived, met the deadline of its request. */
-  static void checkDeadline(long sentNs, Outcome<?> outcome) {
-    Duration latency = Duration.ofNanos(System.nanoTime() - sentNs);
-    if (latency.compareTo(OutcomeChecker.DEADLINE) > 0) {
-      throw new Violation(
-          "deadline",
-          "a request was %s after %d ms".formatted(describeOutcome(outcome), latency.toMillis()));
-    }
-  }
-
-  static String describeOutcome(Outcome<?> outcome) {
-    return switch (outcome) {
-      case Outcome.Committed<?> _ -> "committed";
-      case Outcome.Rejected<?> rejected -> "rejected (" + rejected.exception() + ")";
-      case Outcome.Refused<?> refused -> "refused (" + refused.reason() + ")";
-      case Outcome.Unknown<?> unknown -> "unknown (" + unknown.reason() + ")";
-    };
-  }
-
-  private static long computeDeadlineNs() {
-    return System.nanoTime() + Polling.PROGRESS_TIMEOUT.toNanos();
+  private long computeDeadlineNs() {
+    return System.nanoTime() + timeout.toNanos();
   }
 }
