@@ -40,6 +40,31 @@ earlier copy restarts it. `slowRefusalsOfEveryCopyEndAsARefusal` pins the case. 
 total it explains was not measured. It is not the only cause: a cluster starved of CPU still produced
 unknown outcomes afterwards, as it must when answers take longer than the deadline.
 
+## Refusing early when a majority is lost
+
+A held request used to wait 8 s for its refusal, so the majority rows of the fault table had a slowest request of 9 s, and every
+request of the last 8 s arrived at once when the shard returned. The difficulty is that a pause, a failover and overload must refuse nothing.
+
+| evidence of a lost majority | verdict |
+| --- | --- |
+| The shard has been silent for 1 to 2 s | Not built. An overloaded shard, or a paused client, looks the same |
+| The replicas that answer have known no leader for 2 s | Built first. An election that waits for slow disks looks the same, which is why it needed 2 s |
+| A replica's pre-vote is pending | Not built. Two survivors of five keep yielding to each other, so neither has one for long |
+| **They have no leader, no election and no stalled disk or snapshot load, for 1.2 s** | Chosen. A pre-vote needs no disk, so with a live majority this state ends within one silence timeout |
+
+Any other reply clears the evidence, and the time is a sum of query intervals, not a clock difference. Each refusal also needs a
+confirmation from after the request started, since the majority may just have returned. That is why later refusals take 0.2 to 0.4 s and not zero.
+
+7 nodes on 12 busy cores, loopback, 2,000 requests/s, one run; sync time was not recorded:
+
+| fault | refused as `no majority` in the first 2 s | later | unknown |
+| --- | --- | --- | --- |
+| Both followers killed | within 1.9 s | median 0.33 s, at most 1.6 s | 0 |
+| The leader wiped, a follower cut off | within 1.8 s | median 0.3 to 0.4 s, at most 0.5 s | 0 |
+
+Requests sent in the half second before the loss was detected still wait, up to 8.3 s here, because ending them early would make them
+unknown. When no replica answers, as after a power loss of all nodes, there is no evidence, and requests wait until one returns or for 8 s.
+
 ## Idempotency keys
 
 Another client may have sent the same key, so this client never knows that it holds the only copy.

@@ -61,3 +61,14 @@ Registration on four nodes at 500/s, `ownership`, with faults of 5 s, on the sam
 a kill and a partition refused nothing, and their slowest requests took 358 to 583 ms. A lost majority
 left 56 outcomes unknown, the last of them sent 0.8 s into the fault. The cluster was healthy 3.8 s after
 the last node was launched from a power loss. An independent checker accepted the history.
+
+## The rows that missed their bounds
+
+**`defective-code`: 1.6 s.** The endless loop looked guilty, since it burns a core for 8 s. The collector's log showed instead eight full
+collections in 1.1 s, on a heap that held 25 of 768 MiB. G1 runs four before it fails an allocation, and the event's 16 GiB array was requested twice:
+any exceeded limit was taken for a lack of steps, and the run was repeated with more. Now only exhausted steps repeat a run, and
+rewritten code refuses an array above 64 MiB before allocating it. Metering a run's allocated bytes was not built: it counts garbage too,
+so it would refuse correct events. An event that fills the heap gradually, or through a library call, still causes one round of full collections.
+
+**Power loss of all nodes: 36 s.** This was a misreading. That figure runs from the start of the outage, which itself cost 24 s of requests
+(484,552 at 20,000/s), and the bound of 30 s runs from the return of the last node.

@@ -48,3 +48,21 @@ before its sync passed 150 seeds, so scripted scenarios are not optional.
 Random runs found two liveness bugs that no scenario had anticipated. One is in `old-disk-rule.md`. In the other, a wiped
 replica knew no members and so sent no heartbeats; its leader kept an old report of a failed disk, and never sent
 a snapshot. After both fixes, seeds 0 to 9,999 pass, with 288,536 elections, 244,928 installed snapshots and 16,888 starts on a damaged log.
+
+## The rules on moving and deleting replicas
+
+These came with the [fix for a late map](cluster-map-as-a-goal.md), and were removed in turn afterwards, against the scripted
+membership, recovery, repair and stale-map tests. Two removals passed; they are marked *, and now have a scenario.
+
+| rule removed | failing scenario |
+| --- | --- |
+| A leader ignores a goal older than its log's | `leaderWithAStaleMapDoesNotUndoAMove` |
+| A goal that needs no step is recorded | the same, and `goalThatNeedsNoStepStillSupersedesOlderGoals` |
+| The map drops a replica only once the move has settled | `keepsTheSourceUntilTheMoveSettlesAndReplacesAFailedDestination` |
+| It must have settled on the current assignment * | `keepsTheSourceWhileTheShardIsSettledOnAnOlderAssignment` |
+| No deletion for an assignment older than the replica's log | `lateMapDoesNotDeleteAReplicaThatIsAVoterAgain` |
+| A learner stores its admission before it is promoted * | `currentReplicaIsNotPromotedBeforeItHasStoredItsAdmission` |
+| An assignment older than its shard's log is renewed | `renewsAnAssignmentThatIsOlderThanTheMembershipOfItsShard` |
+
+The first version of the promotion scenario also passed without its rule. It withheld the learner's replies as soon as the learner had
+caught up, and the last reply still reported it as recovering, which blocked the promotion for another reason.

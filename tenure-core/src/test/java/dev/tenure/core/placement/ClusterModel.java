@@ -35,6 +35,7 @@ final class ClusterModel {
   final List<Split> splits = new ArrayList<>();
   ClusterMap map;
   long minGoalVersion;
+  long maxGoalVersion = Long.MAX_VALUE;
 
   ClusterModel(List<Member> members, int shardCount, int replicationFactor) {
     FoundingPlan plan =
@@ -155,7 +156,7 @@ final class ClusterModel {
             1,
             1,
             1,
-            Math.max(assignment.version(), minGoalVersion),
+            Math.clamp(assignment.version(), minGoalVersion, maxGoalVersion),
             isSettled,
             sizesBytes.getOrDefault(shard, 0L),
             0,

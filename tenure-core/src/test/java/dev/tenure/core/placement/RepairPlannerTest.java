@@ -52,6 +52,20 @@ class RepairPlannerTest {
   }
 
   @Test
+  void keepsTheSourceWhileTheShardIsSettledOnAnOlderAssignment() {
+    model.maxGoalVersion = model.map.version();
+    model.editMap(map -> MapEdits.drainNode(map, NODE));
+    model.sweepUntilStable();
+
+    assertThat(model.map.getAssignment(0).retiring()).containsExactly(NODE);
+
+    model.maxGoalVersion = Long.MAX_VALUE;
+    model.sweepUntilStable();
+
+    assertThat(model.map.findMember(NODE)).isNull();
+  }
+
+  @Test
   void renewsAnAssignmentThatIsOlderThanTheMembershipOfItsShard() {
     model.minGoalVersion = model.map.version() + 3;
 

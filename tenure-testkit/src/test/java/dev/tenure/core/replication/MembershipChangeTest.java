@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.replication.RaftMessage.AppendReply;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,37 @@ final class MembershipChangeTest extends ThreeVoterScenario {
     assertThat(cluster.getMembership(GROUP))
         .isEqualTo(
             new Membership(RaftCluster.getAddresses(voters), List.of(spare.address), goalVersion));
+  }
+
+  @Test
+  void currentReplicaIsNotPromotedBeforeItHasStoredItsAdmission() {
+    changeVoters(List.of(leader, second));
+    PacketFilter voterReplies = cluster.holdMessages(second, leader, AppendReply.class);
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(voters), ++goalVersion);
+    // A learner receives only committed entries, so it catches up to the one before its admission.
+    cluster.runForMs(300);
+    assertThat(getStatus(leader).lagByMember()).containsEntry(third.address, 1L);
+    long admissionIndex = getStatus(leader).lastIndex();
+    PacketFilter learnerReplies = cluster.holdMessages(third, leader, AppendReply.class);
+    voterReplies.releasePackets();
+    cluster.runForMs(200);
+
+    assertThat(getStatus(leader).commitIndex()).isEqualTo(admissionIndex);
+    assertThat(getStatus(leader).lastIndex()).isEqualTo(admissionIndex);
+
+    learnerReplies.releasePackets();
+    cluster.runUntil(() -> getStatus(leader).voters().contains(third.address));
+  }
+
+  @Test
+  void goalThatNeedsNoStepStillSupersedesOlderGoals() {
+    leader.host.changeMembers(GROUP, RaftCluster.getAddresses(voters), 2);
+    cluster.runForMs(1_000);
+    leader.host.changeMembers(GROUP, List.of(leader.address, second.address), 1);
+    cluster.runForMs(1_000);
+
+    assertThat(cluster.getMembership(GROUP))
+        .isEqualTo(new Membership(RaftCluster.getAddresses(voters), List.of(), 2));
   }
 
   @Test
