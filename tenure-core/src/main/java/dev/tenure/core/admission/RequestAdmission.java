@@ -6,15 +6,11 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.commit.RetryTimer;
-import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.ShardMessage.HandBack;
-import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace.Phase;
-import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
@@ -29,13 +25,9 @@ import dev.tenure.core.unit.SystemContexts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
@@ -60,7 +52,7 @@ public final class RequestAdmission {
   private final OutcomeTable outcomes;
   private final AdmissionQueue queue;
   private final Map<ByteBuffer, PendingRequest> pendingRequests = new HashMap<>();
-  private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
+  private final HandDownTracker handDowns;
   private final List<Counters.Counter> replyCounters = new ArrayList<>();
 
   public RequestAdmission(LeaderTerm leader, Coordinator coordinator, EventCoordinator events) {
@@ -69,6 +61,12 @@ public final class RequestAdmission {
     this.events = events;
     this.outcomes = new OutcomeTable(leader);
     this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+    this.handDowns =
+        new HandDownTracker(
+            leader,
+            events,
+            (pending, outcome) -> settleRequest(pending, outcome, -1),
+            this::enqueueRequest);
     for (Reply.Status status : Reply.Status.values()) {
       replyCounters.add(
           leader
@@ -103,15 +101,8 @@ public final class RequestAdmission {
   public void handleHandBack(HandBack message) {
     PendingRequest pending = pendingRequests.get(ByteBuffer.wrap(message.outcomeKey()));
     EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
-    if (pending == null || pending.handedFor == null || outcome.status() == Reply.Status.READY) {
-      return;
-    }
-    if (outcome.status() == Reply.Status.NOT_LEADER) {
-      events.forgetContext(pending.handedToShard, pending.handedFor);
-      pending.declineCount++;
-      takeBack(pending);
-    } else if (handedDown.remove(pending)) {
-      settleRequest(pending, outcome, -1);
+    if (pending != null) {
+      handDowns.handleHandBack(pending, outcome);
     }
   }
 
@@ -136,11 +127,7 @@ public final class RequestAdmission {
   }
 
   public void onLeaderChanged(int shard) {
-    for (PendingRequest pending : new ArrayList<>(handedDown)) {
-      if (pending.handedToShard == shard) {
-        takeBack(pending);
-      }
-    }
+    handDowns.onLeaderChanged(shard);
   }
 
   /**
@@ -148,10 +135,7 @@ public final class RequestAdmission {
    * down or queued.
    */
   public boolean checkTimeouts(long nowNs) {
-    for (PendingRequest pending : new ArrayList<>(handedDown)) {
-      checkHandDown(pending, nowNs);
-    }
-    return !handedDown.isEmpty() || queue.hasQueuedEvents();
+    return handDowns.checkTimeouts(nowNs) || queue.hasQueuedEvents();
   }
 
   public void reviewQueue() {
@@ -169,26 +153,6 @@ public final class RequestAdmission {
         .map(PendingRequest.Copy::client)
         .distinct()
         .forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
-  }
-
-  private void checkHandDown(PendingRequest pending, long nowNs) {
-    ShardLinks links = leader.getLinks();
-    int shard = pending.handedToShard;
-    if (links.checkSilence(shard, pending.handedDownNs, nowNs)
-        && links.isUnreachable(shard, pending.handedDownNs, nowNs)) {
-      refuseHandedDown(pending, ShardLinks.describeUnreachable(shard));
-    } else if (nowNs - pending.deadlineNs >= 0) {
-      refuseHandedDown(pending, "deadline exceeded, waiting for shard " + shard);
-    } else if (Objects.requireNonNull(pending.handDownTimer).pollDue(links, shard, nowNs)) {
-      leader.incrementCounter("admission.resent_hand_downs");
-      sendHandDown(pending);
-    }
-  }
-
-  private void refuseHandedDown(PendingRequest pending, String reason) {
-    if (handedDown.remove(pending)) {
-      settleRequest(pending, EventOutcome.createRefusal(reason), -1);
-    }
   }
 
   private void enqueueRequest(PendingRequest pending) {
@@ -259,48 +223,11 @@ public final class RequestAdmission {
         settleRequest(pending, completed.outcome(), completed.routingShard());
       }
     } else if (end instanceof EventEnd.HandedDown target) {
-      handDown(pending, target);
+      handDowns.handDown(pending, target);
     } else if (end == EventEnd.Aborted.SUPERSEDED) {
       answerSuperseded(pending);
     } else if (!pending.wasHandedDown()) {
       sendStatus(pending, Reply.Status.NOT_LEADER);
-    }
-  }
-
-  private void handDown(PendingRequest pending, EventEnd.HandedDown target) {
-    leader.incrementCounter("admission.hand_downs");
-    pending.trace.enterPhase(Phase.HANDED_DOWN);
-    pending.handedFor = target.context();
-    pending.handedToShard = target.shard();
-    pending.handedSlices = target.slices();
-    pending.handedDownNs = leader.getNowNs();
-    pending.handDownTimer = new RetryTimer(pending.handedDownNs);
-    Objects.requireNonNull(pending.ticket).stopRunning();
-    handedDown.add(pending);
-    sendHandDown(pending);
-    leader.requestTick();
-  }
-
-  private void sendHandDown(PendingRequest pending) {
-    int timeoutMs =
-        (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - leader.getNowNs()));
-    leader.sendMessage(
-        pending.handedToShard,
-        new HandDown(
-            Objects.requireNonNull(pending.handedFor),
-            pending.outcomeKey,
-            timeoutMs,
-            pending.request.payload(),
-            Objects.requireNonNull(pending.handedSlices)),
-        Urgency.IMMEDIATE);
-  }
-
-  private void takeBack(PendingRequest pending) {
-    if (handedDown.remove(pending)) {
-      leader.incrementCounter("admission.take_backs");
-      Objects.requireNonNull(pending.ticket).releaseTicket();
-      pending.ticket = null;
-      enqueueRequest(pending);
     }
   }
 
@@ -367,7 +294,7 @@ public final class RequestAdmission {
     pending.isAnswered = true;
     pendingRequests.remove(ByteBuffer.wrap(pending.outcomeKey));
     if (pending.wasHandedDown()) {
-      handedDown.remove(pending);
+      handDowns.removeRequest(pending);
     }
     if (pending.ticket != null) {
       pending.ticket.releaseTicket();
