@@ -16,6 +16,7 @@ import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  *     ^___________|            |-----> CONFIRMING -> ENDED
  * </pre>
  *
- * <p>Other shards are asked in parallel. The coordinator's own units are taken last, at the instant
- * of the decision, so they are never held across a round trip. An attempt that keeps losing them
- * falls back to holding them like any others. {@link Parts} tracks what each shard has been asked,
- * and {@link WaitPolicy} decides how long to wait.
+ * <p>Other shards are asked in parallel. A plan that meets no contention takes the coordinator's
+ * own units meanwhile, in a {@link Stage}. Otherwise they are taken last, at the instant of the
+ * decision, so they are never held across a round trip. An attempt that keeps losing them falls
+ * back to holding them like any others. {@link Parts} tracks what each shard has been asked, and
+ * {@link WaitPolicy} decides how long to wait.
  */
 public final class Attempt {
   /** Receives an attempt's results. */
@@ -96,6 +98,12 @@ public final class Attempt {
    */
   private int sequentialCount;
 
+  /**
+   * Present until the attempt meets a wait or a stale part, so a staged plan never waits for
+   * access.
+   */
+  private @Nullable Stage stage;
+
   private Scheduler.@Nullable Cancellable graceTimer;
   private int pendingConfirmationCount;
   private @Nullable Runnable onConfirmed;
@@ -113,7 +121,8 @@ public final class Attempt {
     this.listener = listener;
     this.isExclusive = Demand.isExclusiveRank(rank);
     this.deadlineNs = deadlineNs;
-    this.parts = new Parts(leader, id, rank, new LocalPart(leader, this));
+    this.parts =
+        new Parts(leader, id, rank, new LocalPart(leader, this, coordinator.awaitedContexts));
     this.waitPolicy =
         new WaitPolicy(
             rank != Demand.SHARED_RANK || !leader.getOptions().isEnabled(Feature.OWN_UNITS_LAST));
@@ -135,6 +144,14 @@ public final class Attempt {
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
   public void preparePlan(Plan next) {
+    preparePlan(next, null);
+  }
+
+  /**
+   * Prepares {@code next}, and may stage it unless {@code outcome} is null. Once {@code outcome}
+   * has been called, the plan can commit even after an abort, until the log's next commit.
+   */
+  public void preparePlan(Plan next, @Nullable Supplier<byte[]> outcome) {
     requireState(State.PLANNING);
     state = State.PREPARING;
     scope = Scope.EVERYTHING;
@@ -144,6 +161,9 @@ public final class Attempt {
     plan = next;
     parts.assignPlan(next.contexts(), next.hasEffect());
     requestAccess();
+    if (outcome != null && isParallel && waitPolicy.allowsStaging()) {
+      stage = Stage.tryStagePlan(leader, id, parts, outcome);
+    }
     onPartChanged();
   }
 
@@ -171,7 +191,7 @@ public final class Attempt {
    * Appends the coordinator's effects and the decision as one atomic write, and frees its units.
    *
    * @param outcome the value of the plan's outcome unit, if it has one
-   * @param onCommitted runs when the decision is durable, unless leadership ends first
+   * @param onCommitted runs when the commit is durable, unless leadership ends first
    */
   public void commitPlan(byte @Nullable [] outcome, Runnable onCommitted) {
     requireState(State.PREPARED);
@@ -179,6 +199,11 @@ public final class Attempt {
     ShardUnits.applyEffects(leader, parts.local.planned, outcome, true);
     parts.local.releaseAccess();
     endAttempt();
+    if (stage != null && !parts.hasFencedGrant()) {
+      coordinator.decisions.logStagedDecision(id, notices);
+      stage.runWhenDurable(onCommitted);
+      return;
+    }
     coordinator.decisions.logDecision(
         id,
         notices,
@@ -202,6 +227,7 @@ public final class Attempt {
   /** Releases everything. Has no effect on an attempt that has ended. */
   public void abortAttempt() {
     if (state != State.ENDED) {
+      withdrawStage();
       parts.releaseAll();
       endAttempt();
     }
@@ -216,8 +242,11 @@ public final class Attempt {
       return;
     }
     part.leaveWindow();
+    if (!(answer instanceof Granted)) {
+      withdrawStage();
+    }
     switch (answer) {
-      case Granted granted -> part.recordGrant(granted.grant());
+      case Granted granted -> part.recordGrant(granted);
       case Stale stale -> {
         part.state = Part.State.STALE;
         reportCorrections(shard, stale.corrections());
@@ -278,6 +307,7 @@ public final class Attempt {
     leader.incrementCounter("coordinator.stuck_yields");
     waitPolicy.recordStuckYield();
     scope = Scope.NOTHING;
+    withdrawStage();
     parts.yieldAll();
     advanceAttempt();
   }
@@ -424,6 +454,13 @@ public final class Attempt {
       leader.incrementCounter("coordinator.ordered_waits");
       scope = Scope.UP_TO_FRONTIER;
       advanceAttempt();
+    }
+  }
+
+  private void withdrawStage() {
+    if (stage != null) {
+      stage.withdrawPlan();
+      stage = null;
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,14 +18,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   final DecisionLog decisions;
+  final AwaitedContexts awaitedContexts = new AwaitedContexts();
 
   private final LeaderTerm leader;
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<AttemptId, StageRecovery> recoveries = new LinkedHashMap<>();
   private long lastAttemptNumber;
 
   public Coordinator(LeaderTerm leader) {
     this.leader = leader;
     this.decisions = new DecisionLog(leader);
+    for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
+      AttemptId attempt = AttemptId.readFrom(new ByteReader(record.key()));
+      StagedPlan staged = StagedPlan.decode(record.value(), leader.getShard());
+      if (staged == null) {
+        decisions.recoverDecision(attempt, record.value());
+      } else {
+        recoveries.put(attempt, new StageRecovery(leader, decisions, attempt, staged));
+      }
+    }
   }
 
   /** Starts an attempt with the {@code rank} of its demands, which fails at {@code deadlineNs}. */
@@ -48,6 +62,11 @@ public final class Coordinator {
     Attempt attempt = attempts.get(answer.attempt());
     if (attempt != null) {
       attempt.handleAnswer(shard, answer);
+      return;
+    }
+    StageRecovery recovery = recoveries.get(answer.attempt());
+    if (recovery != null && recovery.handleAnswer(shard, answer)) {
+      recoveries.remove(answer.attempt());
     }
   }
 
@@ -64,8 +83,11 @@ public final class Coordinator {
 
   public void handleInquiry(Address sender, int shard, Inquire inquiry) {
     Attempt attempt = attempts.get(inquiry.attempt());
+    StageRecovery recovery = recoveries.get(inquiry.attempt());
     if (attempt != null) {
       attempt.handleInquiry(shard, inquiry);
+    } else if (recovery != null) {
+      recovery.resendPin(shard);
     } else if (inquiry.attempt().term() <= leader.getTerm()) {
       // A deposed leader knows nothing of later terms, so it must not call their attempts aborted.
       decisions.answerInquiry(sender, shard, inquiry.attempt());
@@ -74,6 +96,7 @@ public final class Coordinator {
 
   public void onLeaderChanged(int shard) {
     attempts.values().forEach(attempt -> attempt.onLeaderChanged(shard));
+    recoveries.values().forEach(recovery -> recovery.resendPin(shard));
     decisions.onLeaderChanged(shard);
   }
 
@@ -83,10 +106,12 @@ public final class Coordinator {
     for (Attempt attempt : new ArrayList<>(attempts.values())) {
       attempt.checkTimeouts(nowNs);
     }
-    return decisions.checkTimeouts(nowNs) || !attempts.isEmpty();
+    recoveries.values().forEach(recovery -> recovery.checkTimeouts(nowNs));
+    return decisions.checkTimeouts(nowNs) || !attempts.isEmpty() || !recoveries.isEmpty();
   }
 
   public void close() {
+    recoveries.values().forEach(StageRecovery::releaseAccess);
     for (Attempt attempt : new ArrayList<>(attempts.values())) {
       attempt.failAttempt(
           Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");

@@ -7,7 +7,6 @@ import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.Unit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,15 +55,23 @@ final class DecisionLog {
   DecisionLog(LeaderTerm leader) {
     this.leader = leader;
     this.lastCheckNs = leader.getNowNs();
-    for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
-      Decision decision =
-          new Decision(
-              AttemptId.readFrom(new ByteReader(record.key())),
-              new ByteReader(record.value()).readList(Notice::readFrom));
-      decisions.put(decision.attempt, decision);
-      leader.incrementCounter("coordinator.recovered_decisions");
-      announceDecision(decision, Urgency.IMMEDIATE);
-    }
+  }
+
+  /** The first byte distinguishes a decision from a {@link StagedPlan}. */
+  static byte[] encodeNotices(List<Notice> notices) {
+    return new ByteWriter().writeBoolean(false).writeList(notices, Notice::writeTo).toByteArray();
+  }
+
+  static List<Notice> decodeNotices(byte[] record) {
+    return new ByteReader(record, 1, record.length - 1).readList(Notice::readFrom);
+  }
+
+  /** Resumes announcing the decision in {@code record}, which an earlier leader logged. */
+  void recoverDecision(AttemptId attempt, byte[] record) {
+    Decision decision = new Decision(attempt, decodeNotices(record));
+    decisions.put(attempt, decision);
+    leader.incrementCounter("coordinator.recovered_decisions");
+    announceDecision(decision, Urgency.IMMEDIATE);
   }
 
   /** Logs a decision. Once it is committed, tells the participants and runs {@code onCommitted}. */
@@ -73,20 +80,28 @@ final class DecisionLog {
       leader.getLog().runAfterCommit(onCommitted);
       return;
     }
-    Decision decision = new Decision(attempt, notices);
-    decisions.put(attempt, decision);
-    leader
-        .getLog()
-        .writeUnit(
-            SystemContexts.DECISIONS,
-            attempt.toKey(),
-            new ByteWriter().writeList(notices, Notice::writeTo).toByteArray());
+    Decision decision = writeDecision(attempt, notices);
     leader
         .getLog()
         .runAfterCommit(() -> {
           announceDecision(decision, urgency);
           onCommitted.run();
         });
+  }
+
+  /** Logs the decision of a staged plan, for which only the participants wait. */
+  void logStagedDecision(AttemptId attempt, List<Notice> notices) {
+    Decision decision = writeDecision(attempt, notices);
+    leader.getLog().runAfterPromptCommit(() -> announceDecision(decision, Urgency.SOON));
+  }
+
+  /**
+   * Tells {@code shard} that {@code attempt} has ended. This also frees a pinned grant, so the
+   * deletion of any staged plan must be committed first.
+   */
+  void announceAbort(Address node, int shard, AttemptId attempt) {
+    Release release = new Release(attempt, Release.FINAL);
+    leader.getLog().runAfterCommit(() -> leader.sendReply(node, shard, release, Urgency.IMMEDIATE));
   }
 
   void handleApplied(int shard, AttemptId attempt) {
@@ -120,7 +135,7 @@ final class DecisionLog {
         attempt.term() < leader.getTerm()
             ? "coordinator.revoked_grants"
             : "coordinator.orphaned_grants");
-    leader.sendReply(sender, shard, new Release(attempt, Release.FINAL), Urgency.IMMEDIATE);
+    announceAbort(sender, shard, attempt);
   }
 
   void onLeaderChanged(int shard) {
@@ -151,6 +166,13 @@ final class DecisionLog {
       lastCheckNs = nowNs;
     }
     return !decisions.isEmpty();
+  }
+
+  private Decision writeDecision(AttemptId attempt, List<Notice> notices) {
+    Decision decision = new Decision(attempt, notices);
+    decisions.put(attempt, decision);
+    leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), encodeNotices(notices));
+    return decision;
   }
 
   private void announceDecision(Decision decision, Urgency urgency) {

@@ -18,6 +18,7 @@ import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
+import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.Stale;
@@ -43,7 +44,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     HAND_DOWN,
     HAND_BACK,
     NOT_LEADER,
-    CONTENDED
+    CONTENDED,
+    PIN
   }
 
   private static final Type[] TYPES = Type.values();
@@ -65,7 +67,12 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readBoolean(),
               reader.readBytes());
       case GRANTED ->
-          new Granted(AttemptId.readFrom(reader), reader.readVarInt(), GrantId.readFrom(reader));
+          new Granted(
+              AttemptId.readFrom(reader),
+              reader.readVarInt(),
+              GrantId.readFrom(reader),
+              reader.readBoolean());
+      case PIN -> new Pin(AttemptId.readFrom(reader), reader.readVarInt());
       case WAITING ->
           new Waiting(AttemptId.readFrom(reader), reader.readVarInt(), Wait.readFrom(reader));
       case STALE ->
@@ -118,7 +125,9 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .grant()
               .writeTo(
                   writeHead(writer, Type.GRANTED, granted.attempt())
-                      .writeVarInt(granted.sequence()));
+                      .writeVarInt(granted.sequence()))
+              .writeBoolean(granted.isFenced());
+      case Pin pin -> writeHead(writer, Type.PIN, pin.attempt()).writeVarInt(pin.sequence());
       case Commit commit ->
           commit
               .grant()

@@ -132,6 +132,10 @@ public final class LeaderTerm {
     }
   }
 
+  boolean isEnded() {
+    return isEnded;
+  }
+
   public void endTerm() {
     isEnded = true;
   }

@@ -3,18 +3,22 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.Wait;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's own shard's part, which needs no message and no prepare record. */
 final class LocalPart extends Part implements AttemptAccess {
   private final LeaderTerm leader;
   private final Attempt attempt;
+  private final AwaitedContexts awaitedContexts;
   private final Acquisition acquisition;
 
-  LocalPart(LeaderTerm leader, Attempt attempt) {
+  LocalPart(LeaderTerm leader, Attempt attempt, AwaitedContexts awaitedContexts) {
     super(leader.getShard());
     this.leader = leader;
     this.attempt = attempt;
+    this.awaitedContexts = awaitedContexts;
     this.acquisition = new Acquisition(leader.getAccessTable(), this);
   }
 
@@ -44,6 +48,23 @@ final class LocalPart extends Part implements AttemptAccess {
     return true;
   }
 
+  /** Holds {@code demand}, the planned access, if it is valid, free and not lately awaited. */
+  boolean tryHoldAccess(Demand demand) {
+    if (state != State.IDLE || awaitedContexts.containsAny(planned, leader.getNowNs())) {
+      return false;
+    }
+    acquisition.requestAccess(demand);
+    if (findWait() != null
+        || acquisition.isTurnedBack()
+        || !ShardUnits.validateClaims(leader, planned, true).isEmpty()) {
+      acquisition.releaseAccess();
+      return false;
+    }
+    contexts = planned;
+    state = State.GRANTED;
+    return true;
+  }
+
   @Override
   void releaseAccess() {
     super.releaseAccess();
@@ -68,8 +89,16 @@ final class LocalPart extends Part implements AttemptAccess {
     attempt.onContention();
   }
 
+  private @Nullable Wait findWait() {
+    Wait wait = acquisition.getWait();
+    if (wait != null) {
+      awaitedContexts.recordWait(wait.position().context(), leader.getNowNs());
+    }
+    return wait;
+  }
+
   private void updateState() {
-    queuedAt = acquisition.getWait();
+    queuedAt = findWait();
     if (queuedAt != null) {
       attempt.listener.onWaitingLocally(queuedAt);
       state = State.PENDING;

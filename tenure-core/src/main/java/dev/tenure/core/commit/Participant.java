@@ -13,6 +13,7 @@ import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
 import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.Stale;
@@ -40,6 +41,7 @@ public final class Participant {
   private static final long CONTENDED_INQUIRY_INTERVAL_NS = 25_000_000;
 
   private final LeaderTerm leader;
+  private final TermFences fences;
 
   /** In order of creation. */
   private final Map<AttemptId, Grant> grants = new LinkedHashMap<>();
@@ -48,6 +50,7 @@ public final class Participant {
 
   public Participant(LeaderTerm leader) {
     this.leader = leader;
+    this.fences = new TermFences(leader);
     leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
   }
 
@@ -74,6 +77,27 @@ public final class Participant {
     grant.demand = demand;
     grant.acquisition.requestAccess(demand);
     grant.onProgress();
+  }
+
+  public void handlePin(Address sender, Pin pin) {
+    AttemptId attempt = pin.attempt();
+    Grant grant = grants.get(attempt);
+    if (grant != null && grant.sequence == Pin.SEQUENCE) {
+      grant.coordinator = sender;
+      grant.resendAnswer();
+    } else if (grant != null && grant.sequence == pin.sequence() && grant.id != null) {
+      grant.coordinator = sender;
+      grant.sequence = Pin.SEQUENCE;
+      grant.grantAccess();
+    } else {
+      // A prepare that is still queued would otherwise be granted later, and so would a late one.
+      fences.fenceTerm(attempt);
+      Stale denial = new Stale(attempt, Pin.SEQUENCE, List.of());
+      leader
+          .getLog()
+          .runAfterCommit(
+              () -> leader.sendReply(sender, attempt.shard(), denial, Urgency.IMMEDIATE));
+    }
   }
 
   public void handleRelease(Release release) {
@@ -164,15 +188,9 @@ public final class Participant {
     grant.sequence = reader.readVarInt();
     grant.id = GrantId.readFrom(reader);
     grant.isLogged = true;
-    grant.answer = new Granted(grant.attempt, grant.sequence, grant.id);
-    grant.acquisition.requestAccess(grant.demand);
-    if (grant.acquisition.getWait() != null || grant.acquisition.isTurnedBack()) {
-      throw new IllegalStateException(
-          "logged grant of "
-              + grant.attempt
-              + " conflicts with another on shard "
-              + leader.getShard());
-    }
+    grant.answer =
+        new Granted(grant.attempt, grant.sequence, grant.id, fences.isFenced(grant.attempt));
+    ShardUnits.recoverAccess(grant.acquisition, grant.demand, grant.attempt);
     grants.put(grant.attempt, grant);
     leader.incrementCounter("participant.recovered_grants");
     grant.sendInquiry(false);
@@ -235,8 +253,12 @@ public final class Participant {
         sendAnswer(new Stale(attempt, sequence, limitSize(corrections)));
         return;
       }
+      grantAccess();
+    }
+
+    void grantAccess() {
       id = new GrantId(leader.getTerm(), ++lastGrantNumber);
-      Granted granted = new Granted(attempt, sequence, id);
+      Granted granted = new Granted(attempt, sequence, id, fences.isFenced(attempt));
       if (isLogged) {
         logGrant(granted);
       } else {

@@ -149,6 +149,35 @@ final class Parts {
     all.forEach(Part::releaseAccess);
   }
 
+  /**
+   * Returns the prepares on which the plan depends, or none if all are already granted or one is
+   * for a silent shard.
+   */
+  List<StagedPlan.SentPrepare> listStageablePrepares() {
+    if (!hasPartIn(Part.State.PENDING)) {
+      return List.of();
+    }
+    List<StagedPlan.SentPrepare> prepares = new ArrayList<>(remotes.size());
+    for (RemotePart part : remotes) {
+      if (part.isAsked()) {
+        if (leader.getLinks().isSilent(part.shard)) {
+          return List.of();
+        }
+        prepares.add(new StagedPlan.SentPrepare(part.shard, part.sequence));
+      }
+    }
+    return prepares;
+  }
+
+  boolean hasFencedGrant() {
+    for (RemotePart part : remotes) {
+      if (part.isFenced) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns what to tell each shard that has granted access, once the decision is committed. */
   List<DecisionLog.Notice> createNotices(byte @Nullable [] outcome) {
     List<DecisionLog.Notice> notices = new ArrayList<>(remotes.size());

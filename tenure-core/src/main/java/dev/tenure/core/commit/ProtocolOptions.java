@@ -40,6 +40,8 @@ public record ProtocolOptions(
     SHARED_ADMISSION,
     /** Without it access is taken one context at a time. */
     PARALLEL_PREPARE,
+    /** Without it no plan is staged, so the client waits for the decision to be replicated. */
+    PARALLEL_COMMIT,
     /** Without it the coordinator holds its own shard's units while other shards prepare. */
     OWN_UNITS_LAST,
     /** Without it an addition to a counter takes exclusive access. */

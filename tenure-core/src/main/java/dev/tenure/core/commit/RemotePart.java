@@ -4,6 +4,7 @@ import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.ShardMessage.Confirm;
+import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.environment.Network;
@@ -25,6 +26,9 @@ final class RemotePart extends Part {
 
   /** Whether the last demand was not sent, because it exceeds the size of a message. */
   boolean isOversized;
+
+  /** Whether the grant cannot commit a staged plan. */
+  boolean isFenced;
 
   private final LeaderTerm leader;
   private final AttemptId attempt;
@@ -92,9 +96,10 @@ final class RemotePart extends Part {
     sendRequest(new Confirm(attempt, getGrant()));
   }
 
-  void recordGrant(GrantId granted) {
+  void recordGrant(Granted granted) {
     retryTimer.recordAnswer(leader.getLinks(), shard);
-    grant = granted;
+    grant = granted.grant();
+    isFenced = granted.isFenced();
     state = State.GRANTED;
   }
 

@@ -31,9 +31,15 @@ public final class RestoredAttempts {
   private final Map<AttemptId, AttemptId> attemptIds = new HashMap<>();
   private final Map<GrantId, GrantId> grantIds = new HashMap<>();
 
-  /** Applies a write to a prepare or decision record, and returns false for any other write. */
+  /**
+   * Applies a write to a prepare or decision record, drops one to a fence, and returns false for
+   * any other write.
+   */
   public boolean interceptWrite(
       int shard, ContextKey context, byte[] key, byte @Nullable [] value) {
+    if (context.equals(SystemContexts.TERM_FENCES)) {
+      return true;
+    }
     if (!context.equals(SystemContexts.PREPARES) && !context.equals(SystemContexts.DECISIONS)) {
       return false;
     }
@@ -52,7 +58,7 @@ public final class RestoredAttempts {
       byte[] record =
           key.context().equals(SystemContexts.PREPARES)
               ? renumberPrepare(key.shard(), value)
-              : renumberDecision(value);
+              : renumberDecision(key.shard(), value);
       writes.add(new Write(key.shard(), key.context(), new Unit(attempt.toKey(), record)));
     });
     return writes;
@@ -66,15 +72,16 @@ public final class RestoredAttempts {
     return renumberGrant(GrantId.readFrom(reader)).writeTo(writer).toByteArray();
   }
 
-  private byte[] renumberDecision(byte[] record) {
-    List<DecisionLog.Notice> notices =
-        new ByteReader(record)
-            .readList(DecisionLog.Notice::readFrom).stream()
-                .map(notice ->
-                    new DecisionLog.Notice(
-                        notice.shard(), renumberGrant(notice.grant()), notice.outcome()))
-                .toList();
-    return new ByteWriter().writeList(notices, DecisionLog.Notice::writeTo).toByteArray();
+  private byte[] renumberDecision(int shard, byte[] record) {
+    if (StagedPlan.decode(record, shard) != null) {
+      return record;
+    }
+    return DecisionLog.encodeNotices(
+        DecisionLog.decodeNotices(record).stream()
+            .map(notice ->
+                new DecisionLog.Notice(
+                    notice.shard(), renumberGrant(notice.grant()), notice.outcome()))
+            .toList());
   }
 
   private GrantId renumberGrant(GrantId grant) {

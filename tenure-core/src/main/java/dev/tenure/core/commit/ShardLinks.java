@@ -148,8 +148,12 @@ public final class ShardLinks {
     return "no majority: shard " + shard + " has no reachable leader";
   }
 
+  Address getLeader(int shard) {
+    return router.getLeader(shard);
+  }
+
   void sendToLeader(Envelope envelope, Urgency urgency) {
-    sendToNode(router.getLeader(envelope.toShard()), envelope, urgency);
+    sendToNode(getLeader(envelope.toShard()), envelope, urgency);
   }
 
   void sendToNode(Address node, Envelope envelope, Urgency urgency) {

@@ -25,8 +25,24 @@ public sealed interface ShardMessage {
   record Prepare(AttemptId attempt, int sequence, boolean isLogged, byte[] demand)
       implements ShardMessage {}
 
-  /** All access is held and every guard holds. */
-  record Granted(AttemptId attempt, int sequence, GrantId grant) implements Answer {}
+  /**
+   * All access is held and every guard holds.
+   *
+   * @param isFenced whether the attempt's term is in the sender's {@link TermFences}
+   */
+  record Granted(AttemptId attempt, int sequence, GrantId grant, boolean isFenced)
+      implements Answer {}
+
+  /**
+   * Asks, for a later leader of the attempt's shard, whether the prepare numbered {@code sequence}
+   * is granted. If so the grant is renumbered, which takes it from the earlier leader, and the
+   * answer is {@link Granted}. Otherwise the earlier leader is fenced, and the answer is {@link
+   * Stale}.
+   */
+  record Pin(AttemptId attempt, int sequence) implements ShardMessage {
+    /** The sequence number of a pinned grant, and of both answers. */
+    static final int SEQUENCE = Release.FINAL - 1;
+  }
 
   /** The prepare is queued, and another answer follows. */
   record Waiting(AttemptId attempt, int sequence, Wait queuedAt) implements Answer {}

@@ -1,6 +1,8 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.GuardValidator;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
@@ -33,6 +35,15 @@ final class ShardUnits {
       }
     }
     return corrections;
+  }
+
+  /** Takes again the access that {@code attempt} held when its record was logged. */
+  static void recoverAccess(Acquisition acquisition, Demand demand, AttemptId attempt) {
+    acquisition.requestAccess(demand);
+    if (acquisition.getWait() != null || acquisition.isTurnedBack()) {
+      throw new IllegalStateException(
+          "the logged access of " + attempt + " conflicts with another");
+    }
   }
 
   static void prefetchContexts(LeaderTerm leader, List<ContextClaims> contexts) {

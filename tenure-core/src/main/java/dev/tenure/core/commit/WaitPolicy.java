@@ -60,6 +60,11 @@ final class WaitPolicy {
     return hasWaitedRemotely;
   }
 
+  /** Returns whether the attempt has met no contention, and so is likely to commit at once. */
+  boolean allowsStaging() {
+    return !isHoldingOwnUnits && !hasWaitedRemotely && ownUnitLossCount == 0 && stuckCount == 0;
+  }
+
   /** Returns whether there has been no progress for the initial stuck timeout. */
   boolean isStalled(long nowNs) {
     return nowNs - lastProgressNs > STUCK_TIMEOUT_NS;

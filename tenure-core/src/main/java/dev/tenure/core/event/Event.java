@@ -52,6 +52,9 @@ final class Event implements Attempt.Listener, RunningEvent {
   private int stalePlanCount;
   private boolean isSuperseded;
 
+  /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
+  private boolean mayBeStaged;
+
   /** The shard for whose {@code PrepareWindow} the event waits, or -1. */
   private int deferringShard = -1;
 
@@ -106,17 +109,12 @@ final class Event implements Attempt.Listener, RunningEvent {
   public void onPrepared() {
     Plan validated = Objects.requireNonNull(plan);
     if (run instanceof RunResult.Planned planned) {
-      EventOutcome outcome =
-          new EventOutcome(
-              planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
-              attempt.getShardCount(),
-              planned.result());
+      EventOutcome outcome = createOutcome(planned);
       if (validated.hasEffect()) {
         commitEvent(validated, outcome);
       } else {
         trace.enterPhase(Phase.CONFIRMING);
-        attempt.confirmPlan(
-            () -> endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard())));
+        attempt.confirmPlan(() -> endConfirmedEvent(outcome));
       }
       events.standingAccess.recordReads(validated);
     } else if (run instanceof RunResult.LimitExceeded exceeded
@@ -289,7 +287,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     int shard = stalePlanCount == 0 ? findShardWithFullWindow(next) : -1;
     deferringShard = shard;
     if (shard < 0) {
-      attempt.preparePlan(next);
+      attempt.preparePlan(next, canStage(next) ? this::stageOutcome : null);
     } else {
       deferPlan(next, shard);
     }
@@ -339,6 +337,27 @@ final class Event implements Attempt.Listener, RunningEvent {
     return Plan.of(contexts);
   }
 
+  private EventOutcome createOutcome(RunResult.Planned planned) {
+    return new EventOutcome(
+        planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
+        attempt.getShardCount(),
+        planned.result());
+  }
+
+  /** Only a client of this shard gains from an answer that precedes the decision. */
+  private boolean canStage(Plan next) {
+    return run instanceof RunResult.Planned
+        && next.hasEffect()
+        && spec.outcomeClaim() != null
+        && spec.outcomeClaim().shard() == leader.getShard()
+        && leader.getOptions().isEnabled(Feature.PARALLEL_COMMIT);
+  }
+
+  private byte[] stageOutcome() {
+    mayBeStaged = true;
+    return createOutcome((RunResult.Planned) Objects.requireNonNull(run)).encode();
+  }
+
   private boolean canHandDown() {
     return spec.canHandDown() && !isExclusive && leader.getOptions().isEnabled(Feature.HAND_DOWN);
   }
@@ -370,8 +389,18 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (!planner.isFinished()) {
       releaseResources();
       attempt.abortAttempt();
-      onEnd.accept(end);
+      if (!mayBeStaged) {
+        onEnd.accept(end);
+      } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
+        leader.getLog().runAfterCommit(() -> onEnd.accept(end));
+      }
     }
+  }
+
+  private void endConfirmedEvent(EventOutcome outcome) {
+    // The confirmation has waited for every earlier write, and so for the withdrawal of any stage.
+    mayBeStaged = false;
+    endEvent(new EventEnd.Completed(outcome, false, planner.getRoutingShard()));
   }
 
   private void releaseResources() {

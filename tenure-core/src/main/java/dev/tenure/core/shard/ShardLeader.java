@@ -23,6 +23,7 @@ import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
+import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.environment.Address;
@@ -135,6 +136,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Fetch fetch ->
           leader.sendReply(sender, fromShard, answerFetch(sender, fetch), Urgency.IMMEDIATE);
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
+      case Pin pin -> participant.handlePin(sender, pin);
       case Release release -> participant.handleRelease(release);
       case Confirm confirm -> participant.handleConfirm(sender, confirm);
       case Confirmed confirmed -> coordinator.handleConfirmed(fromShard, confirmed);

@@ -23,12 +23,15 @@ public final class ShardLog {
   /** How long writes that nobody waits for may wait for an entry that is needed anyway. */
   private static final long LAZY_APPEND_DELAY_NS = 50_000_000;
 
+  private static final long PROMPT_APPEND_DELAY_NS = 3_000_000;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private static final class Entry {
     final WriteBatch writes = new WriteBatch();
     final List<Write> undos = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
+    Scheduler.@Nullable Cancellable appendTimer;
   }
 
   private final UnitStore store;
@@ -75,6 +78,14 @@ public final class ShardLog {
   /** Runs {@code callback} once every write so far is committed, which may be immediately. */
   public void runAfterCommit(Runnable callback) {
     scheduleFlush();
+    runAfterLazyCommit(callback);
+  }
+
+  /** Like {@link #runAfterLazyCommit}, but the writes wait for a few milliseconds at most. */
+  public void runAfterPromptCommit(Runnable callback) {
+    if (openEntry.appendTimer == null && !openEntry.undos.isEmpty()) {
+      openEntry.appendTimer = scheduler.schedule(PROMPT_APPEND_DELAY_NS, this::scheduleFlush);
+    }
     runAfterLazyCommit(callback);
   }
 
@@ -170,6 +181,9 @@ public final class ShardLog {
 
   private void appendOpenEntry() {
     if (!openEntry.undos.isEmpty()) {
+      if (openEntry.appendTimer != null) {
+        openEntry.appendTimer.cancel();
+      }
       uncommitted.addLast(openEntry);
       replica.appendEntry(openEntry.writes.encode());
       openEntry = new Entry();

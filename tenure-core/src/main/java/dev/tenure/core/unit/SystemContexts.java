@@ -9,7 +9,7 @@ public final class SystemContexts {
   /** Grants that this shard has logged as a participant, by attempt. */
   public static final ContextKey PREPARES = new ContextKey(1, "");
 
-  /** Commit decisions that some participant has yet to apply, by attempt. */
+  /** Staged plans, and commit decisions that some participant has yet to apply, by attempt. */
   public static final ContextKey DECISIONS = new ContextKey(2, "");
 
   /** Outcomes of requests, by session and sequence number. */
@@ -29,6 +29,9 @@ public final class SystemContexts {
 
   /** The progress of a restore from a backup. */
   public static final ContextKey RESTORE = new ContextKey(8, "");
+
+  /** The terms of other shards whose staged plans this shard's grants no longer commit. */
+  public static final ContextKey TERM_FENCES = new ContextKey(9, "");
 
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 

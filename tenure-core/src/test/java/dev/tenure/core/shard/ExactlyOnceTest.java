@@ -2,7 +2,6 @@ package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -15,12 +14,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races between the copies of one request. */
+@ParameterizedClass(name = "stagesPlans = {0}")
+@ValueSource(booleans = {false, true})
 class ExactlyOnceTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(3, ProtocolOptions.DEFAULT);
-  private final ContextKey local = cluster.createContext(0, 1);
-  private final ContextKey remote = cluster.createContext(1, 2);
+  private final boolean stagesPlans;
+  private final ScriptedCluster cluster;
+  private final ContextKey local;
+  private final ContextKey remote;
+
+  ExactlyOnceTest(boolean stagesPlans) {
+    this.stagesPlans = stagesPlans;
+    cluster = new ScriptedCluster(3, ScriptedCluster.createOptions(stagesPlans));
+    local = cluster.createContext(0, 1);
+    remote = cluster.createContext(1, 2);
+  }
 
   @AfterEach
   void assertNothingLeaked() {
@@ -203,7 +214,10 @@ class ExactlyOnceTest {
 
   @Test
   void runningCopyDoesNotCommitOnceItsOutcomeMayHaveBeenCompacted() {
-    Gate prepare = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    // A staged plan takes the outcome unit before it prepares, so that copy is delayed earlier.
+    Gate delay =
+        cluster.holdMessages(
+            0, 1, stagesPlans ? ShardMessage.Fetch.class : ShardMessage.Prepare.class);
     Call call = cluster.submitEvent(0, run -> run.incrementField(remote, 0));
     for (int index = 0; index < 300; index++) {
       cluster
@@ -212,7 +226,7 @@ class ExactlyOnceTest {
           .sendCopy(Request.Kind.ONLY_COPY)
           .awaitResult();
     }
-    prepare.deliverMessages();
+    delay.deliverMessages();
 
     assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.EXPIRED);
     assertThat(cluster.readField(remote, 0)).isZero();

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -142,6 +143,11 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     for (int shard = 0; shard < shardCount; shard++) {
       startLeader(shard, 1, List.of());
     }
+  }
+
+  static ProtocolOptions createOptions(boolean stagesPlans) {
+    return ProtocolOptions.DEFAULT.withDisabledFeatures(
+        stagesPlans ? Set.of() : Set.of(ProtocolOptions.Feature.PARALLEL_COMMIT));
   }
 
   ContextKey createContext(int shard, long level) {

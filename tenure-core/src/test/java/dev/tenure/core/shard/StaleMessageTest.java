@@ -3,7 +3,6 @@ package dev.tenure.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.Envelope;
-import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.shard.ScriptedCluster.Call;
@@ -14,12 +13,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late and duplicated messages, and leaders that do not know that they are deposed. */
+@ParameterizedClass(name = "stagesPlans = {0}")
+@ValueSource(booleans = {false, true})
 class StaleMessageTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(4, ProtocolOptions.DEFAULT);
-  private final ContextKey first = cluster.createContext(1, 1);
-  private final ContextKey second = cluster.createContext(2, 2);
+  private final ScriptedCluster cluster;
+  private final ContextKey first;
+  private final ContextKey second;
+
+  StaleMessageTest(boolean stagesPlans) {
+    cluster = new ScriptedCluster(4, ScriptedCluster.createOptions(stagesPlans));
+    first = cluster.createContext(1, 1);
+    second = cluster.createContext(2, 2);
+  }
 
   @AfterEach
   void assertNothingLeaked() {
@@ -148,6 +157,7 @@ class StaleMessageTest {
   void decisionOutlivesAParticipantThatAppliedItAndThenLostItsLeader() {
     Gate decision = cluster.holdMessages(0, 1, ShardMessage.Commit.class);
     cluster.submitEvent(0, this::incrementBoth).awaitResult();
+    cluster.clock.runFor(5);
     cluster.getLeaderNode(1).stallReplication();
     decision.deliverMessages();
     cluster.clock.runFor(500);
@@ -162,6 +172,7 @@ class StaleMessageTest {
     ScriptedLeader deposed = cluster.replaceLeader(1, false);
     Gate decision = cluster.holdMessages(0, 1, ShardMessage.Commit.class);
     cluster.submitEvent(0, run -> run.incrementField(first, 0)).awaitResult();
+    cluster.clock.runFor(5);
     decision.stopHolding();
     cluster.sendMessage(
         cluster.getLeader(0), deposed.address, Channel.COMMIT, cluster.sentEnvelopes.getLast());

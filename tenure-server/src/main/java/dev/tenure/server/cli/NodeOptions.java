@@ -49,7 +49,7 @@ final class NodeOptions {
       split = ",",
       paramLabel = "FEATURE",
       description =
-          "Protocol features to switch off: shared-admission, parallel-prepare, own-units-last,"
+          "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, own-units-last,"
               + " escrow, hand-down, standing-access.")
   List<String> disabledFeatures = new ArrayList<>();
 

@@ -84,17 +84,22 @@ class StoredFormatTest {
     cluster.runUntilSettled();
     assertThat(cluster.getCounters().get("replication.snapshots_taken")).isPositive();
 
-    // The last event is decided, but its participants hold only their logged grants.
-    CompletableFuture<?> revision = client.submit(ARCHIVE, Archive::reviseDocuments);
-    cluster.runUntil(
-        () -> !listUnits(cluster, SystemContexts.DECISIONS).isEmpty(), "the event is decided");
+    // One event is decided, but its participants hold only their logged grants.
+    assertThat(cluster.await(client.submit(ARCHIVE, Archive::reviseDocuments)))
+        .isInstanceOf(Outcome.Committed.class);
     PacketFilter filter =
         cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
-    assertThat(cluster.await(revision)).isInstanceOf(Outcome.Committed.class);
+    // Another is staged, and its prepares never arrive.
+    int recordCount = listUnits(cluster, SystemContexts.DECISIONS).size();
+    CompletableFuture<?> staged = client.submit(ARCHIVE, Archive::reviseDocuments);
+    cluster.runUntil(
+        () -> listUnits(cluster, SystemContexts.DECISIONS).size() > recordCount,
+        "the event is staged");
     Files.write(
         fixture.resolve(BACKUP_FILE), takeBackup(cluster, new SimulatedConnection(cluster)));
     DiskArchives.exportDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
 
+    assertThat(cluster.await(staged)).isInstanceOf(Outcome.Unknown.class);
     filter.stopCapture();
     cluster.getNodes().forEach(SimulatedNode::restart);
     cluster.runUntilSettled();
@@ -120,7 +125,10 @@ class StoredFormatTest {
     cluster.checkInvariants();
     TenureClient client = new TenureClient(cluster.addClient());
     assertThat(cluster.getCounters())
-        .containsKeys("participant.recovered_grants", "coordinator.recovered_decisions");
+        .containsKeys(
+            "participant.recovered_grants",
+            "coordinator.recovered_decisions",
+            "coordinator.recovered_stage_aborts");
     assertThat(client.call(ARCHIVE, Archive::describeState))
         .isEqualTo(Files.readString(fixture.resolve(STATE_FILE)));
     assertThat(cluster.listDeadLetters())

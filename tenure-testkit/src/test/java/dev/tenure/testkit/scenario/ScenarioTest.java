@@ -29,6 +29,8 @@ class ScenarioTest {
           "admission.stored_outcomes",
           "coordinator.orphaned_grants",
           "coordinator.recovered_decisions",
+          "coordinator.recovered_stage_aborts",
+          "coordinator.recovered_stage_commits",
           "coordinator.revoked_grants",
           "event.exclusive_admissions",
           "history.refused",

@@ -1,0 +1,41 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The contexts of one shard for which its own events have lately had to wait. A plan that needs one
+ * is not staged, because it would hold the context for a replication round.
+ */
+final class AwaitedContexts {
+  private static final long RETENTION_NS = 5_000_000_000L;
+  private static final int MAX_CONTEXTS = 4_096;
+
+  /** When each was last awaited, oldest first. */
+  private final SequencedMap<ContextKey, Long> waitTimesNs = new LinkedHashMap<>();
+
+  void recordWait(ContextKey context, long nowNs) {
+    // Unrelated events share a system context, so a wait there says nothing about the next event.
+    if (!context.isSystem()) {
+      waitTimesNs.putLast(context, nowNs);
+      if (waitTimesNs.size() > MAX_CONTEXTS) {
+        waitTimesNs.pollFirstEntry();
+      }
+    }
+  }
+
+  boolean containsAny(List<ContextClaims> contexts, long nowNs) {
+    while (!waitTimesNs.isEmpty() && nowNs - waitTimesNs.firstEntry().getValue() > RETENTION_NS) {
+      waitTimesNs.pollFirstEntry();
+    }
+    for (ContextClaims claims : contexts) {
+      if (waitTimesNs.containsKey(claims.context())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

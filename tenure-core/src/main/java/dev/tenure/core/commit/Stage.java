@@ -1,0 +1,81 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link StagedPlan} of a running attempt. It replicates while the other shards prepare, so the
+ * client can be answered after one replication round instead of two.
+ */
+final class Stage {
+  /** Own effects are logged twice, which a larger record would not repay. */
+  private static final int MAX_RECORD_BYTES = 8 << 10;
+
+  private final LeaderTerm leader;
+  private final AttemptId attempt;
+  private final LocalPart local;
+  private boolean isDurable;
+  private @Nullable Runnable onDurable;
+
+  private Stage(LeaderTerm leader, AttemptId attempt, LocalPart local) {
+    this.leader = leader;
+    this.attempt = attempt;
+    this.local = local;
+  }
+
+  /**
+   * Takes the own units of {@code parts} and logs the plan. Returns null, and does neither, if that
+   * would gain nothing or delay others.
+   */
+  static @Nullable Stage tryStagePlan(
+      LeaderTerm leader, AttemptId attempt, Parts parts, Supplier<byte[]> outcome) {
+    List<StagedPlan.SentPrepare> prepares = parts.listStageablePrepares();
+    if (prepares.isEmpty()) {
+      return null;
+    }
+    Demand ownDemand = parts.createDemand(parts.local.planned);
+    if (!parts.local.tryHoldAccess(ownDemand)) {
+      return null;
+    }
+    byte[] record = new StagedPlan(ownDemand, outcome.get(), prepares).encode();
+    if (record.length > MAX_RECORD_BYTES) {
+      parts.local.releaseAccess();
+      return null;
+    }
+    Stage stage = new Stage(leader, attempt, parts.local);
+    leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), record);
+    leader.getLog().runAfterCommit(stage::markDurable);
+    return stage;
+  }
+
+  /** Runs {@code callback} once the record is committed, which may be immediately. */
+  void runWhenDurable(Runnable callback) {
+    if (isDurable) {
+      callback.run();
+    } else {
+      onDurable = callback;
+    }
+  }
+
+  /**
+   * Deletes the record and frees the own units. Until that is committed, a later leader may still
+   * commit the plan.
+   */
+  void withdrawPlan() {
+    if (!leader.isEnded()) {
+      leader.incrementCounter("coordinator.withdrawn_stages");
+      leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), null);
+    }
+    local.releaseAccess();
+  }
+
+  private void markDurable() {
+    isDurable = true;
+    if (onDurable != null) {
+      onDurable.run();
+    }
+  }
+}
