@@ -71,3 +71,38 @@ run again after fix 4.
 - Unexplained, and seen on real processes on a busy machine before fix 4: at 500 events/s over several hot
   units, latency took 14 s to recover from an outage, and a deployment was refused four times in 67 s. A
   simulated burst of 2,500 similar events drains in 2.1 s.
+
+# The onset of contention, and backlogs after an outage
+
+Figures are from single simulated runs with a CPU cost for each message (see `overload-control.md`).
+
+## A backlog over many units never drained
+The slow recovery above was reproduced with 400 events/s on 5 nodes, each taking 3 of 40 counters. Latency was 7 ms until
+a 4 s outage. After it the cluster committed about 190/s, at the 8 s deadline, for as long as the load lasted. Events held
+one counter while they queued for the next, so throughput fell as the queues grew. No overload was detected, because the
+events waited inside their windows. No colocation began, because none of the 780 pairs was frequent.
+
+| option | result |
+| --- | --- |
+| Shed the backlog | Not built. It refuses after every failover, and the load that remains keeps the queues full |
+| Colocate when events that are 200 ms old still wait, whatever the pair (chosen) | Normal latency 3 s after the outage, with 272 moves |
+| The same with 8 concurrent moves a shard, and none for a context that has already left (chosen) | Normal latency 1 to 2 s after a 3 s outage |
+
+A move that was refused, as during an outage, also stopped colocation for 10 s. Now only a rejected one does.
+
+A deployment that started 1 s after the outage was refused after 9 s, and now takes 118 ms. The wrong guess was that the
+switch needed an exclusive rank. With the backlog left in place it was refused with that rank too: events hold the version
+unit while they queue, and later ones overtake a waiter that is stuck behind them. Forbidding that could stop a whole shard
+for seconds, so the switch is unchanged.
+
+## `two-hot-units` took seconds to settle
+Each shard moved one context at a time. On 6 nodes at 10,000/s with slow disks, concurrent moves cut the first
+half-second's p99 from 2,460 to 418 ms, although the second run also had fewer members.
+
+## Tried without a gain
+- Context windows that shrink to 32 or 8 events while they stall: no change at 32, and refusals at 8.
+- A stuck timeout of 100 ms while the awaited shards keep answering: stuck yields in an overloaded `dependent-footprint` fell
+  from 281 to 33, but p99 only from 355 to 327 ms.
+
+A shard's own window now grows to 512 like a context's. `convoy` sends 6,000 events/s straight to one shard, which 128 allow
+only below 21 ms each. The simulated case had 12 ms, and did not change.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdmissionQueue {
   private static final int MIN_WINDOW_EVENTS = 128;
+  private static final int MAX_WINDOW_EVENTS = 512;
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
   private static final int TICKET_OVERHEAD_BYTES = 256;
@@ -31,26 +32,19 @@ final class AdmissionQueue {
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
-    SHARD(
-        MIN_WINDOW_EVENTS,
-        200_000_000,
-        "overloaded: shard %d receives more events than it can finish"),
+    SHARD(200_000_000, "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue. While few do, the window grows, since it
-     * carries the whole cluster's events for that context.
+     * starting more would only lengthen that queue.
      */
     CONTEXT(
-        512,
         MAX_WINDOW_TIMEOUT_NS,
         "overloaded: a context on shard %d receives more events than it can finish");
 
-    private final int maxWindowEvents;
     private final long windowTimeoutNs;
     private final String refusalFormat;
 
-    Kind(int maxWindowEvents, long windowTimeoutNs, String refusalFormat) {
-      this.maxWindowEvents = maxWindowEvents;
+    Kind(long windowTimeoutNs, String refusalFormat) {
       this.windowTimeoutNs = windowTimeoutNs;
       this.refusalFormat = refusalFormat;
     }
@@ -179,6 +173,7 @@ final class AdmissionQueue {
     ticket.onRefused.accept(refusal);
   }
 
+  /** Grows the window while few events are slow: 128 of 20 ms each allow only 6,400 a second. */
   private void resizeWindow() {
     long nowNs = leader.getNowNs();
     long slowCount =
@@ -189,7 +184,7 @@ final class AdmissionQueue {
             .count();
     int capacity =
         slowCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + MIN_WINDOW_EVENTS / 2;
-    windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, kind.maxWindowEvents);
+    windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, MAX_WINDOW_EVENTS);
   }
 
   /** Returns whether any event left the window. */

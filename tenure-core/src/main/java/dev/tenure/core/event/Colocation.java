@@ -6,9 +6,13 @@ import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Moves two contended contexts to one shard when events keep needing both.
@@ -23,6 +27,15 @@ final class Colocation {
 
   private static final long PERIOD_NS = 250_000_000;
 
+  /**
+   * Among many contended contexts no pair is frequent, but their queues block each other and do not
+   * drain. So a few waits of events of this age suffice, whichever contexts they are for.
+   */
+  private static final long BACKLOG_AGE_NS = 200_000_000;
+
+  private static final int BACKLOG_WAIT_THRESHOLD = 4;
+  private static final int MAX_CONCURRENT_MOVES = 8;
+
   private static final long RETRY_DELAY_NS = 10_000_000_000L;
 
   private record Pair(ContextKey local, ContextKey remote) {}
@@ -30,7 +43,10 @@ final class Colocation {
   private final EventCoordinator events;
   private final Map<Pair, Integer> waitCounts = new HashMap<>();
   private long period;
-  private boolean isMoving;
+  private int backlogWaitCount;
+
+  /** The contexts that are being moved, or whose move was lately rejected. */
+  private final Set<ContextKey> movingContexts = new HashSet<>();
 
   Colocation(EventCoordinator events) {
     this.events = events;
@@ -40,20 +56,29 @@ final class Colocation {
    * Reports that an event that was handed down for {@code local} queues behind writers at {@code
    * remote}.
    */
-  void recordWait(ContextKey local, OwnershipOrder remote) {
+  void recordWait(ContextKey local, OwnershipOrder remote, long eventAgeNs) {
     LeaderTerm leader = events.leader;
     long nowNs = leader.getNowNs();
     if (period != nowNs / PERIOD_NS) {
       period = nowNs / PERIOD_NS;
       waitCounts.clear();
+      backlogWaitCount = 0;
     }
-    if (isMoving
-        || waitCounts.merge(new Pair(local, remote.context()), 1, Integer::sum) != WAIT_THRESHOLD) {
+    ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
+    if (movingContexts.size() >= MAX_CONCURRENT_MOVES
+        || movingContexts.contains(moved)
+        || !isResident(local)) {
       return;
     }
-    isMoving = true;
+    boolean isPairHot =
+        waitCounts.merge(new Pair(local, remote.context()), 1, Integer::sum) >= WAIT_THRESHOLD;
+    boolean isBacklogged =
+        eventAgeNs > BACKLOG_AGE_NS && ++backlogWaitCount >= BACKLOG_WAIT_THRESHOLD;
+    if (!isPairHot && !isBacklogged) {
+      return;
+    }
+    movingContexts.add(moved);
     leader.incrementCounter("event.colocations");
-    ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
     byte[] move =
         SystemEvents.encodeMove(List.of(moved), Math.min(remote.shard(), leader.getShard()), 0);
     // Exclusive admission puts the move ahead of the queue that it is meant to end.
@@ -66,16 +91,23 @@ final class Colocation {
             true,
             false,
             null),
-        this::endMove);
+        end -> endMove(moved, end));
+  }
+
+  /** An event that was queued before its context moved away must not move others to this shard. */
+  private boolean isResident(ContextKey context) {
+    byte[] header = events.leader.getStore().getValue(context, UnitKeys.HEADER);
+    return header != null && !(Header.decode(header) instanceof Header.Forward);
   }
 
   /**
-   * A move that fails, because the context is too large for example, would block it again at once.
+   * A move that is rejected, because the context is too large for example, would block it again at
+   * once.
    */
-  private void endMove(EventEnd end) {
-    boolean hasFailed =
-        !(end instanceof EventEnd.Completed completed
-            && completed.outcome().status() == Reply.Status.COMMITTED);
-    events.leader.scheduleTask(hasFailed ? RETRY_DELAY_NS : 0, () -> isMoving = false);
+  private void endMove(ContextKey moved, EventEnd end) {
+    boolean isRejected =
+        end instanceof EventEnd.Completed completed
+            && completed.outcome().status() == Reply.Status.REJECTED;
+    events.leader.scheduleTask(isRejected ? RETRY_DELAY_NS : 0, () -> movingContexts.remove(moved));
   }
 }

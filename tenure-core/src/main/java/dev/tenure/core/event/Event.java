@@ -42,6 +42,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private final Consumer<EventEnd> onEnd;
   private final Planner planner;
   private final EventTrace trace;
+  private final long startedNs;
   private boolean isExclusive;
   private boolean isLarge;
   private Attempt attempt;
@@ -63,6 +64,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     this.leader = events.leader;
     this.spec = spec;
     this.trace = trace;
+    this.startedNs = leader.getNowNs();
     this.onEnd = onEnd;
     this.planner = new Planner(events, spec, this::refuseEvent);
     this.isExclusive =
@@ -180,7 +182,8 @@ final class Event implements Attempt.Listener, RunningEvent {
       if (canHandDown()) {
         handDownEvent(wait.position().shard(), wait.position().context());
       } else if (spec.handedDownFor() != null) {
-        events.colocation.recordWait(spec.handedDownFor(), wait.position());
+        events.colocation.recordWait(
+            spec.handedDownFor(), wait.position(), leader.getNowNs() - startedNs);
       }
     }
   }

@@ -39,7 +39,7 @@ class OverloadTest {
     List<Call> calls = submitEvents(3_000, 0, addTo(first));
     cluster.clock.runFor(50);
 
-    assertThat(cluster.getCount("event.runs") - initialRunCount).isEqualTo(128);
+    assertThat(cluster.getCount("event.runs") - initialRunCount).isBetween(128L, 512L);
     assertThat(countMessages(ShardMessage.Prepare.class)).isEqualTo(64);
     answers.deliverMessages();
     calls.forEach(Call::awaitResult);

@@ -1,0 +1,70 @@
+package dev.tenure.testkit.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.load.OpenLoad.Phase;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Every event needs exclusive access to several of a few counters, which start on different shards.
+ */
+@TenureTest(value = CounterGroup.class, nodeCount = 5, placement = PlacementPolicy.SCATTER)
+class ContentionBacklogTest {
+  private static final long NORMAL_LATENCY_MS = 100;
+
+  @Test
+  void backlogOverManyCountersDrainsSoonAfterAnOutage(SimulatedCluster cluster, Random random) {
+    OpenLoad load = createLoad(cluster, () -> random.ints(3, 0, 40));
+    load.runPhase(400, 1_000);
+    List<SimulatedNode> majority = cluster.getNodes().subList(0, 3);
+    majority.forEach(SimulatedNode::pause);
+    load.runPhase(400, 3_000);
+    majority.forEach(SimulatedNode::resume);
+    load.runPhase(400, 2_000);
+
+    assertLatencyIsNormal(cluster, load, 400);
+  }
+
+  @Test
+  void stepOnManyPairsSettlesWithinASecond(SimulatedCluster cluster, Random random) {
+    OpenLoad load =
+        createLoad(
+            cluster, () -> random.ints(1, 0, 60).flatMap(pair -> IntStream.of(pair, pair + 60)));
+    Phase step = load.runPhase(8_000, 1_000);
+
+    assertLatencyIsNormal(cluster, load, 8_000);
+    assertThat(step.failureReasons).isEmpty();
+  }
+
+  private static OpenLoad createLoad(SimulatedCluster cluster, Supplier<IntStream> counterIndexes) {
+    OpenLoad load =
+        new OpenLoad(
+            cluster,
+            _ ->
+                cluster
+                    .getClient()
+                    .submit(
+                        OpenLoad.GROUP,
+                        CounterGroup::takeNumbers,
+                        counterIndexes.get().mapToObj(OpenLoad::getCounter).toList()));
+    cluster.getNodes().forEach(node -> node.getDisk().setLatencyFactor(2));
+    return load;
+  }
+
+  private static void assertLatencyIsNormal(SimulatedCluster cluster, OpenLoad load, int rate) {
+    Phase phase = load.runPhase(rate, 1_000);
+    load.awaitOutcomes();
+
+    assertThat(phase.failureReasons).isEmpty();
+    assertThat(phase.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+    cluster.checkInvariants();
+  }
+}
