@@ -1,5 +1,6 @@
 package dev.tenure.system.backup;
 
+import static dev.tenure.client.TenureClient.asContext;
 import static dev.tenure.system.backup.SimulatedBackups.restoreBackup;
 import static dev.tenure.system.backup.SimulatedBackups.restoreNewCluster;
 import static dev.tenure.system.backup.SimulatedBackups.startCluster;
@@ -12,8 +13,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.testkit.Fault;
@@ -153,6 +156,36 @@ class SimulatedBackupTest {
       restoreBackup(restored, new SimulatedConnection(restored), backup);
       load.checkCut(restored, expectedIds);
     }
+  }
+
+  /** The restored cluster decides a staged plan by itself, as it would after a power failure. */
+  @Test
+  void eventInFlightAtTheCutIsRestoredWholeAlthoughTheOriginalRefusesIt() throws IOException {
+    SimulatedCluster original = startCluster(Bank.class, 3, 1);
+    Ref<Bank> bank = original.getClient().create(Bank::new, "bank", TransferLoad.ACCOUNT_COUNT);
+    Ref<Bank.Account> source = TransferLoad.getAccount(0);
+    Ref<Bank.Account> destination =
+        IntStream.range(1, TransferLoad.ACCOUNT_COUNT)
+            .mapToObj(TransferLoad::getAccount)
+            .filter(account -> !original.awaitLeader(account).equals(original.awaitLeader(source)))
+            .findFirst()
+            .orElseThrow();
+    original.runUntilSettled();
+    original
+        .getNetwork()
+        .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.Granted);
+    var transfer =
+        original
+            .getClient()
+            .submit(bank, Bank::transferMoney, asContext(source), asContext(destination), 7);
+    original.runFor(Duration.ofMillis(50));
+
+    byte[] backup = takeBackup(original, new SimulatedConnection(original));
+
+    assertThat(original.await(transfer)).isInstanceOf(Outcome.Refused.class);
+    TenureClient restored = restoreNewCluster(backup, 3).getClient();
+    assertThat(restored.call(source, Bank.Account::getStatement).balance()).isEqualTo(-7);
+    assertThat(restored.call(destination, Bank.Account::getStatement).balance()).isEqualTo(7);
   }
 
   @Test
