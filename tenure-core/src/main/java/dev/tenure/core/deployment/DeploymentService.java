@@ -68,8 +68,13 @@ public final class DeploymentService {
       callback.accept(AdminResult.ofNotLeader());
       return;
     }
+    // A switch needs every shard's version unit at once. With a shared rank it would yield them
+    // whenever a backlog delays one, and miss its deadline.
     host.submitSystemEvent(
-        shard, arguments.readBytes(), reply -> callback.accept(AdminResult.ofReply(reply)));
+        shard,
+        arguments.readBytes(),
+        /* isExclusive= */ true,
+        reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 
   private void checkShards() {

@@ -4,7 +4,6 @@ import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
-import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
@@ -82,16 +81,7 @@ final class Colocation {
     byte[] move =
         SystemEvents.encodeMove(List.of(moved), Math.min(remote.shard(), leader.getShard()), 0);
     // Exclusive admission puts the move ahead of the queue that it is meant to end.
-    events.startEvent(
-        new EventSpec(
-            EventInput.Origin.SYSTEM,
-            move,
-            null,
-            nowNs + EventSpec.MAX_TIMEOUT_NS,
-            true,
-            false,
-            null),
-        end -> endMove(moved, end));
+    events.startEvent(EventSpec.createExclusive(move, nowNs), end -> endMove(moved, end));
   }
 
   /** An event that was queued before its context moved away must not move others to this shard. */

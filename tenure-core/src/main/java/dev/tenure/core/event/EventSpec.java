@@ -33,8 +33,14 @@ public record EventSpec(
     return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false, null);
   }
 
+  /** Describes a system event that starts at {@code nowNs} and goes to the head of every queue. */
+  public static EventSpec createExclusive(byte[] payload, long nowNs) {
+    return new EventSpec(
+        EventInput.Origin.SYSTEM, payload, null, nowNs + MAX_TIMEOUT_NS, true, false, null);
+  }
+
   /**
-   * Returns whether exclusive admission includes a turn at the dominator. A colocation needs only
+   * Returns whether exclusive admission includes a turn at the dominator. A system event needs only
    * the rank, and the moves beneath one dominator would otherwise run one at a time.
    */
   boolean queuesAtDominator() {

@@ -118,6 +118,12 @@ public final class ShardHost {
    * unknown.
    */
   public void submitSystemEvent(int shard, byte[] payload, Consumer<Reply> callback) {
+    submitSystemEvent(shard, payload, /* isExclusive= */ false, callback);
+  }
+
+  /** Runs a system event, which outranks every shared event if {@code isExclusive}. */
+  public void submitSystemEvent(
+      int shard, byte[] payload, boolean isExclusive, Consumer<Reply> callback) {
     RequestId id = RequestId.createAnonymous(shard);
     Consumer<EventOutcome> onOutcome =
         outcome ->
@@ -138,7 +144,7 @@ public final class ShardHost {
     if (leader == null) {
       onOutcome.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
     } else {
-      leader.submitSystemEvent(payload, onOutcome);
+      leader.submitSystemEvent(payload, isExclusive, onOutcome);
     }
   }
 

@@ -163,10 +163,12 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     admission.onLeaderChanged(shard);
   }
 
-  void submitSystemEvent(byte[] payload, Consumer<EventOutcome> callback) {
+  void submitSystemEvent(byte[] payload, boolean isExclusive, Consumer<EventOutcome> callback) {
     systemCallbacks.add(callback);
     events.startEvent(
-        EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()),
+        isExclusive
+            ? EventSpec.createExclusive(payload, leader.getNowNs())
+            : EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()),
         end -> {
           systemCallbacks.remove(callback);
           callback.accept(

@@ -54,6 +54,37 @@ class SimulatedDeploymentTest {
   }
 
   @Test
+  void deploymentIsNotStarvedByABacklogOfConflictingEvents() {
+    for (long seed = 1; seed <= 5; seed++) {
+      SimulatedCluster cluster = startCluster(seed);
+      cluster.getNodes().forEach(node -> node.getDisk().setLatencyFactor(10));
+      JournalHistory history = new JournalHistory(cluster.getClient(), new SplittableRandom(seed));
+      List<CompletableFuture<?>> pendingEvents = new ArrayList<>();
+      Runnable maintainBacklog =
+          () -> {
+            pendingEvents.removeIf(CompletableFuture::isDone);
+            while (pendingEvents.size() < 300) {
+              pendingEvents.add(history.sendEvent(cluster.getClient()));
+            }
+            cluster.runFor(Duration.ofMillis(20));
+          };
+      for (int round = 0; round < 50; round++) {
+        maintainBacklog.run();
+      }
+
+      CompletableFuture<ApplicationVersion> deployment = startDeployment(cluster, history);
+      while (!deployment.isDone()) {
+        maintainBacklog.run();
+      }
+
+      assertThat(deployment)
+          .as("seed %d", seed)
+          .isCompletedWithValue(new ApplicationVersion(2, SECOND.getDigest()));
+      history.checkHistory(cluster.getClient(), cluster::await);
+    }
+  }
+
+  @Test
   void runOnWorkerReportsCacheMissAfterLeadershipIsLost() {
     NodeState withoutLedShards = new NodeState(1, false, 1 << 20);
     EventInput input = new EventInput(EventInput.Origin.CLIENT, new byte[0], 0, 0, 1 << 20, false);
@@ -110,12 +141,7 @@ class SimulatedDeploymentTest {
   /** Applies {@code onLostNode} to each node that is still down after the faults are healed. */
   private static void runSeed(
       long seed, List<Fault> allowedFaults, Consumer<SimulatedNode> onLostNode) {
-    SimulatedCluster cluster =
-        SimulatedCluster.builder(() -> createRunner(FIRST))
-            .setSeed(seed)
-            .setNodeCount(5)
-            .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
-            .start();
+    SimulatedCluster cluster = startCluster(seed);
     RandomGenerator random = new SplittableRandom(seed);
     JournalHistory history = new JournalHistory(cluster.getClient(), random);
     FaultInjector faults = new FaultInjector(cluster, Duration.ofSeconds(3));
@@ -148,6 +174,14 @@ class SimulatedDeploymentTest {
     sendEvents.run();
     history.checkHistory(cluster.getClient(), cluster::await);
     cluster.checkInvariants();
+  }
+
+  private static SimulatedCluster startCluster(long seed) {
+    return SimulatedCluster.builder(() -> createRunner(FIRST))
+        .setSeed(seed)
+        .setNodeCount(5)
+        .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
+        .start();
   }
 
   private static CompletableFuture<ApplicationVersion> startDeployment(
