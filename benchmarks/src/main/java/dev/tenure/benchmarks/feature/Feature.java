@@ -18,6 +18,7 @@ public enum Feature {
   MUTABLE_OBJECT(1, 10_000, "change one of the *n* rows of a mutable plain object"),
   DECIMALS(1, 10_000, "add *n* `BigDecimal`s to a field"),
   RECORDS(1, 10_000, "pass *n* records and store their sum"),
+  SUBTYPES(1, 10_000, "pass *n* values of an interface, each with an enum, `UUID` and `Instant`"),
   BYTES(100, 1_000_000, "pass and store *n* bytes"),
   EXCEPTION(1, 10_000, "throw an exception with *n* records"),
   LOOK_UP(10, 10_000, "look up an outcome of *n* strings; only HTTP decodes them");

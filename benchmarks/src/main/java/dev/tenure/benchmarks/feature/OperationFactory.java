@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Prepares the state and the operations of one {@link Feature} for inputs of {@code size}. */
 record OperationFactory(ShopFixture fixture, int size) {
@@ -27,6 +30,7 @@ record OperationFactory(ShopFixture fixture, int size) {
       case MUTABLE_OBJECT -> List.of(prepareRowChange());
       case DECIMALS -> List.of(prepareDecimals());
       case RECORDS -> List.of(prepareIncrements(Shop::addQuantities, Shop.createLines(size)));
+      case SUBTYPES -> List.of(prepareSubtypes());
       case BYTES -> List.of(prepareBytes());
       case EXCEPTION -> List.of(prepareException());
       case LOOK_UP -> List.of(prepareLookUp());
@@ -114,6 +118,21 @@ record OperationFactory(ShopFixture fixture, int size) {
         fixture.expectState(
             Shop::getTotal, callCount -> BigDecimal.valueOf((long) callCount * size, 2));
     return fixture.callProcedure(Shop::addCents, size).withCheck(check);
+  }
+
+  private Operation prepareSubtypes() {
+    List<Payment.Card> cards =
+        IntStream.range(0, size).mapToObj(Payment.Card::createSample).toList();
+    return fixture
+        .callProcedure(
+            Shop::addPayments,
+            List.<Payment>copyOf(cards),
+            cards.stream().map(OperationFactory::toJsonTree).toList())
+        .withCheck(fixture.expectState(Shop::getCounter, callCount -> callCount * size));
+  }
+
+  private static JsonNode toJsonTree(Payment.Card card) {
+    return JsonMapper.shared().<ObjectNode>valueToTree(card).put("@type", "Card");
   }
 
   private Operation prepareBytes() {

@@ -202,6 +202,10 @@ public class Shop {
     counter += lines.stream().mapToInt(Line::quantity).sum();
   }
 
+  public void addPayments(List<Payment> payments) {
+    counter += (int) payments.stream().mapToLong(Payment::cents).sum();
+  }
+
   /** Numbers each array in its first byte, so that every call changes the stored value. */
   public void storeBytes(byte[] value) {
     value[0] = (byte) ++counter;

@@ -2,6 +2,7 @@ package dev.tenure.core.value;
 
 import dev.tenure.core.codec.MalformedDataException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
 final class EnumCodec extends ValueCodec {
   private final int[] idsByOrdinal;
   private final Map<Integer, Object> constantsById = new HashMap<>();
+  private final Map<String, Object> constantsByName = new LinkedHashMap<>();
 
   EnumCodec(ValueType type) {
     super(type);
@@ -17,12 +19,18 @@ final class EnumCodec extends ValueCodec {
     List<String> names = StoredNames.listConstantNames(type.rawClass());
     idsByOrdinal = names.stream().mapToInt(StoredNames::computeId).toArray();
     for (int ordinal = 0; ordinal < constants.length; ordinal++) {
+      constantsByName.put(((Enum<?>) constants[ordinal]).name(), constants[ordinal]);
       Object other = constantsById.put(idsByOrdinal[ordinal], constants[ordinal]);
       if (other != null) {
         throw new InvalidValueException(
             StoredNames.describeCollision(type + "." + other, type + "." + constants[ordinal]));
       }
     }
+  }
+
+  /** Returns the constants by their names in the source code, in order of declaration. */
+  Map<String, Object> getConstantsByName() {
+    return constantsByName;
   }
 
   @Override

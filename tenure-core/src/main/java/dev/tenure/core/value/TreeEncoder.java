@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ public final class TreeEncoder {
 
   /** The member names and list indexes that lead to the current tree. */
   private final Deque<Object> path = new ArrayDeque<>();
+
+  /** The results of {@link #searchSubtype} by declared class, since a search visits every class. */
+  private final Map<Class<?>, Map<@Nullable Object, Class<?>>> subtypesByName = new HashMap<>();
 
   public TreeEncoder(ValueCodecs codecs, ScalarParser scalarParser) {
     this.codecs = codecs;
@@ -77,7 +81,7 @@ public final class TreeEncoder {
       case ContextCodec _ -> writeContextKey(Tag.CONTEXT, type.rawClass(), tree);
       case RefCodec _ -> writeContextKey(Tag.REF, Trees.getReferencedClass(codec), tree);
       case PolymorphicCodec _ -> writeSubtype(type, tree);
-      case EnumCodec _ -> writer.writeValue(codec, findConstant(type.rawClass(), tree));
+      case EnumCodec constants -> writer.writeValue(codec, findConstant(constants, tree));
       default -> writeScalar(codec, tree);
     }
   }
@@ -101,13 +105,12 @@ public final class TreeEncoder {
     writer.writeValue(codec, value);
   }
 
-  private Object findConstant(Class<?> enumClass, Object tree) {
-    List<Enum<?>> constants = List.of((Enum<?>[]) enumClass.getEnumConstants());
-    return constants.stream()
-        .filter(constant -> constant.name().equals(tree))
-        .findAny()
-        .orElseThrow(
-            () -> createMismatch("one of " + constants.stream().map(Enum::name).toList(), tree));
+  private Object findConstant(EnumCodec codec, Object tree) {
+    Object constant = codec.getConstantsByName().get(tree);
+    if (constant == null) {
+      throw createMismatch("one of " + codec.getConstantsByName().keySet(), tree);
+    }
+    return constant;
   }
 
   private void writeElements(ValueType type, Object tree) {
@@ -211,9 +214,14 @@ public final class TreeEncoder {
     writeTree(codecs.getExactCodec(ValueType.of(storedClass)), tree);
   }
 
-  /** Selects among the application's own classes. The name never reaches a class loader. */
   private Class<?> findSubtype(Class<?> declaredClass, Map<?, ?> tree) {
-    Object name = tree.get(Trees.TYPE_MEMBER);
+    return subtypesByName
+        .computeIfAbsent(declaredClass, _ -> new HashMap<>())
+        .computeIfAbsent(tree.get(Trees.TYPE_MEMBER), name -> searchSubtype(declaredClass, name));
+  }
+
+  /** Selects among the application's own classes. The name never reaches a class loader. */
+  private Class<?> searchSubtype(Class<?> declaredClass, @Nullable Object name) {
     List<Class<?>> subtypes =
         codecs.getCatalog().listClasses().stream().filter(declaredClass::isAssignableFrom).toList();
     List<Class<?>> matches =

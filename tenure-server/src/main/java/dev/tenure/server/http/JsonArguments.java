@@ -87,6 +87,12 @@ final class JsonArguments {
         || (scalar instanceof Number && Number.class.isAssignableFrom(boxedType)))) {
       return null;
     }
+    // The two frequent conversions avoid Jackson, which would serialize and parse the number again.
+    if (scalar instanceof Integer number && boxedType == Long.class) {
+      return number.longValue();
+    } else if (scalar instanceof Number number && boxedType == Double.class) {
+      return number.doubleValue();
+    }
     try {
       // Jackson would wrap the values from 128 to 255 around.
       return boxedType == Byte.class

@@ -234,6 +234,7 @@ class EventRoutesTest {
           echoTimes   | {"instant":"2027-01-08T09:00:00Z","duration":"PT1H","offset":"2027-01-08T09:00:00+02:00","zoned":"2027-01-08T09:00:00+01:00[Europe/Paris]"}
           echoDate    | "2027-01-08"
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"RED"},{"@type":"Echo","@value":"e2"},null]
+          echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"GREEN"},{"@type":"Circle","radius":3}]
           echoMap     | {"7":["RED","GREEN"]}
           echoPairs   | [[{"radius":1},"e2"]]
           echoContext | "e2"
