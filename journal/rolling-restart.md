@@ -21,3 +21,15 @@ Two more changes keep the hot shard on a warm JVM:
   the squared loads, so it could undo the retention. It now tries the lightest shard first.
 - On SIGTERM, the successor was chosen by rotation, and could be the node that was restarted just before. Heartbeats now carry
   the uptime. A restart can be shorter than the 1.5 to 2 s after which a peer counts as dead, so liveness could not tell.
+
+## The rehearsal
+40 processes on seven 8-core machines, about 75% busy, at c4d3209 with `--batching-delay-us 3000`. The p50 was 31 ms, the p99
+94 ms, and 10,564 requests were refused.
+
+- **The refusals were the test's own fault.** Each machine restarted its nodes by a timetable, 6 s apart, once `status --check`
+  succeeded. A restart took 6 to 7 s on those busy machines, so several waited and then saw the same healthy status. Two nodes that shared
+  five shards stopped 0.6 s apart, and every refusal named those shards. Restarts must be serialized by one party.
+- **The hot shard's own handover cost one second with a p99 of about 160 ms,** like that of any other node.
+- **Growth gave the hot shard to a JVM that was 14 s old,** and the p99 stayed between 115 and 170 ms for 12 s. The replica balancer
+  preferred a follower's replica only within one pair of nodes. When the limit on concurrent moves left only the leader's, it moved that,
+  and the destination inherited the leadership. It now waits for the next pass instead.

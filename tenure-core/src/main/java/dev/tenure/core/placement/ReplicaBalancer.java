@@ -2,7 +2,6 @@ package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.LoadTable.Shift;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,10 @@ final class ReplicaBalancer {
             MIN_MEAN_SIZE_BYTES,
             Assignment::replicas);
     for (int count = 0; count < MAX_MOVES_PER_SWEEP; count++) {
-      Shift shift = findShift(draft, table);
+      Shift shift = findShift(draft, table, /* canMoveLeader= */ false);
+      if (shift == null && !draft.hasMoves()) {
+        shift = findShift(draft, table, /* canMoveLeader= */ true);
+      }
       if (shift == null) {
         return;
       }
@@ -61,29 +63,30 @@ final class ReplicaBalancer {
     }
   }
 
-  private static @Nullable Shift findShift(MapDraft draft, LoadTable table) {
+  /**
+   * @param canMoveLeader whether the source may be the preferred leader. That is the last resort,
+   *     since the destination then leads the shard, whatever its rate and however new the node is.
+   */
+  private static @Nullable Shift findShift(MapDraft draft, LoadTable table, boolean canMoveLeader) {
     List<Address> nodes = table.getNodesByLoad().stream().filter(draft::hasMoveCapacity).toList();
     for (Address source : nodes.reversed()) {
       for (Address destination : nodes) {
         if (!table.hasUsefulGap(source, destination)) {
           break;
         }
-        Optional<Shift> best =
+        Optional<Shift> found =
             draft.getAssignedShards(source).stream()
+                .filter(shard ->
+                    canMoveLeader
+                        || !draft.getMap().getAssignment(shard).getPreferredLeader().equals(source))
                 .map(shard -> new Shift(shard, source, destination))
                 .filter(shift ->
                     getOverlapChange(draft, shift) <= 0
                         && isPermitted(draft, shift)
                         && table.isWorthwhile(List.of(shift)))
-                .min(
-                    Comparator.comparing(shift ->
-                        draft
-                            .getMap()
-                            .getAssignment(shift.shard())
-                            .getPreferredLeader()
-                            .equals(source)));
-        if (best.isPresent()) {
-          return best.get();
+                .findFirst();
+        if (found.isPresent()) {
+          return found.get();
         }
       }
     }

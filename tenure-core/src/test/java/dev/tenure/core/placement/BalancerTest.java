@@ -37,6 +37,21 @@ class BalancerTest {
   }
 
   @Test
+  void keepsTheLeaderOfAHotShardWhileGrowing() {
+    for (int hotShard = 0; hotShard < 40; hotShard++) {
+      ClusterModel model = ClusterModel.createSettled(20);
+      model.eventRates.replaceAll((_, _) -> 360.0);
+      model.eventRates.put(hotShard, 6000.0);
+      Address leader = model.map.getAssignment(hotShard).getPreferredLeader();
+      model.addMembers(ClusterModel.createMembers(20, 40));
+
+      model.sweepUntilStable();
+
+      assertThat(model.getLedShards(leader)).containsExactly(hotShard);
+    }
+  }
+
+  @Test
   void spreadsReplicasOverZonesThatJoinLater() {
     List<Member> members =
         IntStream.range(0, 9)
