@@ -26,8 +26,24 @@ public interface Connection {
   /** Submits an event, and calls {@code callback} exactly once. */
   void submit(Submission submission, Consumer<Completion> callback);
 
+  /**
+   * Submits an event whose timeouts run from {@code startNs}, a value of {@link System#nanoTime},
+   * if this connection uses real time. A request times out no sooner than those submitted before
+   * it.
+   */
+  default void submit(Submission submission, long startNs, Consumer<Completion> callback) {
+    submit(submission, callback);
+  }
+
   /** Looks up the outcome of a request, and calls {@code callback} exactly once. */
   void lookUpOutcome(RequestId id, Consumer<Completion> callback);
+
+  /**
+   * Looks up an outcome, with {@code startNs} as for {@link #submit(Submission, long, Consumer)}.
+   */
+  default void lookUpOutcome(RequestId id, long startNs, Consumer<Completion> callback) {
+    lookUpOutcome(id, callback);
+  }
 
   /** Returns the number of shards of the cluster. */
   default int getShardCount() {

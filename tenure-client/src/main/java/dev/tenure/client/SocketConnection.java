@@ -79,8 +79,12 @@ final class SocketConnection implements Connection {
 
   @Override
   public void submit(Submission submission, Consumer<Completion> callback) {
-    long submittedNs = System.nanoTime();
-    executeIfOpen(() -> protocol.resultNow().submit(submission, submittedNs, callback));
+    submit(submission, System.nanoTime(), callback);
+  }
+
+  @Override
+  public void submit(Submission submission, long startNs, Consumer<Completion> callback) {
+    executeIfOpen(() -> protocol.resultNow().submit(submission, startNs, callback));
   }
 
   @Override
@@ -90,7 +94,12 @@ final class SocketConnection implements Connection {
 
   @Override
   public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
-    executeIfOpen(() -> protocol.resultNow().lookUpOutcome(id, callback));
+    lookUpOutcome(id, System.nanoTime(), callback);
+  }
+
+  @Override
+  public void lookUpOutcome(RequestId id, long startNs, Consumer<Completion> callback) {
+    executeIfOpen(() -> protocol.resultNow().lookUpOutcome(id, startNs, callback));
   }
 
   @Override

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.server.http.EventRoutes;
+import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.topology.AdminSession;
@@ -11,7 +15,18 @@ import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +44,45 @@ class GatewayConnectionIT {
         client.create(Account::new, "a");
         assertThat(countAnsweredProbes(session)).isPositive();
       }
+    }
+  }
+
+  @Test
+  void timeoutIncludesTheWaitForTheConnection(@TempDir Path directory) throws Exception {
+    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings);
+        HttpClient client = HttpClient.newHttpClient();
+        HttpEndpoint endpoint =
+            new HttpEndpoint(
+                new Address("127.0.0.1", 0), cluster.getDescriptor().loadCredentials(Role.NODE))) {
+      Connection connection =
+          Connection.open(
+              cluster.getNode(0).getAddress(),
+              cluster.getDescriptor().loadCredentials(Role.CLIENT));
+      cluster.getNode(0).kill();
+      Schema schema = Schema.of(List.of(Account.class));
+      Executor slowOpener = CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS);
+      EventRoutes.addRoutes(
+          endpoint,
+          () -> schema,
+          () -> CompletableFuture.supplyAsync(() -> connection, slowOpener).join());
+      endpoint.start();
+      Path tokenFile =
+          cluster.getDescriptor().credentialsDirectory().resolve(Role.CLIENT.getTokenFileName());
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  URI.create("http://127.0.0.1:" + endpoint.getPort() + "/v1/contexts/Account"))
+              .header("Authorization", "Bearer " + Files.readString(tokenFile).strip())
+              .POST(BodyPublishers.ofString("[\"a\"]"))
+              .build();
+
+      long startNs = System.nanoTime();
+      int status = client.send(request, BodyHandlers.discarding()).statusCode();
+      Duration duration = Duration.ofNanos(System.nanoTime() - startNs);
+      connection.close();
+
+      assertThat(status).isEqualTo(503);
+      assertThat(duration).isLessThan(Duration.ofSeconds(10));
     }
   }
 

@@ -135,6 +135,11 @@ public final class ClientProtocol {
    * result is unknown again if the shard is still unavailable, or no longer keeps the outcome.
    */
   public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+    lookUpOutcome(id, scheduler.getNowNs(), callback);
+  }
+
+  /** Resolves an unknown outcome, with a timeout that runs from {@code submittedNs}. */
+  public void lookUpOutcome(RequestId id, long submittedNs, Consumer<Completion> callback) {
     if (id.shard() < 0 || id.shard() >= shards.length) {
       String reason =
           "invalid request id: it names shard "
@@ -148,7 +153,7 @@ public final class ClientProtocol {
     long nowNs = scheduler.getNowNs();
     addRequest(
         id.shard(),
-        PendingRequest.createLookUp(id, nowNs, countUntilCompletion(0, callback)),
+        PendingRequest.createLookUp(id, submittedNs, countUntilCompletion(0, callback)),
         0,
         nowNs);
   }

@@ -75,14 +75,17 @@ public final class EventRoutes {
             false,
             findIdempotencyKey(request));
     CompletableFuture<Completion> completion = new CompletableFuture<>();
-    connection.getOrOpen().submit(submission, completion::complete);
+    long startNs = request.getReceivedNs();
+    connection.runWhenOpen(startNs, open -> open.submit(submission, startNs, completion::complete));
     return awaitResponse(invocation.methodId(), completion);
   }
 
   private RouteResponse lookUpOutcome(RouteRequest request) {
     LookUpKey key = LookUpKey.parse(request.getPathParameter("request_id"));
     CompletableFuture<Completion> completion = new CompletableFuture<>();
-    connection.getOrOpen().lookUpOutcome(key.requestId(), completion::complete);
+    long startNs = request.getReceivedNs();
+    connection.runWhenOpen(
+        startNs, open -> open.lookUpOutcome(key.requestId(), startNs, completion::complete));
     return awaitResponse(key.methodId(), completion);
   }
 

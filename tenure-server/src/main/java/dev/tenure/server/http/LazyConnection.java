@@ -7,6 +7,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +19,31 @@ final class LazyConnection {
   private static final long TIMEOUT_SECONDS = 5;
 
   private final ConnectionOpener opener;
+
+  /** Fair, so that callers that wait for the connection submit, and so time out, in order. */
+  private final ReentrantLock waitLock = new ReentrantLock(true);
+
   private @Nullable FutureTask<Connection> attempt;
 
   LazyConnection(ConnectionOpener opener) {
     this.opener = opener;
   }
 
-  Connection getOrOpen() {
+  /**
+   * Passes the connection to {@code action}, or throws if it is not open 5 s after {@code startNs}.
+   */
+  void runWhenOpen(long startNs, Consumer<Connection> action) {
+    Future<Connection> connection = getOrStartAttempt();
+    if (connection.state() == Future.State.SUCCESS
+        && !waitLock.isLocked()
+        && !waitLock.hasQueuedThreads()) {
+      action.accept(connection.resultNow());
+      return;
+    }
+    waitLock.lock();
     try {
-      return getOrStartAttempt().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      long remainingNs = startNs + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS) - System.nanoTime();
+      action.accept(connection.get(remainingNs, TimeUnit.NANOSECONDS));
     } catch (ExecutionException e) {
       throw new HttpException(HttpStatus.BAD_GATEWAY, String.valueOf(e.getCause()));
     } catch (TimeoutException e) {
@@ -35,6 +53,8 @@ final class LazyConnection {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new HttpException(HttpStatus.BAD_GATEWAY, "interrupted while connecting");
+    } finally {
+      waitLock.unlock();
     }
   }
 

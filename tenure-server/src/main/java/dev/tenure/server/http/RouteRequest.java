@@ -25,6 +25,7 @@ public final class RouteRequest implements AutoCloseable {
   private final List<String> segments;
   private final Semaphore bodyBytePermits;
   private int reservedBytes;
+  private long receivedNs = System.nanoTime();
 
   RouteRequest(
       HttpExchange exchange,
@@ -64,7 +65,13 @@ public final class RouteRequest implements AutoCloseable {
       reserveBodyBytes(length);
       body.write(chunk, 0, length);
     }
+    receivedNs = System.nanoTime();
     return body.toByteArray();
+  }
+
+  /** Returns when the request, with its body if that was read, had arrived. */
+  long getReceivedNs() {
+    return receivedNs;
   }
 
   @Override
