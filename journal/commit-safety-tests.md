@@ -68,3 +68,30 @@ which the randomized snapshot test never needed. Tests were added, and every rem
 | An outranked event gives up everything | `trap13_exclusiveEventsUnderNestedDominatorsBothCommit` |  |
 | A leader's snapshot omits uncommitted writes | `snapshotOmitsTheLeadersUncommittedWrites` | yes |
 | A deposed leader undoes uncommitted writes | `snapshotOfABusyLeaderPlusTheLogGivesTheCommittedState` |  |
+
+## Parallel commit
+Its 19 rules were removed in the same way, against `StagedCommitTest`, `StaleMessageTest` and `ExactlyOnceTest`. Three removals passed.
+
+| rule | a test that fails without it | added |
+| --- | --- | --- |
+| An event is acknowledged once its staged plan is committed | `eventIsNotAcknowledgedBeforeItsStagedPlanIsCommitted` | |
+| Its decision is announced once committed | `eventIsAcknowledgedBeforeItsDecisionAndSurvivesTheLossOfIt` | |
+| A fenced grant needs a logged decision | `deposedLeaderDoesNotAcknowledgeAPlanThatItsSuccessorAborted` | |
+| A new leader recovers the fences | the same | |
+| A pin is denied once the fence is committed | `pinIsNotDeniedBeforeTheFenceIsCommitted` | |
+| A pin names its prepare | `grantOfALaterPlanDoesNotCommitAnEarlierOne` | |
+| A queued prepare cannot be pinned | `queuedPrepareIsNotPinned` | yes |
+| A pin is logged | `deposedLeaderCannotReleaseAPinnedGrant` | |
+| A pinned grant ignores the old leader's releases | the same | |
+| An abort is announced once the withdrawal is committed | the same | |
+| So is a refusal | the same | |
+| An abort withdraws the plan | the same | |
+| So does a stale part or a wait | `grantOfALaterPlanDoesNotCommitAnEarlierOne` | |
+| So does yielding | `planThatYieldsIsNotAcknowledgedBeforeItsDecision` | yes |
+| A staged request is never answered with `NOT_LEADER` | `leaderThatStepsDownDoesNotReportThatAStagedEventDidNothing` | |
+| Recovery holds the plan's own units | `eventIsAcknowledgedBeforeItsDecisionAndSurvivesTheLossOfIt` | |
+| An inquiry during recovery is not answered with an abort | the same | |
+| Recovery needs every pin | `pinIsNotDeniedBeforeTheFenceIsCommitted` | |
+| Only an answer to a pin counts as one | `lateAnswerToAPrepareDoesNotCountAsAPin` | yes |
+
+The first test of yielding passed without its rule: its competing event was a write, which made the plan stale, and that withdrew it too.

@@ -72,3 +72,14 @@ so it would refuse correct events. An event that fills the heap gradually, or th
 
 **Power loss of all nodes: 36 s.** This was a misreading. That figure runs from the start of the outage, which itself cost 24 s of requests
 (484,552 at 20,000/s), and the bound of 30 s runs from the return of the last node.
+
+**`node-loss`: 1.1 s. The cause was not found.** We suspected the rebuild or its handovers. In 60 simulated losses on 8 nodes, the slowest request
+took 307 to 368 ms at the failover, at most 26 ms during the rebuild and at most 19 ms after the empty node returned, so the protocol has no such wait. On 7 real nodes
+at 2,000/s it took 401 ms. The 40-node run shared its cores with other work, and this row lasts five times as long as the others, with
+both remaining replicas needed for every commit. That would explain it, but is not shown.
+
+## A starved client misses the deadline
+
+60 compact nodes and their clients got about 3.5 cores of a busy machine. They passed a power loss, a lost node, a paused holder, an old
+disk and a lost metadata majority at 500/s, with a slowest answer of 9.3 s. With 20,000/s of additional load, one client reported its 9 s
+timeout after 10.005 s, which is a violation. The client has one second of slack, and presumably its thread did not run in time.

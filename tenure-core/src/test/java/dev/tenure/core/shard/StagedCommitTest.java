@@ -116,12 +116,7 @@ class StagedCommitTest {
     // The deposed leader gives up: it releases its grants, and would refuse the event.
     cluster.clock.runFor(10_000);
     assertThat(cluster.getCount("coordinator.withdrawn_stages")).isEqualTo(1);
-    Envelope inquiry =
-        cluster.sentEnvelopes.stream()
-            .filter(envelope ->
-                envelope.fromShard() == 1 && envelope.message() instanceof ShardMessage.Inquire)
-            .findFirst()
-            .orElseThrow();
+    Envelope inquiry = findEnvelope(1, ShardMessage.Inquire.class);
     cluster.sendMessage(cluster.getLeader(1), deposed.address, Channel.COMMIT, inquiry);
     cluster.clock.runFor(10);
     repeatedPrepare.deliverMessages();
@@ -161,6 +156,52 @@ class StagedCommitTest {
     assertThat(call.sendCopy(Request.Kind.LOOK_UP).awaitReply().status())
         .isEqualTo(Reply.Status.REFUSED);
     assertThat(cluster.readField(first, 0)).isEqualTo(1);
+    assertThat(cluster.readField(own, 0)).isZero();
+  }
+
+  @Test
+  void queuedPrepareIsNotPinned() {
+    Gate decision = cluster.holdMessages(3, 1, ShardMessage.Commit.class);
+    cluster.submitEvent(3, run -> run.incrementField(first, 0)).awaitResult();
+    Gate waiting = cluster.holdMessages(1, 0, ShardMessage.Waiting.class);
+    stageEvent();
+    cluster.replaceLeader(0, false);
+    cluster.clock.runFor(10);
+    assertThat(cluster.getCount("coordinator.recovered_stage_aborts")).isEqualTo(1);
+
+    waiting.stopHolding();
+    decision.deliverMessages();
+    assertThat(cluster.readField(first, 0)).isEqualTo(1);
+    assertThat(cluster.readField(own, 0)).isZero();
+  }
+
+  @Test
+  void lateAnswerToAPrepareDoesNotCountAsAPin() {
+    Gate grant = cluster.holdMessages(2, 0, ShardMessage.Granted.class);
+    stageEvent();
+    Envelope lateGrant = findEnvelope(2, ShardMessage.Granted.class);
+    grant.stopHolding();
+    Gate pin = cluster.holdMessages(0, 2, ShardMessage.Pin.class);
+    cluster.replaceLeader(0, false);
+    cluster.sendMessage(cluster.getLeader(2), cluster.getLeader(0), Channel.COMMIT, lateGrant);
+    cluster.clock.runFor(10);
+    assertThat(cluster.getCount("coordinator.recovered_stage_commits")).isZero();
+
+    pin.deliverMessages();
+    assertValues(1);
+  }
+
+  @Test
+  void planThatYieldsIsNotAcknowledgedBeforeItsDecision() {
+    Gate grant = cluster.holdMessages(2, 0, ShardMessage.Granted.class);
+    Call call = stageEvent();
+    cluster.submitEvent(1, run -> run.readField(first, 0)).awaitResult();
+    cluster.getLeaderNode(0).stallReplication();
+    grant.deliverMessages();
+    cluster.clock.runFor(1_000);
+    assertThat(call.replies).isEmpty();
+
+    cluster.replaceLeader(0, false);
     assertThat(cluster.readField(own, 0)).isZero();
   }
 
@@ -208,6 +249,14 @@ class StagedCommitTest {
                     + run.incrementField(second, 0));
     cluster.clock.runFor(5);
     return call;
+  }
+
+  private Envelope findEnvelope(int fromShard, Class<? extends ShardMessage> type) {
+    return cluster.sentEnvelopes.stream()
+        .filter(
+            envelope -> envelope.fromShard() == fromShard && type.isInstance(envelope.message()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void assertValues(long expected) {
