@@ -21,6 +21,11 @@ change of leader invalidates the attempt and blocks nothing.
 Entries are recorded when they commit, not when they are appended. A snapshot chunk has committed values,
 so chunks and entries then form one stream that can be applied in order, with no buffering at either end.
 
+Parallel commit broke that reduction. A power failure ends the original history, but a backup does not. A staged plan whose
+grants were durable at the cut committed in the restored cluster, while the original could still withdraw it and refuse the
+event. 150 random seeds missed this, and a scripted test shows it. Dropping staged plans in the restore would lose
+acknowledged events. So a shard stages nothing while it is being copied, and declines to pause until no staged plan is left.
+
 ## Restore
 
 - Writing data directories offline would need the file on every machine and a second writer of the log

@@ -89,7 +89,7 @@ public final class BackupClient {
         connection.sleepFor(CUT_RETRY_DELAY);
       }
       throw new IOException(
-          "no consistent cut in %d attempts: leaders changed, or a round trip to all of them exceeded the maximum pause of %d ms"
+          "no consistent cut in %d attempts: leaders changed, an event stayed undecided, or a round trip to all of them exceeded the maximum pause of %d ms"
               .formatted(MAX_CUT_ATTEMPTS, maxPauseMs));
     } finally {
       connection.runCommand(BackupSource.CLOSE, encodeCommands((_, _) -> {}));

@@ -1,10 +1,12 @@
 package dev.tenure.core.backup;
 
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.Stage;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.replication.StateMachine;
+import dev.tenure.core.store.ReplicatedStore;
+import dev.tenure.core.store.ShardLog;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ final class BackupSource {
   /** Takes an end position, and returns a {@link BackupPage}. */
   static final String READ = "backup-read";
 
-  /** Pauses appends. Takes the timeout in milliseconds. */
+  /** Pauses appends, unless the shard has a staged plan. Takes the timeout in milliseconds. */
   static final String PAUSE = "backup-pause";
 
   /** Returns the position of the pause, or {@link #PAUSE_EXPIRED}. */
@@ -34,7 +36,8 @@ final class BackupSource {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Environment environment;
-  private final StateMachine stateMachine;
+  private final ReplicatedStore store;
+  private final ShardLog log;
   private final PausableReplica replica;
   private long committedCount;
   private @Nullable BackupStream stream;
@@ -44,9 +47,10 @@ final class BackupSource {
   private Scheduler.Cancellable idleTimer = () -> {};
   private String closeReason = "the shard changed its leader";
 
-  BackupSource(Environment environment, StateMachine stateMachine, PausableReplica replica) {
+  BackupSource(Environment environment, ReplicatedStore store, PausableReplica replica) {
     this.environment = environment;
-    this.stateMachine = stateMachine;
+    this.store = store;
+    this.log = store.getLog();
     this.replica = replica;
   }
 
@@ -68,7 +72,8 @@ final class BackupSource {
     }
     closeStream("the stream was reopened");
     environment.counters().increment("backup.opened_streams");
-    stream = new BackupStream(stateMachine.openSnapshot(), committedCount);
+    stream = new BackupStream(store.openSnapshot(), committedCount);
+    log.setBackupOpen(true);
     backupId = requestedId;
     streamId = environment.random().nextLong();
     nextSequence = 0;
@@ -82,7 +87,14 @@ final class BackupSource {
 
   Message handlePause(ByteReader arguments) {
     acceptCommand(arguments);
+    if (Stage.hasStagedPlan(store.getStore())) {
+      // A restore could commit the plan, although this cluster may still withdraw it.
+      environment.counters().increment("backup.declined_pauses");
+      return _ -> {};
+    }
     environment.counters().increment("backup.pauses");
+    // The cut must include the writes that ended the last staged plans.
+    log.appendOpenEntry();
     replica.pauseAppends(
         TimeUnit.MILLISECONDS.toNanos(Math.min(arguments.readVarInt(), MAX_PAUSE_MS)));
     return _ -> {};
@@ -103,6 +115,7 @@ final class BackupSource {
 
   void closeStream(String reason) {
     stream = null;
+    log.setBackupOpen(false);
     closeReason = reason;
     idleTimer.cancel();
     replica.resumeAppends();

@@ -58,7 +58,7 @@ public final class RestoredAttempts {
       byte[] record =
           key.context().equals(SystemContexts.PREPARES)
               ? renumberPrepare(key.shard(), value)
-              : renumberDecision(key.shard(), value);
+              : renumberDecision(value);
       writes.add(new Write(key.shard(), key.context(), new Unit(attempt.toKey(), record)));
     });
     return writes;
@@ -72,10 +72,7 @@ public final class RestoredAttempts {
     return renumberGrant(GrantId.readFrom(reader)).writeTo(writer).toByteArray();
   }
 
-  private byte[] renumberDecision(int shard, byte[] record) {
-    if (StagedPlan.decode(record, shard) != null) {
-      return record;
-    }
+  private byte[] renumberDecision(byte[] record) {
     return DecisionLog.encodeNotices(
         DecisionLog.decodeNotices(record).stream()
             .map(notice ->

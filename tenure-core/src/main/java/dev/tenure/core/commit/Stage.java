@@ -1,6 +1,7 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link StagedPlan} of a running attempt. It replicates while the other shards prepare, so the
  * client can be answered after one replication round instead of two.
  */
-final class Stage {
+public final class Stage {
   /** Own effects are logged twice, which a larger record would not repay. */
   private static final int MAX_RECORD_BYTES = 8 << 10;
 
@@ -28,12 +29,12 @@ final class Stage {
 
   /**
    * Takes the own units of {@code parts} and logs the plan. Returns null, and does neither, if that
-   * would gain nothing or delay others.
+   * would gain nothing, delay others or keep a backup from fixing its cut.
    */
   static @Nullable Stage tryStagePlan(
       LeaderTerm leader, AttemptId attempt, Parts parts, Supplier<byte[]> outcome) {
     List<StagedPlan.SentPrepare> prepares = parts.listStageablePrepares();
-    if (prepares.isEmpty()) {
+    if (prepares.isEmpty() || leader.getLog().isBackupOpen()) {
       return null;
     }
     Demand ownDemand = parts.createDemand(parts.local.planned);
@@ -49,6 +50,12 @@ final class Stage {
     leader.getLog().writeUnit(SystemContexts.DECISIONS, attempt.toKey(), record);
     leader.getLog().runAfterCommit(stage::markDurable);
     return stage;
+  }
+
+  /** Returns whether {@code store} has a staged plan that is neither decided nor withdrawn. */
+  public static boolean hasStagedPlan(UnitStore store) {
+    return store.getAllUnits(SystemContexts.DECISIONS).stream()
+        .anyMatch(record -> StagedPlan.isStagedPlan(record.value()));
   }
 
   /** Runs {@code callback} once the record is committed, which may be immediately. */

@@ -29,6 +29,10 @@ record StagedPlan(Demand ownDemand, byte[] outcome, List<SentPrepare> prepares) 
         reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt())));
   }
 
+  static boolean isStagedPlan(byte[] record) {
+    return new ByteReader(record).readBoolean();
+  }
+
   byte[] encode() {
     ByteWriter writer = new ByteWriter(384).writeBoolean(true);
     ownDemand.writeTo(writer, true);

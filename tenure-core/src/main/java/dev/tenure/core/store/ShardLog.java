@@ -49,6 +49,7 @@ public final class ShardLog {
   private boolean isFlushScheduled;
   private boolean isLazyAppendScheduled;
   private boolean isClosed;
+  private boolean isBackupOpen;
 
   ShardLog(UnitStore store, Replica replica, Scheduler scheduler) {
     this.store = store;
@@ -110,6 +111,15 @@ public final class ShardLog {
   public void runAfterConfirmation(Runnable callback) {
     confirmations.add(callback);
     scheduleFlush();
+  }
+
+  /** Returns whether a backup is copying this log, and may end it at any entry. */
+  public boolean isBackupOpen() {
+    return isBackupOpen;
+  }
+
+  public void setBackupOpen(boolean isOpen) {
+    isBackupOpen = isOpen;
   }
 
   void onEntryCommitted() {
@@ -179,7 +189,8 @@ public final class ShardLog {
     }
   }
 
-  private void appendOpenEntry() {
+  /** Appends the writes so far, without waiting for the end of the loop iteration. */
+  public void appendOpenEntry() {
     if (!openEntry.undos.isEmpty()) {
       if (openEntry.appendTimer != null) {
         openEntry.appendTimer.cancel();

@@ -17,6 +17,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.commit.Stage;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.testkit.Fault;
@@ -158,9 +159,9 @@ class SimulatedBackupTest {
     }
   }
 
-  /** The restored cluster decides a staged plan by itself, as it would after a power failure. */
+  /** Every grant of the staged plan is durable, so a cut that had the plan would commit it. */
   @Test
-  void eventInFlightAtTheCutIsRestoredWholeAlthoughTheOriginalRefusesIt() throws IOException {
+  void stagedEventThatIsRefusedAfterTheBackupBeganIsNotRestored() throws IOException {
     SimulatedCluster original = startCluster(Bank.class, 3, 1);
     Ref<Bank> bank = original.getClient().create(Bank::new, "bank", TransferLoad.ACCOUNT_COUNT);
     Ref<Bank.Account> source = TransferLoad.getAccount(0);
@@ -183,9 +184,30 @@ class SimulatedBackupTest {
     byte[] backup = takeBackup(original, new SimulatedConnection(original));
 
     assertThat(original.await(transfer)).isInstanceOf(Outcome.Refused.class);
+    assertThat(original.getCounters()).containsKey("backup.declined_pauses");
     TenureClient restored = restoreNewCluster(backup, 3).getClient();
-    assertThat(restored.call(source, Bank.Account::getStatement).balance()).isEqualTo(-7);
-    assertThat(restored.call(destination, Bank.Account::getStatement).balance()).isEqualTo(7);
+    assertThat(restored.call(source, Bank.Account::getStatement).balance()).isZero();
+    assertThat(restored.call(destination, Bank.Account::getStatement).balance()).isZero();
+  }
+
+  @Test
+  void noPlanIsStagedDuringABackup() throws IOException {
+    SimulatedCluster cluster = startCluster(Bank.class, 3, 1);
+    TransferLoad load = new TransferLoad(cluster);
+    SimulatedConnection connection = new SimulatedConnection(cluster);
+    takeBackup(
+        cluster,
+        connection.withFilter((name, commands) -> {
+          if (name.equals("backup-pause")) {
+            load.awaitTransfers(50);
+            for (int transferCount = 0; transferCount < 50; transferCount++) {
+              load.awaitTransfers(1);
+              assertThat(hasStagedPlan(cluster)).isFalse();
+            }
+          }
+          return connection.runCommand(name, commands);
+        }));
+    cluster.runUntil(() -> hasStagedPlan(cluster), "a plan is staged again");
   }
 
   @Test
@@ -261,6 +283,13 @@ class SimulatedBackupTest {
       assertThatIOException().isThrownBy(() -> verifyBackup(truncated));
       assertThatIOException().isThrownBy(() -> verifyBackup(corrupt));
     }
+  }
+
+  private static boolean hasStagedPlan(SimulatedCluster cluster) {
+    return IntStream.range(0, cluster.getShardCount())
+        .anyMatch(shard ->
+            Stage.hasStagedPlan(
+                cluster.findLeader(shard).orElseThrow().getShardHost().getStore(shard)));
   }
 
   /** Injects faults shortly after commands are sent, so that they occur in every phase. */

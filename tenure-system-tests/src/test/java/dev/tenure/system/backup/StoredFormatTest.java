@@ -57,6 +57,7 @@ class StoredFormatTest {
     SimulatedCluster cluster = startEmptyCluster(NODE_COUNT, 2);
     DiskArchives.importDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
     checkState(cluster, fixture);
+    assertThat(cluster.getCounters()).containsKey("coordinator.recovered_stage_aborts");
   }
 
   @ParameterizedTest
@@ -89,14 +90,15 @@ class StoredFormatTest {
         .isInstanceOf(Outcome.Committed.class);
     PacketFilter filter =
         cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
-    // Another is staged, and its prepares never arrive.
+    Files.write(
+        fixture.resolve(BACKUP_FILE), takeBackup(cluster, new SimulatedConnection(cluster)));
+    // Another is staged, and its prepares never arrive. Only the data directories have it.
     int recordCount = listUnits(cluster, SystemContexts.DECISIONS).size();
     CompletableFuture<?> staged = client.submit(ARCHIVE, Archive::reviseDocuments);
     cluster.runUntil(
         () -> listUnits(cluster, SystemContexts.DECISIONS).size() > recordCount,
         "the event is staged");
-    Files.write(
-        fixture.resolve(BACKUP_FILE), takeBackup(cluster, new SimulatedConnection(cluster)));
+    cluster.runFor(Duration.ofMillis(50)); // Until the staged plan is durable.
     DiskArchives.exportDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
 
     assertThat(cluster.await(staged)).isInstanceOf(Outcome.Unknown.class);
@@ -125,10 +127,7 @@ class StoredFormatTest {
     cluster.checkInvariants();
     TenureClient client = new TenureClient(cluster.addClient());
     assertThat(cluster.getCounters())
-        .containsKeys(
-            "participant.recovered_grants",
-            "coordinator.recovered_decisions",
-            "coordinator.recovered_stage_aborts");
+        .containsKeys("participant.recovered_grants", "coordinator.recovered_decisions");
     assertThat(client.call(ARCHIVE, Archive::describeState))
         .isEqualTo(Files.readString(fixture.resolve(STATE_FILE)));
     assertThat(cluster.listDeadLetters())
