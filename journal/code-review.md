@@ -1,0 +1,51 @@
+# A review of the whole code base
+
+This is a model's review, made separately from the writing of the code. It looked for wrong results, hangs and leaks, and
+then for duplicated logic, files with two jobs, vague names and dead code.
+
+## What was read
+
+- At 96d8968, in full: the main source of every module, the scripts, and the status page's scripts.
+- Every later change of the main source up to fe9ff16, as a diff.
+- The tests as of 31e4b34, less closely; the README, the docs and this journal.
+- Not read: the Maven files, the status page's style sheet, and the SQL of the PostgreSQL peer.
+
+A clone detector ran over all files. A script checked every link in the Markdown files, and every name and option that they
+quote. The steps of `docs/registration.md` and `docs/http.md` were run on four nodes at a smaller size, together with `status`, `hot`,
+`move context`, `backup`, `deploy` and `dead-letters list`.
+
+## Bugs
+
+Each is fixed and has a test.
+
+| bug | effect | commit |
+| --- | --- | --- |
+| An event could write more on its own shard than one log entry holds | The leader stopped. The limit is now 24 MiB | cc1c2b7 |
+| A list element that adopted a context in place was shifted in the same event | The adoption was lost | cc1c2b7 |
+| A sealed context class and its abstract subclass | The client could not create both placeholders | cc1c2b7 |
+| Two examples: interest could be collected early, and waitlist offers returned out of order | Wrong results | cc1c2b7 |
+| A remote scan whose page exceeded 8 MiB was fetched from its start every time | The event was refused at its deadline | 6abe9e4 |
+| A backup included staged plans ([backup-cut.md](backup-cut.md)) | A restored cluster could have an event that the original refused | fe9ff16 |
+
+The test suite had passed with each of them. Most need a size that no random workload reaches, or two features together.
+
+## Structure
+
+- `RequestAdmission` also tracked hand-downs, which is now `HandDownTracker`.
+- The chaos tool and the benchmarks each had a retry loop. Both now use `Retrier`.
+- Six decoders repeated the check of a format version, and several classes the encoding of a message. Look-ups of a header, of a
+  class by name and of a node's leaders also had copies, as had three counters and the setup of several tests.
+- Two classes named `Outbox` and two named `Planner` did different things. One of each is now `FollowUpScheduler` and `SweepPlanner`.
+
+The module and package layers needed no change; `ArchitectureTest` and `PackageCycleTest` enforce them.
+
+## Left as it is
+
+- A leader's snapshot chunk ends with the undo writes of its uncommitted deletions, so it can exceed the 32 MiB limit of a
+  message. It is then dropped, and the transfer starts again. Found by reading, and not reproduced.
+- A record of standing access to an absent unit outlives the deletion or move of its context. It takes a few bytes. Also not reproduced.
+- `Attempt` has about 500 lines. It is one state machine, whose parts, waiting and staging are already other classes.
+- The registration importer has its own retry loop, because its events are idempotent and need no look-up.
+- The chaos tool's list application resembles the simulator's. They are deployed separately and share only the checker.
+- The tracked map and set delegate the same methods to one range, since each extends another JDK class.
+- `Tag`, `Envelope`, `PendingRequest`, `Connection`, `Workload` and `NetworkFaults` each name classes in two packages.
