@@ -1,5 +1,6 @@
 package dev.tenure.transport;
 
+import dev.tenure.core.environment.Channel;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -7,26 +8,32 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>While the loop sleeps here it is not blocked on its sockets, so senders pay for no wake-up,
  * and the next iteration shares its writes and its log sync among all the input that accumulated.
- * The delay is zero at low message rates, and then grows in proportion to the rate, up to a
- * maximum.
+ *
+ * <p>The delay grows with the rate of requests that involve other nodes, up to a maximum. That rate
+ * is about equal on all nodes, whereas the message rate would slow a hot shard's leader most.
  */
 final class IterationPacer {
-  private static final long RATE_WINDOW_NS = 20_000_000;
-  private static final double MIN_MESSAGES_PER_SECOND = 2_000;
-  private static final double FULL_DELAY_MESSAGES_PER_SECOND = 15_000;
+  private static final long RATE_WINDOW_NS = 100_000_000;
+  private static final double MIN_REQUESTS_PER_SECOND = 250;
+  private static final double FULL_DELAY_REQUESTS_PER_SECOND = 2_000;
+
+  /** The messages that an event with one participant causes. */
+  private static final double COMMIT_MESSAGES_PER_REQUEST = 4;
 
   private final long maxDelayNs;
   private long windowStartNs = System.nanoTime();
   private long iterationStartNs = windowStartNs;
-  private long windowMessageCount;
+  private long requestCount;
+  private long commitMessageCount;
   private long delayNs;
 
   IterationPacer(long maxDelayNs) {
     this.maxDelayNs = maxDelayNs;
   }
 
-  void countMessage() {
-    windowMessageCount++;
+  void countMessage(Channel channel) {
+    requestCount += channel == Channel.CLIENT ? 1 : 0;
+    commitMessageCount += channel == Channel.COMMIT ? 1 : 0;
   }
 
   void awaitNextIteration() {
@@ -39,18 +46,22 @@ final class IterationPacer {
   long computeSleepNs(long nowNs) {
     long windowNs = nowNs - windowStartNs;
     if (windowNs >= RATE_WINDOW_NS) {
-      delayNs = computeDelayNs(windowMessageCount * 1e9 / windowNs);
+      double distributedCount =
+          Math.min((double) requestCount, commitMessageCount / COMMIT_MESSAGES_PER_REQUEST);
+      delayNs = computeDelayNs(distributedCount * 1e9 / windowNs);
       windowStartNs = nowNs;
-      windowMessageCount = 0;
+      requestCount = 0;
+      commitMessageCount = 0;
     }
     long sleepNs = Math.clamp(iterationStartNs + delayNs - nowNs, 0, delayNs);
     iterationStartNs = nowNs + sleepNs;
     return sleepNs;
   }
 
-  private long computeDelayNs(double messagesPerSecond) {
-    return messagesPerSecond < MIN_MESSAGES_PER_SECOND
-        ? 0
-        : (long) (maxDelayNs * Math.min(1, messagesPerSecond / FULL_DELAY_MESSAGES_PER_SECOND));
+  private long computeDelayNs(double requestsPerSecond) {
+    double load =
+        (requestsPerSecond - MIN_REQUESTS_PER_SECOND)
+            / (FULL_DELAY_REQUESTS_PER_SECOND - MIN_REQUESTS_PER_SECOND);
+    return (long) (maxDelayNs * Math.clamp(load, 0, 1));
   }
 }

@@ -204,7 +204,7 @@ public final class TcpNetwork implements Network {
     Handler handler = handlers.get(channel);
     if (handler != null && !loop.isStopped()) {
       receivedMessages.increment();
-      loop.getPacer().countMessage();
+      loop.getPacer().countMessage(channel);
       handler.handleMessage(sender, payload);
     }
   }

@@ -3,11 +3,15 @@ package dev.tenure.transport;
 import static dev.tenure.transport.TestEndpoint.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.environment.Channel;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EventLoopTest {
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
@@ -54,30 +58,20 @@ class EventLoopTest {
     assertThat(loop.callAndWait(() -> List.copyOf(events))).containsExactly(violation);
   }
 
-  @Test
-  void delaysIterationsOnlyUnderLoad() {
+  @ParameterizedTest
+  @CsvSource({"20, 80, 0", "130, 450, 200000", "1000, 4000, 700000", "1000, 0, 0", "20, 4000, 0"})
+  void delaysIterationsByTheRateOfRequestsThatInvolveOtherNodes(
+      int requestCount, int commitMessageCount, long expectedSleepNs) {
     IterationPacer pacer = new IterationPacer(1_000_000);
     long nowNs = System.nanoTime() + 1_000_000_000;
     assertThat(pacer.computeSleepNs(nowNs)).isZero();
-    for (int index = 0; index < 1_000; index++) {
-      pacer.countMessage();
-    }
-    assertThat(pacer.computeSleepNs(nowNs + 20_000_000)).isZero();
-    assertThat(pacer.computeSleepNs(nowNs + 20_300_000)).isEqualTo(700_000);
-    assertThat(pacer.computeSleepNs(nowNs + 60_000_000)).isZero();
-    assertThat(pacer.computeSleepNs(nowNs + 60_300_000)).isZero();
-  }
+    IntStream.range(0, requestCount).forEach(_ -> pacer.countMessage(Channel.CLIENT));
+    IntStream.range(0, commitMessageCount).forEach(_ -> pacer.countMessage(Channel.COMMIT));
 
-  @Test
-  void scalesTheDelayWithTheMessageRate() {
-    IterationPacer pacer = new IterationPacer(1_000_000);
-    long nowNs = System.nanoTime() + 1_000_000_000;
-    assertThat(pacer.computeSleepNs(nowNs)).isZero();
-    for (int index = 0; index < 150; index++) {
-      pacer.countMessage();
-    }
-    assertThat(pacer.computeSleepNs(nowNs + 20_000_000)).isZero();
-    assertThat(pacer.computeSleepNs(nowNs + 20_300_000)).isEqualTo(200_000);
+    assertThat(pacer.computeSleepNs(nowNs + 100_000_000)).isZero();
+    assertThat(pacer.computeSleepNs(nowNs + 100_300_000)).isEqualTo(expectedSleepNs);
+    assertThat(pacer.computeSleepNs(nowNs + 200_000_000)).isZero();
+    assertThat(pacer.computeSleepNs(nowNs + 200_300_000)).isZero();
   }
 
   private void resubmitTask() {

@@ -38,8 +38,10 @@ final class ClusterStartCommand implements Callable<Integer> {
    */
   private static final int MIN_BATCHING_NODE_COUNT = 16;
 
-  private static final Map<String, String> BATCHING_OPTIONS =
-      Map.of("--batching-delay-us", "1000", "--sync-pause-percent", "100");
+  /** The delay thus follows the request rate of the whole machine. */
+  private static final int BATCHING_DELAY_US_PER_NODE = 100;
+
+  private static final int MAX_BATCHING_DELAY_US = 4_000;
 
   @Option(
       names = "--nodes",
@@ -131,7 +133,9 @@ final class ClusterStartCommand implements Callable<Integer> {
             "--replicas", String.valueOf(plan.replicationFactor()));
     Map<String, String> nodeOptions = new HashMap<>(foundingOptions);
     if (nodeCount >= MIN_BATCHING_NODE_COUNT) {
-      nodeOptions.putAll(BATCHING_OPTIONS);
+      int delayUs = Math.min(nodeCount * BATCHING_DELAY_US_PER_NODE, MAX_BATCHING_DELAY_US);
+      nodeOptions.put("--batching-delay-us", String.valueOf(delayUs));
+      nodeOptions.put("--sync-pause-percent", "100");
     }
     return new LaunchSettings(nodeCount, nodeOptions, jvmOptions, usesTls, true);
   }
