@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Stalled events are refused before they can reach the limit on running events.
  */
 final class AdmissionQueue {
-  private static final int MIN_WINDOW_EVENTS = 128;
+  private static final int MAX_WINDOW_GROWTH = 64;
   private static final int MAX_WINDOW_EVENTS = 512;
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
@@ -32,19 +32,23 @@ final class AdmissionQueue {
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
-    SHARD(200_000_000, "overloaded: shard %d receives more events than it can finish"),
+    SHARD(128, 128, 200_000_000, "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue.
+     * starting more would only lengthen that queue. The window can be small, since a shard has many such queues.
      */
-    CONTEXT(
+    CONTEXT(16, 32, 
         MAX_WINDOW_TIMEOUT_NS,
         "overloaded: a context on shard %d receives more events than it can finish");
 
+private final int minWindowEvents;
+private final int initialWindowEvents;
     private final long windowTimeoutNs;
     private final String refusalFormat;
 
-    Kind(long windowTimeoutNs, String refusalFormat) {
+    Kind(int minWindowEvents, int initialWindowEvents, long windowTimeoutNs, String refusalFormat) {
+this.minWindowEvents = minWindowEvents;
+this.initialWindowEvents = initialWindowEvents;
       this.windowTimeoutNs = windowTimeoutNs;
       this.refusalFormat = refusalFormat;
     }
@@ -103,7 +107,7 @@ final class AdmissionQueue {
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
   private @Nullable EventOutcome refusal;
-  private int windowCapacity = MIN_WINDOW_EVENTS;
+  private int windowCapacity;
 
   /** The moving average of the time for which events that finished in the window were in it. */
   private long meanDurationNs;
@@ -115,6 +119,7 @@ final class AdmissionQueue {
   AdmissionQueue(LeaderTerm leader, Kind kind) {
     this.leader = leader;
     this.kind = kind;
+this.windowCapacity = kind.initialWindowEvents;
     this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         leader.getEnvironment().counters().getCounter("admission.overload_refusals");
@@ -183,8 +188,8 @@ final class AdmissionQueue {
                     || (ticket.event != null && ticket.event.findStall() != null))
             .count();
     int capacity =
-        slowCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + MIN_WINDOW_EVENTS / 2;
-    windowCapacity = Math.clamp(capacity, MIN_WINDOW_EVENTS, MAX_WINDOW_EVENTS);
+        slowCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + Math.min(windowCapacity / 2, MAX_WINDOW_GROWTH);
+    windowCapacity = Math.clamp(capacity, kind.minWindowEvents, MAX_WINDOW_EVENTS);
   }
 
   /** Returns whether any event left the window. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.commit.ShardLinks;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class HandDownTracker {
   private final LeaderTerm leader;
+  private final ResendBudget resendBudget = new ResendBudget();
   private final EventCoordinator events;
   private final BiConsumer<PendingRequest, EventOutcome> onOutcome;
   private final Consumer<PendingRequest> onTakenBack;
@@ -104,7 +106,7 @@ final class HandDownTracker {
       refuseHandedDown(pending, ShardLinks.describeUnreachable(shard));
     } else if (nowNs - pending.deadlineNs >= 0) {
       refuseHandedDown(pending, "deadline exceeded, waiting for shard " + shard);
-    } else if (Objects.requireNonNull(pending.handDownTimer).pollDue(links, shard, nowNs)) {
+    } else if (Objects.requireNonNull(pending.handDownTimer).isDue(nowNs) && resendBudget.tryAcquirePermit(nowNs) && pending.handDownTimer.pollDue(links, shard, nowNs)) {
       leader.incrementCounter("admission.resent_hand_downs");
       sendHandDown(pending);
     }

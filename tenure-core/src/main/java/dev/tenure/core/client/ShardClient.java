@@ -1,5 +1,6 @@
 package dev.tenure.core.client;
 
+import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.request.Reply;
@@ -41,6 +42,7 @@ final class ShardClient {
   private final SequencedMap<RequestKey, PendingRequest> sent = new LinkedHashMap<>();
 
   private final OverloadThrottle throttle = new OverloadThrottle();
+  private final ResendBudget resendBudget = new ResendBudget();
   private Session session;
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
@@ -220,7 +222,7 @@ final class ShardClient {
       if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
         break;
       }
-      if (request.isResendDue(nowNs)) {
+      if (request.isResendDue(nowNs) && (request.isMisdirected() || resendBudget.tryAcquirePermit(nowNs))) {
         counters.increment("client.resent_requests");
         request.increaseBackoff();
         contact.sendRequest(request.createCopy(nowNs));

@@ -300,7 +300,7 @@ public final class Attempt {
     long nowNs = leader.getNowNs();
     if (!isUndecided
         || scope == Scope.NOTHING
-        || !waitPolicy.isStuck(plan, nowNs)
+        || !waitPolicy.isStuck(plan, leader.getLinks().getMeanRoundTripNs(), nowNs)
         || (isExclusive && parts.findSilentPart(nowNs) == null)) {
       return;
     }

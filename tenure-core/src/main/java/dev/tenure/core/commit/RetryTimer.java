@@ -19,9 +19,11 @@ public final class RetryTimer {
     dueNs = nowNs + intervalNs;
   }
 
+  public boolean isDue(long nowNs) { return nowNs - dueNs >= 0; }
+
   /** Returns whether a resend to {@code shard} is due and allowed, and if so schedules the next. */
   public boolean pollDue(ShardLinks links, int shard, long nowNs) {
-    if (nowNs - dueNs < 0 || !links.tryResend(shard, dueNs, nowNs)) {
+    if (!isDue(nowNs) || !links.tryResend(shard, dueNs, nowNs)) {
       return false;
     }
     intervalNs = Math.min(2 * intervalNs, MAX_INTERVAL_NS);

@@ -20,6 +20,8 @@ final class WaitPolicy {
    */
   private static final long LONG_GRACE_NS = 64_000_000;
 
+private static final int MAX_GRACE_DOUBLINGS = 3;
+
   /** The grace of a read, and of an attempt for whose access others are probably waiting. */
   private static final long SHORT_GRACE_NS = 1_000_000;
 
@@ -71,9 +73,11 @@ final class WaitPolicy {
   }
 
   /** Returns whether there has been no progress for the current stuck timeout. */
-  boolean isStuck(Plan plan, long nowNs) {
+  boolean isStuck(Plan plan, long meanRoundTripNs, long nowNs) {
+// On a slow cluster every attempt would seem stuck, and preparing again would slow it further.
+long baseTimeoutNs = Math.clamp(4 * meanRoundTripNs, STUCK_TIMEOUT_NS, 4 * STUCK_TIMEOUT_NS);
     long timeoutNs =
-        (STUCK_TIMEOUT_NS + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
+        (baseTimeoutNs + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
             << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);
     return nowNs - lastProgressNs >= timeoutNs;
   }
@@ -114,7 +118,7 @@ final class WaitPolicy {
     }
     // If the local queue outlasts the grace, every writer would lose until it holds its units.
     return isForOwnUnits && ownUnitLossCount > 0 && !hasWaitedRemotely
-        ? LONG_GRACE_NS
+        ? LONG_GRACE_NS << Math.min(ownUnitLossCount - 1, MAX_GRACE_DOUBLINGS)
         : WRITE_GRACE_NS;
   }
 }

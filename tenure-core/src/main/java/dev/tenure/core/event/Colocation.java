@@ -44,7 +44,7 @@ final class Colocation {
   private long period;
   private int backlogWaitCount;
 
-  /** The contexts that are being moved, or whose move was lately rejected. */
+  /** The contexts that are being moved, or whose move has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
 
   Colocation(EventCoordinator events) {
@@ -90,14 +90,11 @@ final class Colocation {
     return header != null && !(Header.decode(header) instanceof Header.Forward);
   }
 
-  /**
-   * A move that is rejected, because the context is too large for example, would block it again at
-   * once.
-   */
+  /** A move that fails, because the context is too large for example, would block it again at once. */
   private void endMove(ContextKey moved, EventEnd end) {
-    boolean isRejected =
-        end instanceof EventEnd.Completed completed
-            && completed.outcome().status() == Reply.Status.REJECTED;
-    events.leader.scheduleTask(isRejected ? RETRY_DELAY_NS : 0, () -> movingContexts.remove(moved));
+    boolean hasFailed = end instanceof EventEnd.Completed completed
+        && completed.outcome().status() != Reply.Status.COMMITTED
+        && !completed.outcome().isTransientRefusal();
+    events.leader.scheduleTask(hasFailed ? RETRY_DELAY_NS : 0, () -> movingContexts.remove(moved));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.event;
 
+import java.util.stream.Stream;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.request.Reply;
@@ -32,4 +33,10 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body) {
         .writeBytes(body)
         .toByteArray();
   }
+
+/** Returns whether the event was refused for the state of the cluster, and not for a limit on events. */
+boolean isTransientRefusal() {
+ String reason = status == Reply.Status.REFUSED ? new String(body, StandardCharsets.UTF_8) : "";
+ return Stream.of("no majority", "overloaded", "deadline exceeded").anyMatch(reason::startsWith);
+}
 }

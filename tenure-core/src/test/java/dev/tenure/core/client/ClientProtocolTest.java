@@ -97,6 +97,19 @@ class ClientProtocolTest {
   }
 
   @Test
+  void fewOfManySlowRequestsAreResentUnlessTheLeaderChanges() {
+    for (int count = 0; count < 2_000; count++) {
+      submitEvent();
+    }
+    cluster.runFor(1_000);
+    int sentCount = cluster.sent.size();
+    assertThat(sentCount - 2_000).isBetween(256, 400);
+
+    cluster.changeLeader(SHARD);
+    assertThat(cluster.sent).hasSize(sentCount + 2_000);
+  }
+
+  @Test
   void slowRefusalsOfEveryCopyEndAsARefusal() {
     submitEvent();
     cluster.runFor(3_000);

@@ -123,7 +123,7 @@ class OverloadTest {
     cluster.clock.runFor(60);
 
     long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
-    assertThat(handedRunCount).isBetween(256L, 512L);
+    assertThat(handedRunCount).isBetween(96L, 512L);
     cluster.getLeaderNode(0).resumeReplication();
     calls.forEach(Call::awaitResult);
   }
