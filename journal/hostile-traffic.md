@@ -125,6 +125,12 @@ difference here.** Cells are requests answered per second.
 | the budget, and windows from 16 | 60 | 13,361 | 13,430 | 11,704 |
 | also the doubling grace, and a fixed stuck timeout of 100 ms | 70 | 13,919 | 14,877 | 14,900 |
 | as adopted | 155 | 2,260 | 1,948 | 4,532 |
+| the same again | 135 | 2,727 | 4,004 | 10,485 |
+| also handing down deferred events | 45 | 13,195 | 13,663 | 14,823 |
+
+The counters showed one more cause. Every bad `assigned-field` run had 3,700 to 21,000 deferred prepares, and the good ones under 70.
+An event that waited for a prepare window kept the plan that it had made before its unit was marked, so thousands still took the unit
+remotely, one round trip each. It now checks the marks again when it resumes.
 
 Simulated, with disks 40 times slower and 4,000/s, the first second's p99 went from 359 to 340 ms, from 2,137 to 1,303 ms and from 313 to
 465 ms. Later seconds were no worse, and stuck yields fell by 60 to 87%.

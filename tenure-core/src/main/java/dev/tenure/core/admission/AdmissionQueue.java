@@ -35,20 +35,23 @@ final class AdmissionQueue {
     SHARD(128, 128, 200_000_000, "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue. The window can be small, since a shard has many such queues.
+     * starting more would only lengthen that queue. The window can be small, since a shard has many
+     * such queues.
      */
-    CONTEXT(16, 32, 
+    CONTEXT(
+        16,
+        32,
         MAX_WINDOW_TIMEOUT_NS,
         "overloaded: a context on shard %d receives more events than it can finish");
 
-private final int minWindowEvents;
-private final int initialWindowEvents;
+    private final int minWindowEvents;
+    private final int initialWindowEvents;
     private final long windowTimeoutNs;
     private final String refusalFormat;
 
     Kind(int minWindowEvents, int initialWindowEvents, long windowTimeoutNs, String refusalFormat) {
-this.minWindowEvents = minWindowEvents;
-this.initialWindowEvents = initialWindowEvents;
+      this.minWindowEvents = minWindowEvents;
+      this.initialWindowEvents = initialWindowEvents;
       this.windowTimeoutNs = windowTimeoutNs;
       this.refusalFormat = refusalFormat;
     }
@@ -119,7 +122,7 @@ this.initialWindowEvents = initialWindowEvents;
   AdmissionQueue(LeaderTerm leader, Kind kind) {
     this.leader = leader;
     this.kind = kind;
-this.windowCapacity = kind.initialWindowEvents;
+    this.windowCapacity = kind.initialWindowEvents;
     this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         leader.getEnvironment().counters().getCounter("admission.overload_refusals");
@@ -188,7 +191,9 @@ this.windowCapacity = kind.initialWindowEvents;
                     || (ticket.event != null && ticket.event.findStall() != null))
             .count();
     int capacity =
-        slowCount > window.size() / 8 ? windowCapacity / 2 : windowCapacity + Math.min(windowCapacity / 2, MAX_WINDOW_GROWTH);
+        slowCount > window.size() / 8
+            ? windowCapacity / 2
+            : windowCapacity + Math.min(windowCapacity / 2, MAX_WINDOW_GROWTH);
     windowCapacity = Math.clamp(capacity, kind.minWindowEvents, MAX_WINDOW_EVENTS);
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.core.admission;
 
-import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.commit.ShardLinks;
@@ -11,6 +10,7 @@ import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.ResendBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -106,7 +106,9 @@ final class HandDownTracker {
       refuseHandedDown(pending, ShardLinks.describeUnreachable(shard));
     } else if (nowNs - pending.deadlineNs >= 0) {
       refuseHandedDown(pending, "deadline exceeded, waiting for shard " + shard);
-    } else if (Objects.requireNonNull(pending.handDownTimer).isDue(nowNs) && resendBudget.tryAcquirePermit(nowNs) && pending.handDownTimer.pollDue(links, shard, nowNs)) {
+    } else if (Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
+        && resendBudget.tryAcquirePermit(nowNs)
+        && pending.handDownTimer.pollDue(links, shard, nowNs)) {
       leader.incrementCounter("admission.resent_hand_downs");
       sendHandDown(pending);
     }

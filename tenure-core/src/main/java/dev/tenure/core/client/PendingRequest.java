@@ -143,7 +143,9 @@ final class PendingRequest {
     resendNs = nowNs + backoffNs;
   }
 
-  boolean isMisdirected() { return backoffNs == 0; }
+  boolean isMisdirected() {
+    return backoffNs == 0;
+  }
 
   void increaseBackoff() {
     backoffNs = Math.max(backoffNs * 2, MIN_BACKOFF_NS);

@@ -1,10 +1,10 @@
 package dev.tenure.core.client;
 
-import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -222,7 +222,8 @@ final class ShardClient {
       if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
         break;
       }
-      if (request.isResendDue(nowNs) && (request.isMisdirected() || resendBudget.tryAcquirePermit(nowNs))) {
+      if (request.isResendDue(nowNs)
+          && (request.isMisdirected() || resendBudget.tryAcquirePermit(nowNs))) {
         counters.increment("client.resent_requests");
         request.increaseBackoff();
         contact.sendRequest(request.createCopy(nowNs));

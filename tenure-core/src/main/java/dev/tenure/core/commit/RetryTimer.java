@@ -19,7 +19,9 @@ public final class RetryTimer {
     dueNs = nowNs + intervalNs;
   }
 
-  public boolean isDue(long nowNs) { return nowNs - dueNs >= 0; }
+  public boolean isDue(long nowNs) {
+    return nowNs - dueNs >= 0;
+  }
 
   /** Returns whether a resend to {@code shard} is due and allowed, and if so schedules the next. */
   public boolean pollDue(ShardLinks links, int shard, long nowNs) {

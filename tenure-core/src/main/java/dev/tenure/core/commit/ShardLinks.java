@@ -44,7 +44,7 @@ public final class ShardLinks {
   private final Environment environment;
   private final ShardRouter router;
   private final Link[] links;
-private long meanRoundTripNs;
+  private long meanRoundTripNs;
 
   public ShardLinks(Environment environment, ShardRouter router, int shardCount) {
     this.environment = environment;
@@ -122,11 +122,13 @@ private long meanRoundTripNs;
             && nowNs - sinceNs > MIN_WAIT_NS);
   }
 
-/** Returns the moving average of the time in which any shard answers a prepare or a fetch. */
-long getMeanRoundTripNs() { return meanRoundTripNs; }
+  /** Returns the moving average of the time in which any shard answers a prepare or a fetch. */
+  long getMeanRoundTripNs() {
+    return meanRoundTripNs;
+  }
 
   void recordAnswer(int shard, long sentNs) {
-meanRoundTripNs += (environment.scheduler().getNowNs() - sentNs - meanRoundTripNs) / 64;
+    meanRoundTripNs += (environment.scheduler().getNowNs() - sentNs - meanRoundTripNs) / 64;
     links[shard].answeredUpToNs = Math.max(links[shard].answeredUpToNs, sentNs);
   }
 

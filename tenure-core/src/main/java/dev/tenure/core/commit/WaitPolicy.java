@@ -20,7 +20,7 @@ final class WaitPolicy {
    */
   private static final long LONG_GRACE_NS = 64_000_000;
 
-private static final int MAX_GRACE_DOUBLINGS = 3;
+  private static final int MAX_GRACE_DOUBLINGS = 3;
 
   /** The grace of a read, and of an attempt for whose access others are probably waiting. */
   private static final long SHORT_GRACE_NS = 1_000_000;
@@ -74,8 +74,8 @@ private static final int MAX_GRACE_DOUBLINGS = 3;
 
   /** Returns whether there has been no progress for the current stuck timeout. */
   boolean isStuck(Plan plan, long meanRoundTripNs, long nowNs) {
-// On a slow cluster every attempt would seem stuck, and preparing again would slow it further.
-long baseTimeoutNs = Math.clamp(4 * meanRoundTripNs, STUCK_TIMEOUT_NS, 4 * STUCK_TIMEOUT_NS);
+    // On a slow cluster every attempt would seem stuck, and preparing again would slow it further.
+    long baseTimeoutNs = Math.clamp(4 * meanRoundTripNs, STUCK_TIMEOUT_NS, 4 * STUCK_TIMEOUT_NS);
     long timeoutNs =
         (baseTimeoutNs + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
             << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);

@@ -90,11 +90,14 @@ final class Colocation {
     return header != null && !(Header.decode(header) instanceof Header.Forward);
   }
 
-  /** A move that fails, because the context is too large for example, would block it again at once. */
+  /**
+   * A move that fails, because the context is too large for example, would block it again at once.
+   */
   private void endMove(ContextKey moved, EventEnd end) {
-    boolean hasFailed = end instanceof EventEnd.Completed completed
-        && completed.outcome().status() != Reply.Status.COMMITTED
-        && !completed.outcome().isTransientRefusal();
+    boolean hasFailed =
+        end instanceof EventEnd.Completed completed
+            && completed.outcome().status() != Reply.Status.COMMITTED
+            && !completed.outcome().isTransientRefusal();
     events.leader.scheduleTask(hasFailed ? RETRY_DELAY_NS : 0, () -> movingContexts.remove(moved));
   }
 }

@@ -250,15 +250,20 @@ final class Event implements Attempt.Listener, RunningEvent {
             result instanceof RunResult.Planned planned
                 ? planned.footprint()
                 : ((RunResult.LimitExceeded) result).footprint());
-    ContextClaims contended = findContendedContext(plan);
-    if (contended != null && contended.shard() != leader.getShard()) {
-      handDownEvent(contended.shard(), contended.context());
-
-    } else {
+    if (!tryHandDown(plan)) {
       trace.enterPhase(Phase.PREPARING);
       rankIfLarge(plan);
       prepareWithinWindows(plan);
     }
+  }
+
+  private boolean tryHandDown(Plan next) {
+    ContextClaims contended = findContendedContext(next);
+    if (contended == null || contended.shard() == leader.getShard()) {
+      return false;
+    }
+    handDownEvent(contended.shard(), contended.context());
+    return true;
   }
 
   /** Continues with an attempt that queues for all its contexts at once. */
@@ -305,7 +310,7 @@ final class Event implements Attempt.Listener, RunningEvent {
             refuseEvent(ShardLinks.describeUnreachable(shard));
           } else if (isOverdue) {
             refuseEvent(links.describeBacklog(shard));
-          } else {
+          } else if (!tryHandDown(next)) {
             prepareWithinWindows(next);
           }
         };

@@ -1,10 +1,10 @@
 package dev.tenure.core.event;
 
-import java.util.stream.Stream;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.request.Reply;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 
 /**
  * How an event ended, as it is stored and handed back.
@@ -34,9 +34,12 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body) {
         .toByteArray();
   }
 
-/** Returns whether the event was refused for the state of the cluster, and not for a limit on events. */
-boolean isTransientRefusal() {
- String reason = status == Reply.Status.REFUSED ? new String(body, StandardCharsets.UTF_8) : "";
- return Stream.of("no majority", "overloaded", "deadline exceeded").anyMatch(reason::startsWith);
-}
+  /**
+   * Returns whether the event was refused for the state of the cluster, and not for a limit on
+   * events.
+   */
+  boolean isTransientRefusal() {
+    String reason = status == Reply.Status.REFUSED ? new String(body, StandardCharsets.UTF_8) : "";
+    return Stream.of("no majority", "overloaded", "deadline exceeded").anyMatch(reason::startsWith);
+  }
 }

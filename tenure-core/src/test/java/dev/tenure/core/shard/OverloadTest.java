@@ -46,6 +46,21 @@ class OverloadTest {
   }
 
   @Test
+  void deferredEventsAreHandedDownOnceTheirUnitIsContended() {
+    cluster.submitEvent(0, increment(first)).awaitResult();
+    cluster.sentEnvelopes.clear();
+    submitEvents(128, 0, increment(first)).forEach(Call::awaitResult);
+
+    assertThat(cluster.getCount("event.deferred_prepares")).isGreaterThanOrEqualTo(64);
+    assertThat(
+            cluster.sentEnvelopes.stream()
+                .filter(envelope ->
+                    envelope.toShard() == 1 && envelope.message() instanceof ShardMessage.Prepare)
+                .count())
+        .isBetween(64L, 70L);
+  }
+
+  @Test
   void fetchesFromASilentShardDelayNoOtherEvent() {
     assertSilentShardIsIsolated(0, addTo(first), addTo(second));
   }
