@@ -7,6 +7,7 @@ import dev.tenure.server.NodeServer;
 import dev.tenure.server.NodeSettings;
 import dev.tenure.server.jvm.EagerCompilation;
 import dev.tenure.server.jvm.OldGenerationMonitor;
+import dev.tenure.server.jvm.SoftHeapLimit;
 import dev.tenure.transport.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -97,6 +98,7 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     EagerCompilation.initializeClasses(Context.class, Node.class, EventLoop.class);
     OldGenerationMonitor.start();
+    SoftHeapLimit.start();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
     server.start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership));
