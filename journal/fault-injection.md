@@ -82,4 +82,8 @@ both remaining replicas needed for every commit. That would explain it, but is n
 
 60 compact nodes and their clients got about 3.5 cores of a busy machine. They passed a power loss, a lost node, a paused holder, an old
 disk and a lost metadata majority at 500/s, with a slowest answer of 9.3 s. With 20,000/s of additional load, one client reported its 9 s
-timeout after 10.005 s, which is a violation. The client has one second of slack, and presumably its thread did not run in time.
+timeout after 10.005 s, which is a violation. We blamed the scheduler. But seven nodes under 57,000/s of additional load failed in the same way, at 10.031 s.
+
+The client ran all its queued submissions as one loop task. Once it refused most requests itself, immediate retries kept hundreds of
+thousands in that queue, and neither replies nor timers were handled during one pass. It now runs 1,024 for each iteration of its loop. The same
+seven-node run then met the deadline, once. Its additional clients committed only 36/s, on 2,800 contexts that they all write.

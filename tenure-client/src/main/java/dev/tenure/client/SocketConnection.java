@@ -17,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,11 +31,12 @@ final class SocketConnection implements Connection {
 
   private final EventLoop loop = new EventLoop("tenure-client", this::handleLoopFailure);
 
+  private final SubmissionQueue submissions = new SubmissionQueue(loop);
+
   /** Complete by the time that {@link #open} returns. */
   private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
 
   // Guarded by this, so that no request is queued behind the task that closes the protocol.
-  private List<Runnable> queuedTasks = new ArrayList<>();
   private boolean isClosed;
   private @Nullable Throwable loopFailure;
 
@@ -116,7 +116,12 @@ final class SocketConnection implements Connection {
       return;
     }
     CompletableFuture<Void> closed =
-        CompletableFuture.runAsync(() -> protocol.resultNow().close(), loop::execute)
+        CompletableFuture.runAsync(
+                () -> {
+                  submissions.runAllTasks();
+                  protocol.resultNow().close();
+                },
+                loop::execute)
             // A second task, so that the refusals which the protocol has queued are delivered
             // first.
             .thenRunAsync(loop::close, loop::execute);
@@ -164,17 +169,7 @@ final class SocketConnection implements Connection {
     if (isClosed) {
       throw new IllegalStateException("the client is closed", loopFailure);
     }
-    // One loop task serves every queued request. With a task each, a backlog delays the timeouts.
-    if (queuedTasks.isEmpty()) {
-      loop.execute(() -> takeQueuedTasks().forEach(Runnable::run));
-    }
-    queuedTasks.add(task);
-  }
-
-  private synchronized List<Runnable> takeQueuedTasks() {
-    List<Runnable> tasks = queuedTasks;
-    queuedTasks = new ArrayList<>();
-    return tasks;
+    submissions.addTask(task);
   }
 
   /** Returns whether the connection was open. */
