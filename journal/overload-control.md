@@ -74,5 +74,27 @@ They were measured together: 10 nodes, 40 µs a message, half of the events on o
 - **The first test retried with new keys,** which sent ever more requests directly to the hot node, and it lost two
   elections. The simulator charges as much for a refusal as for an event, so this may not happen on real nodes.
 
+## The first real overload run committed 88 events a second
+`bin/tenure chaos --faults overload` assigns 3 of 2,400 cells in each event. With all of the above, six real nodes that were offered
+20,000/s committed 88/s. The simulated tests had used escrow, where nothing waits. Here every stalled event left its window and was
+replaced, until almost every cell was held by a waiting event.
+
+Simulated on 6 nodes, which sustain at least 14,000/s, with 25,000/s offered:
+
+| option | commits/s under overload |
+| --- | --- |
+| unchanged | 110 to 1,000 |
+| no colocation for a backlog | 200 to 2,200 |
+| refuse stalled events | 3,000 to 4,300 |
+| the same, and windows down to 16 | 9,700 to 11,500 |
+| keep stalled events in the window | 3,000 to 4,300 |
+| the same, and windows down to 16 | 12,900 to 14,500 |
+| that only while 12 different contexts stall the window (chosen) | 14,300 to 15,300; 13,000 to 14,700 of 42,000/s |
+
+The condition keeps one blocked unit from stopping its shard. Colocation had also moved 3,238 lukewarm cells toward shard 0. It now
+needs four old waits for the same context, and moved none.
+
+The real run then committed 5,064/s on shared cores, and every refusal said "overloaded". The last slow request ended 2.6 s after the load.
+
 ## What remains
-Requests that arrive in the first second of an overload can wait 1.3 s.
+Requests that arrive in the first second of an overload can wait 1.3 to 2.3 s.

@@ -29,6 +29,14 @@ final class AdmissionQueue {
   private static final long SLOW_EVENT_NS = 100_000_000;
   private static final long MAX_WINDOW_TIMEOUT_NS = 2_000_000_000;
 
+  private static final int THRASHING_WINDOW_EVENTS = 16;
+  private static final long THRASHING_DURATION_NS = 1_000_000_000;
+
+  /** For how many distinct contexts the window's events must be stalled to start thrashing. */
+  private static final int THRASHING_ONSET_CONTEXTS = 12;
+
+  private static final int THRASHING_RENEWAL_CONTEXTS = 3;
+
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
@@ -70,6 +78,10 @@ final class AdmissionQueue {
       this.byteCount = byteCount;
       this.starter = starter;
       this.onRefused = onRefused;
+    }
+
+    private @Nullable Stall findStall() {
+      return event == null ? null : event.findStall();
     }
 
     void setEvent(RunningEvent started) {
@@ -115,6 +127,7 @@ final class AdmissionQueue {
   /** The moving average of the time for which events that finished in the window were in it. */
   private long meanDurationNs;
 
+  private long thrashingUntilNs = Long.MIN_VALUE;
   private int runningCount;
   private long totalByteCount;
   private boolean isStartScheduled;
@@ -160,6 +173,7 @@ final class AdmissionQueue {
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
   void reviewWindow() {
     if (!queue.isEmpty()) {
+      detectThrashing();
       resizeWindow();
       startQueuedEvents();
     }
@@ -181,20 +195,45 @@ final class AdmissionQueue {
     ticket.onRefused.accept(refusal);
   }
 
+  /**
+   * Events that are stalled at many different contexts wait for each other, and each further one
+   * lowers the throughput. So they stay in the window, and it shrinks.
+   */
+  private void detectThrashing() {
+    long contextCount =
+        window.stream()
+            .map(Ticket::findStall)
+            .filter(stall -> stall != null && !stall.isShardSilent())
+            .distinct()
+            .count();
+    long nowNs = leader.getNowNs();
+    if (contextCount
+        >= (isThrashing(nowNs) ? THRASHING_RENEWAL_CONTEXTS : THRASHING_ONSET_CONTEXTS)) {
+      thrashingUntilNs = nowNs + THRASHING_DURATION_NS;
+    }
+  }
+
+  private boolean isThrashing(long nowNs) {
+    return nowNs < thrashingUntilNs;
+  }
+
   /** Grows the window while few events are slow: 128 of 20 ms each allow only 6,400 a second. */
   private void resizeWindow() {
     long nowNs = leader.getNowNs();
     long slowCount =
         window.stream()
-            .filter(ticket ->
-                nowNs - ticket.startedNs > SLOW_EVENT_NS
-                    || (ticket.event != null && ticket.event.findStall() != null))
+            .filter(
+                ticket -> nowNs - ticket.startedNs > SLOW_EVENT_NS || ticket.findStall() != null)
             .count();
     int capacity =
         slowCount > window.size() / 8
             ? windowCapacity / 2
             : windowCapacity + Math.min(windowCapacity / 2, MAX_WINDOW_GROWTH);
-    windowCapacity = Math.clamp(capacity, kind.minWindowEvents, MAX_WINDOW_EVENTS);
+    windowCapacity =
+        Math.clamp(
+            capacity,
+            isThrashing(nowNs) ? THRASHING_WINDOW_EVENTS : kind.minWindowEvents,
+            MAX_WINDOW_EVENTS);
   }
 
   /** Returns whether any event left the window. */
@@ -205,8 +244,10 @@ final class AdmissionQueue {
     long timeoutNs = Math.clamp(4 * meanDurationNs, kind.windowTimeoutNs, MAX_WINDOW_TIMEOUT_NS);
     for (Ticket ticket : new ArrayList<>(window)) {
       RunningEvent event = ticket.event;
-      Stall stall = event == null ? null : event.findStall();
-      if (event != null && stall != null && (kind == Kind.SHARD || stall.isShardSilent())) {
+      Stall stall = ticket.findStall();
+      if (event != null
+          && stall != null
+          && (stall.isShardSilent() || (kind == Kind.SHARD && !isThrashing(nowNs)))) {
         window.remove(ticket);
         if (runningCount - window.size() > leader.getOptions().maxEventsInFlight() * 3 / 4) {
           leader.incrementCounter("admission.stall_refusals");

@@ -220,10 +220,12 @@ final class Parts {
       if (part.queuedAt != null) {
         queued = part;
       } else if (part.state == Part.State.PENDING && leader.getLinks().isSilent(part.shard)) {
-        return new Stall(part.shard, true);
+        return Stall.ofSilentShard(part.shard);
       }
     }
-    return queued != null && includesQueues ? new Stall(queued.shard, false) : null;
+    return queued != null && includesQueues
+        ? new Stall(queued.shard, Objects.requireNonNull(queued.queuedAt).position().context())
+        : null;
   }
 
   /** Checks every pending part's shard for silence, and returns a part whose answer is overdue. */

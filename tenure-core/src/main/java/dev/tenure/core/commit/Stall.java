@@ -1,9 +1,19 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Why an event makes no progress.
  *
- * @param isShardSilent whether {@code shard} does not answer; otherwise the event is queued for
- *     access there
+ * @param awaitedContext the context in whose queue it waits, or null if {@code shard} is silent
  */
-public record Stall(int shard, boolean isShardSilent) {}
+public record Stall(int shard, @Nullable ContextKey awaitedContext) {
+  public static Stall ofSilentShard(int shard) {
+    return new Stall(shard, null);
+  }
+
+  public boolean isShardSilent() {
+    return awaitedContext == null;
+  }
+}

@@ -28,7 +28,7 @@ final class Colocation {
 
   /**
    * Among many contended contexts no pair is frequent, but their queues block each other and do not
-   * drain. So a few waits of events of this age suffice, whichever contexts they are for.
+   * drain. So a few waits for one remote context suffice if the events are of this age.
    */
   private static final long BACKLOG_AGE_NS = 200_000_000;
 
@@ -41,8 +41,8 @@ final class Colocation {
 
   private final EventCoordinator events;
   private final Map<Pair, Integer> waitCounts = new HashMap<>();
+  private final Map<ContextKey, Integer> backlogWaitCounts = new HashMap<>();
   private long period;
-  private int backlogWaitCount;
 
   /** The contexts that are being moved, or whose move has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
@@ -61,7 +61,7 @@ final class Colocation {
     if (period != nowNs / PERIOD_NS) {
       period = nowNs / PERIOD_NS;
       waitCounts.clear();
-      backlogWaitCount = 0;
+      backlogWaitCounts.clear();
     }
     ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
     if (movingContexts.size() >= MAX_CONCURRENT_MOVES
@@ -72,7 +72,8 @@ final class Colocation {
     boolean isPairHot =
         waitCounts.merge(new Pair(local, remote.context()), 1, Integer::sum) >= WAIT_THRESHOLD;
     boolean isBacklogged =
-        eventAgeNs > BACKLOG_AGE_NS && ++backlogWaitCount >= BACKLOG_WAIT_THRESHOLD;
+        eventAgeNs > BACKLOG_AGE_NS
+            && backlogWaitCounts.merge(remote.context(), 1, Integer::sum) >= BACKLOG_WAIT_THRESHOLD;
     if (!isPairHot && !isBacklogged) {
       return;
     }

@@ -99,7 +99,7 @@ final class Event implements Attempt.Listener, RunningEvent {
         deferringShard >= 0 && leader.getLinks().isSilent(deferringShard)
             ? deferringShard
             : planner.findSilentShard();
-    return silentShard >= 0 ? new Stall(silentShard, true) : attempt.findStall();
+    return silentShard >= 0 ? Stall.ofSilentShard(silentShard) : attempt.findStall();
   }
 
   @Override

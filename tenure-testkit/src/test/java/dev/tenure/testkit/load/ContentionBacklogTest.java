@@ -44,6 +44,20 @@ class ContentionBacklogTest {
     assertThat(step.failureReasons).isEmpty();
   }
 
+  @Test
+  void threefoldLoadOnAllCountersKeepsGoodputAndRecovers(SimulatedCluster cluster, Random random) {
+    OpenLoad load = createLoad(cluster, () -> random.ints(3, 0, OpenLoad.COUNTER_COUNT));
+    int rate = 2_000;
+    assertLatencyIsNormal(cluster, load, rate);
+    load.runPhase(3 * rate, 2_000);
+    Phase overload = load.runPhase(3 * rate, 2_000);
+    load.runPhase(rate, 2_000);
+
+    assertLatencyIsNormal(cluster, load, rate);
+    assertThat(overload.commitCount / 2).isGreaterThan(rate * 8 / 10);
+    assertThat(overload.failureReasons).allMatch(reason -> reason.startsWith("overloaded"));
+  }
+
   private static OpenLoad createLoad(SimulatedCluster cluster, Supplier<IntStream> counterIndexes) {
     OpenLoad load =
         new OpenLoad(
