@@ -54,7 +54,7 @@ gain is in the number of prepares, which matters only with many shards.
 
 The import also warms the nodes' compilers, and now runs far fewer events. p99 in the first second of a
 step to 5,000/s on those 10 nodes was 40 and 47 ms before, and 33 and 335 ms after; a later series was 220
-to 620 ms for both. Other load decided these figures, so they show neither harm nor its absence.
+to 620 ms for both, and a third 82, 43 and 147 ms against 30 and 98 ms. Other load decided these figures, so they show neither harm nor its absence.
 
 ## Ten times the size
 
@@ -82,7 +82,8 @@ that each of 400 nodes can have. I assumed that a higher `-Xmx` for all is harml
 only after a full collection. A rehearsal's GC log showed the opposite: on JDK 25 the serial collector
 expands on promotion, and one node reached 245 MiB with 45 MiB live. 400 such nodes would exhaust the machine.
 `SoftHeapLimit` therefore implements `-XX:SoftMaxHeapSize`, which that collector ignores. A heap limit
-per node was rejected, because the balancer decides where the large shard lives.
+per node was rejected, because the balancer decides where the large shard lives. With a soft limit of
+112 MiB, 20 nodes and batches of 10,000 contexts, no heap exceeded 139 MiB and no process 220 MiB.
 
 At a constant shard count, the cost is linear. On six `compact` nodes:
 

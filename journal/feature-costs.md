@@ -9,7 +9,7 @@ every answer. All figures here are from cores that other work overloaded.
 
 | gap | cause | change |
 | --- | --- | --- |
-| Deleting 1,000 contexts took 79 ms, and creating them 35 ms | Each deletion scanned and guarded four key ranges | One scan serves all steps. Deletion now costs about as much as creation |
+| Deleting 1,000 contexts took 79 ms, and creating them 35 ms | Each deletion scanned and guarded four key ranges | One scan serves all steps. Deletion now takes 20 ms, and creation 14 ms, on a quieter machine |
 | An exception with 10,000 records took 21 ms over HTTP, and 7 ms in Java | Each JSON object sorted and searched its class's members | The decoder shares the ordinary codec's merge: 13 ms against 7 ms |
 | Copying a bounded view of a sorted map scanned it twice | `toArray` asked for the size | It streams. The gain was not measured by itself |
 | 10,000 values of an interface took 165 ms over HTTP, and 38 ms in Java | See below | See below |
@@ -30,7 +30,8 @@ End-to-end runs varied threefold with the machine's load, so these are thread CP
 
 By themselves, a `long` went from 120 to 43 ns and a `double` from 135 to 26 ns. A cached `ObjectReader` for
 strings gave only 177 to 153 ns for a `UUID` and 1,220 to 980 ns for an `Instant`, and was dropped. Parsing the
-`Instant` is about half of what remains.
+`Instant` is about half of what remains. End to end this input is still the worst: 75 ms over HTTP against 20 ms
+in Java. The cause of the other 35 ms is not known; the benchmark repeats it only about 30 times, so it may be warm-up.
 
 ## A false gap
 1 MB over HTTP took 195 and 308 ms in two runs, and then 2.5 MB took 54 ms with the same code. The profile showed
