@@ -84,11 +84,49 @@ cause of the gain was not isolated. Compiler options were tried before them, aga
 | the same with lower C2 thresholds | 133 | the same |
 | C1 only | 90 | about 50% more user time; collapses at 60,000/s |
 
-## The distance that remains
-At 60,000/s an event takes 385 µs: 237 in the loops' user code, 84 in their system calls, 31 in the log threads, 14 in the
-generator, 13 in the compilers and 6 elsewhere. That is 2.4 times the budget, and the hot leader's loop is 86% busy. From 40,000
-to 60,000/s a further event costs only about 50 µs, so most of the cost is per iteration and the hot leader is the limit.
-The targets of 200,000/s, of 100,000/s under `scatter`, and of 10 and 25 ms at 20,000/s are all missed.
+After these five steps an event took 385 µs at 60,000/s: 237 in the loops' user code, 84 in their system calls, 31 in the log
+threads, 14 in the generator, 13 in the compilers and 6 elsewhere. The sustained rate was 50,000/s.
 
-Not tried: moving all other work off the hot leader's node, applying entries on followers in larger batches, pinning loops to
-cores, and reducing what a run allocates.
+## 6. What the hardware charges
+The next experiments used 25 nodes on 20 cores while other work ran on the remaining 12, so 25,000/s there corresponds to 40,000/s on
+the whole machine. They are single runs too. Microbenchmarks explained the flat profile:
+
+| operation | cost on this virtual machine |
+| --- | --- |
+| a load that misses the 1 MiB L2 cache | 235 to 260 ns; 350 to 600 ns in a working set of 64 to 256 MB |
+| the first touch of a page | 3 to 22 µs |
+| a buffered write and sync, in CPU time | 110 µs; 80 µs with direct I/O, which was not adopted |
+
+An event allocates 35 KB, so 30 events replace a core's L2 cache. On an ordinary node the kernel and Netty took 45% of the
+loop, and look-ups in stores and caches 20%. On the hot leader look-ups took 35%, and each event that it took part in cost 37 µs.
+
+A look-up followed four or five pointers. Contexts are now in an open-addressing table, a cached context is one object instead of nine, and
+the pages of a prepare or a log entry are prefetched together. The noise of the machine hid what that gained: the hot leader measured 35 µs afterwards.
+Applying a follower's entries in batches of 32 KiB gave 370 to 358 µs in one pair of steps.
+
+## 7. Batching delay against latency
+
+| 25 nodes, 25,000/s | loop µs per event | note |
+| --- | --- | --- |
+| the delay of step 2 | 460 to 510 | p50 17 ms |
+| a delay of 6 ms | 336 | p50 48 ms |
+| requests held, and released every 8 to 16 ms on all nodes at once | 413 to 430 | planning fell from 100 to 43 µs, as its code stayed in the cache |
+| loops pinned to cores | 419 | p50 10 ms without a delay. Not adopted: a node does not know what else runs |
+| idle cores kept spinning by another process | 367 | waking a halted virtual CPU is that expensive |
+
+Holding requests looked like the best trade, and gained nothing on 40 nodes once [one round](parallel-commit.md) had replaced two: 284 to 294 µs against
+299 to 320 at 60,000/s, with a worse p50. Holding commit messages too gained nothing either. Neither was kept.
+
+In the quietest run on 40 nodes at 60,000/s:
+
+| fixed delay | cores in use | hot leader's loop | p50, ms | p99 by second, ms |
+| --- | --- | --- | --- | --- |
+| 1.5 ms | 22.0 | 82% | 14 | 25 to 49 |
+| 3 ms | 18.3 | 76% | 20 | 32 to 106 |
+| 4 ms | 15.9 | 67% | 23 | 35 to 37 |
+
+At 20,000/s, delays from 0 to 0.8 ms all gave a p50 of 7 to 9 ms. The old rule scaled the delay with a node's messages, so the hot leader always had the
+longest, and no maximum suited both rates. It now follows the node's requests. On the slower machine B, a maximum of 4 ms gave a p99 of 59 to 169 ms by second at 65,000/s, and
+6.5 ms gave 42 to 68, because the loops waited for a core 2 to 4% of the time instead of 10 to 17%. At 20,000/s they were equal. The maximum is 6 ms, which
+makes 0.9 ms at 20,000/s.
+

@@ -103,3 +103,20 @@ linking of call sites that the cache cannot hold (type switches, method handles)
 
 Not built: returning shards one at a time does not help the hot shard, whose node leads no other. A private
 warm-up cluster inside each node would need a built-in application and a second disk and network.
+
+## A resident heap
+Young pauses took 12 to 45 ms although only 3 MB survived. Each collection promotes into old regions that were never touched, and a
+first touch costs 3 to 22 µs per page on a virtual machine. 40 nodes at 20,000/s, one run each; the host took 61 to 448 CPU seconds from these
+runs, so they compare pauses and not latencies:
+
+| options | median pause in successive steps, ms | longest, ms | at 60,000/s: median, longest |
+| --- | --- | --- | --- |
+| G1, 192 MiB young, 2 threads | 43, 30, 22, 17, 14, 7 | 61 | 20, 78 |
+| the same, pre-touched, 6 threads | 14, 10, 9, 7, 8, 9 | 30 | 10, 31 |
+| G1, 40 MiB young, 4 threads, no survivor space | 6, 6, 6, 5, 4, 4 | 56 | 9, 61; four times as many pauses, and refusals |
+| Parallel, 128 MiB young, pre-touched, 4 threads | 11, 6, 4, 4, 3, 3 | 69 | 5, 13 |
+| ZGC, pre-touched | none | | refusals; without the AOT cache it also took 25 s to warm up |
+
+In a direct comparison on a quiet machine, the parallel collector saved 5 to 8% of the loops' time at 55,000 and 65,000/s, and 1 to 2 ms per pause. It was not chosen, because it stops a node for
+every old collection, which a long run needs: 55 to 62 ms with only 42 MB live, and more as the data grows. The profile now pre-touches the heap and has 128 MiB young and 4 threads. A node is then about
+900 MiB resident from the start, instead of 450. On 25 nodes, generational Shenandoah was again the worst, and more inlining again cost more compilation than it saved.

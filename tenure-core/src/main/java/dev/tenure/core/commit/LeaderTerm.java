@@ -7,6 +7,8 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextClaims;
+import java.util.List;
 
 /** What the components of one shard's leader share during one term. Event loop only. */
 public final class LeaderTerm {
@@ -24,6 +26,9 @@ public final class LeaderTerm {
     void storeOutcome(byte[] outcomeKey, byte[] outcome, boolean isCoordinatedHere);
 
     void onOutboxChanged();
+
+    /** Reports the contexts of a prepare from another shard. */
+    void onPrepare(List<ContextClaims> contexts);
   }
 
   private final int shard;

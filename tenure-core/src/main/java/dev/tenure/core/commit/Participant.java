@@ -61,6 +61,7 @@ public final class Participant {
   public void handlePrepare(Address sender, Prepare prepare) {
     Demand demand = Demand.readFrom(new ByteReader(prepare.demand()), leader.getShard());
     ShardUnits.prefetchContexts(leader, demand.contexts());
+    leader.getHooks().onPrepare(demand.contexts());
     Grant grant = grants.computeIfAbsent(prepare.attempt(), attempt -> new Grant(attempt, demand));
     if (prepare.sequence() < grant.sequence) {
       leader.incrementCounter("participant.late_prepares");

@@ -16,20 +16,23 @@ import java.util.Set;
  * @param maxEventsInFlight the most events that one shard runs at once, however long they have
  *     waited
  * @param cacheCapacityBytes the size of a node's cache of remote units
+ * @param spreadsLoad whether a shard with too many prepares moves its busy subtrees away
  */
 public record ProtocolOptions(
     Set<Feature> disabledFeatures,
     long outcomeEpochNs,
     int standingReadThreshold,
     int maxEventsInFlight,
-    long cacheCapacityBytes) {
+    long cacheCapacityBytes,
+    boolean spreadsLoad) {
   public static final ProtocolOptions DEFAULT =
       new ProtocolOptions(
           Set.of(),
           60_000_000_000L,
           32,
           2048,
-          Math.min(Runtime.getRuntime().maxMemory() / 5, 1L << 30));
+          Math.min(Runtime.getRuntime().maxMemory() / 5, 1L << 30),
+          false);
 
   /**
    * An optimization. None of them changes any result; journal/admission-and-commit.md has their
@@ -72,7 +75,22 @@ public record ProtocolOptions(
 
   public ProtocolOptions withDisabledFeatures(Set<Feature> features) {
     return new ProtocolOptions(
-        features, outcomeEpochNs, standingReadThreshold, maxEventsInFlight, cacheCapacityBytes);
+        features,
+        outcomeEpochNs,
+        standingReadThreshold,
+        maxEventsInFlight,
+        cacheCapacityBytes,
+        spreadsLoad);
+  }
+
+  public ProtocolOptions withLoadSpreading(boolean isEnabled) {
+    return new ProtocolOptions(
+        disabledFeatures,
+        outcomeEpochNs,
+        standingReadThreshold,
+        maxEventsInFlight,
+        cacheCapacityBytes,
+        isEnabled);
   }
 
   public boolean isEnabled(Feature feature) {

@@ -2,14 +2,10 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Header;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -64,9 +60,10 @@ final class Colocation {
       backlogWaitCounts.clear();
     }
     ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
+    // An event that was queued before its context moved away must not move others to this shard.
     if (movingContexts.size() >= MAX_CONCURRENT_MOVES
         || movingContexts.contains(moved)
-        || !isResident(local)) {
+        || !new ResidentTree(leader.getStore()).isResident(local)) {
       return;
     }
     boolean isPairHot =
@@ -79,16 +76,8 @@ final class Colocation {
     }
     movingContexts.add(moved);
     leader.incrementCounter("event.colocations");
-    byte[] move =
-        SystemEvents.encodeMove(List.of(moved), Math.min(remote.shard(), leader.getShard()), 0);
-    // Exclusive admission puts the move ahead of the queue that it is meant to end.
-    events.startEvent(EventSpec.createExclusive(move, nowNs), end -> endMove(moved, end));
-  }
-
-  /** An event that was queued before its context moved away must not move others to this shard. */
-  private boolean isResident(ContextKey context) {
-    byte[] header = events.leader.getStore().getValue(context, UnitKeys.HEADER);
-    return header != null && !(Header.decode(header) instanceof Header.Forward);
+    events.startUrgentMove(
+        moved, Math.min(remote.shard(), leader.getShard()), 0, end -> endMove(moved, end));
   }
 
   /**

@@ -9,7 +9,9 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class EventCoordinator {
   final Colocation colocation = new Colocation(this);
   final Counters.Counter runCounter;
 
+  private final LoadSpreading spreading;
   private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
 
   public EventCoordinator(
@@ -47,6 +50,7 @@ public final class EventCoordinator {
     this.contendedUnits = contendedUnits;
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
+    this.spreading = new LoadSpreading(this);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
   }
 
@@ -73,6 +77,13 @@ public final class EventCoordinator {
     Event event = new Event(this, spec, trace, onEnd);
     event.start();
     return event;
+  }
+
+  /** Reports that another shard has asked for {@code contexts}. */
+  public void recordPrepare(List<ContextClaims> contexts) {
+    if (leader.getOptions().spreadsLoad()) {
+      spreading.recordPrepare(contexts);
+    }
   }
 
   /** Reports that {@code fromShard} handed an event down for {@code context}. */
@@ -108,6 +119,12 @@ public final class EventCoordinator {
 
   public void removeObserver(BiConsumer<AttemptId, byte[]> observer) {
     observers.remove(observer);
+  }
+
+  /** Starts a move with exclusive admission, which puts it ahead of the queue that it is to end. */
+  void startUrgentMove(ContextKey root, int shard, int maxDescendants, Consumer<EventEnd> onEnd) {
+    byte[] move = SystemEvents.encodeMove(List.of(root), shard, maxDescendants);
+    startEvent(EventSpec.createExclusive(move, leader.getNowNs()), onEnd);
   }
 
   void reportAttempt(Attempt attempt, EventSpec spec) {

@@ -98,6 +98,10 @@ public record NodeConfig(
               ProtocolOptions.parse(disabledFeatures).disabledFeatures()));
     }
 
+    public Builder setLoadSpreadingEnabled(boolean isEnabled) {
+      return setProtocolOptions(protocolOptions.withLoadSpreading(isEnabled));
+    }
+
     /** Sets the commit protocol's switches and limits. */
     public Builder setProtocolOptions(ProtocolOptions protocolOptions) {
       this.protocolOptions = protocolOptions;

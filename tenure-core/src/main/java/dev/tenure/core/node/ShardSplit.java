@@ -1,14 +1,12 @@
 package dev.tenure.core.node;
 
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.event.ResidentTree;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Header;
-import dev.tenure.core.unit.Unit;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -17,17 +15,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves part of an oversized shard to another shard, keeping owners and their members together as
  * far as it can. Runs on the shard's leader, in short tasks on the event loop.
  *
- * <p>A context's <em>parent</em> is its only owner, if that lives on the same shard. A first scan
- * sums the sizes of the subtrees that this defines. A second selects <em>pieces</em>: the largest
- * subtrees that one short event can move. The scans run concurrently with events, which can make a
- * size or a choice inexact but nothing else, because each move is an event that validates what it
- * reads.
+ * <p>A first scan sums the sizes of the subtrees of the {@link ResidentTree}. A second selects
+ * <em>pieces</em>: the largest subtrees that one short event can move. The scans run concurrently
+ * with events, which can make a size or a choice inexact but nothing else, because each move is an
+ * event that validates what it reads.
  */
 final class ShardSplit {
   private static final int CONTEXTS_PER_TASK = 256;
@@ -42,6 +38,7 @@ final class ShardSplit {
   private final Environment environment;
   private final ShardHost host;
   private final UnitStore store;
+  private final ResidentTree tree;
   private final int shard;
   private final int destinationShard;
   private final long maxPieceBytes;
@@ -64,6 +61,7 @@ final class ShardSplit {
     this.environment = environment;
     this.host = host;
     this.store = Objects.requireNonNull(host.getStore(shard));
+    this.tree = new ResidentTree(store);
     this.shard = shard;
     this.destinationShard = destinationShard;
     this.maxPieceBytes = Math.min(byteCount, MAX_BYTES_PER_EVENT);
@@ -79,10 +77,10 @@ final class ShardSplit {
     for (int count = 0; count < CONTEXTS_PER_TASK && contexts.hasNext(); count++) {
       ContextKey context = contexts.next();
       long byteCount = store.getByteCount(context);
-      ContextKey ancestor = findParent(context);
+      ContextKey ancestor = tree.findParent(context);
       for (int depth = 0; depth < MAX_ANCESTORS && ancestor != null; depth++) {
         descendantBytes.merge(ancestor, byteCount, Long::sum);
-        ancestor = findParent(ancestor);
+        ancestor = tree.findParent(ancestor);
       }
     }
     scheduleTask(
@@ -136,10 +134,10 @@ final class ShardSplit {
   }
 
   private boolean isPieceRoot(ContextKey context) {
-    if (!isResident(context) || getSubtreeBytes(context) > maxPieceBytes) {
+    if (!tree.isResident(context) || getSubtreeBytes(context) > maxPieceBytes) {
       return false;
     }
-    ContextKey parent = findParent(context);
+    ContextKey parent = tree.findParent(context);
     // A context with neither parent nor descendants was placed by hash, and so is not the excess.
     return parent == null
         ? descendantBytes.containsKey(context)
@@ -148,19 +146,6 @@ final class ShardSplit {
 
   private long getSubtreeBytes(ContextKey context) {
     return store.getByteCount(context) + descendantBytes.getOrDefault(context, 0L);
-  }
-
-  private @Nullable ContextKey findParent(ContextKey context) {
-    if (context.isSystem()) {
-      return null;
-    }
-    List<Unit> edges = store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2);
-    ContextKey owner = edges.size() == 1 ? UnitKeys.parseOwnerKey(edges.getFirst().key()) : null;
-    return owner != null && isResident(owner) ? owner : null;
-  }
-
-  private boolean isResident(ContextKey context) {
-    return !context.isSystem() && Header.isResident(store.getValue(context, UnitKeys.HEADER));
   }
 
   private void scheduleTask(Runnable task) {

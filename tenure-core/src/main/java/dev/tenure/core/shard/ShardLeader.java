@@ -35,6 +35,7 @@ import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.ContextClaims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -125,6 +126,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   @Override
   public void onOutboxChanged() {
     followUps.scheduleScan();
+  }
+
+  @Override
+  public void onPrepare(List<ContextClaims> contexts) {
+    events.recordPrepare(contexts);
   }
 
   void handleMessage(Address sender, int fromShard, ShardMessage message) {

@@ -39,9 +39,9 @@ final class ClusterStartCommand implements Callable<Integer> {
   private static final int MIN_BATCHING_NODE_COUNT = 16;
 
   /** The delay thus follows the request rate of the whole machine. */
-  private static final int BATCHING_DELAY_US_PER_NODE = 100;
+  private static final int BATCHING_DELAY_US_PER_NODE = 150;
 
-  private static final int MAX_BATCHING_DELAY_US = 4_000;
+  private static final int MAX_BATCHING_DELAY_US = 6_000;
 
   @Option(
       names = "--nodes",

@@ -69,6 +69,14 @@ final class NodeOptions {
   boolean isBalancerEnabled = true;
 
   @Option(
+      names = "--spread-load",
+      arity = "1",
+      paramLabel = "true|false",
+      description =
+          "Whether a saturated shard moves its busy subtrees to other shards. Default: false.")
+  boolean isLoadSpreadingEnabled;
+
+  @Option(
       names = "--split-threshold-bytes",
       paramLabel = "BYTES",
       description =
@@ -128,6 +136,7 @@ final class NodeOptions {
         .setDisabledFeatures(disabledFeatures.stream().filter(name -> !name.isEmpty()).toList())
         .setFailureTimeout(Duration.ofSeconds(failureTimeoutSeconds))
         .setBalancerEnabled(isBalancerEnabled)
+        .setLoadSpreadingEnabled(isLoadSpreadingEnabled)
         .setReplicationOptions(ReplicationOptions.DEFAULT.withSyncPausePercent(syncPausePercent))
         .setSplitThresholdBytes(splitThresholdBytes);
   }

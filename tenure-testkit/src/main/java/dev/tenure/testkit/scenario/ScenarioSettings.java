@@ -68,7 +68,8 @@ record ScenarioSettings(
         ProtocolOptions.DEFAULT.outcomeEpochNs(),
         /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
         ProtocolOptions.DEFAULT.maxEventsInFlight(),
-        /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20);
+        /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
+        ProtocolOptions.DEFAULT.spreadsLoad());
   }
 
   private static List<Fault> drawFaults(RandomGenerator random) {

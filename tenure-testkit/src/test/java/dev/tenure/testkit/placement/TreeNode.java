@@ -26,6 +26,13 @@ public class TreeNode {
     count++;
   }
 
+  /** Runs on the shard of {@code first}. */
+  public void incrementWith(TreeNode first, TreeNode second) {
+    count++;
+    first.incrementCount();
+    second.incrementCount();
+  }
+
   public int getCount() {
     return count;
   }

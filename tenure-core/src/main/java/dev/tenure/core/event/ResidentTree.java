@@ -1,0 +1,28 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subtrees that move together. A context's <em>parent</em> is its only owner, if that lives on
+ * the same shard.
+ */
+public record ResidentTree(UnitStore store) {
+  public @Nullable ContextKey findParent(ContextKey context) {
+    if (context.isSystem()) {
+      return null;
+    }
+    List<Unit> edges = store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2);
+    ContextKey owner = edges.size() == 1 ? UnitKeys.parseOwnerKey(edges.getFirst().key()) : null;
+    return owner != null && isResident(owner) ? owner : null;
+  }
+
+  public boolean isResident(ContextKey context) {
+    return !context.isSystem() && Header.isResident(store.getValue(context, UnitKeys.HEADER));
+  }
+}
