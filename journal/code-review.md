@@ -6,17 +6,17 @@ then for duplicated logic, files with two jobs, vague names and dead code.
 ## What was read
 
 - At 96d8968, in full: the main source of every module, the scripts, and the status page's scripts.
-- Every later change of the main source up to fe9ff16, as a diff.
+- Every later change of the main source up to 2de1e1b, as a diff.
 - The tests as of 31e4b34, less closely; the README, the docs and this journal.
-- Not read: the Maven files, the status page's style sheet, and the SQL of the PostgreSQL peer.
+- The Maven files, the style sheet and the SQL of the PostgreSQL peer, less closely.
 
 A clone detector ran over all files. A script checked every link in the Markdown files, and every name and option that they
 quote. The steps of `docs/registration.md` and `docs/http.md` were run on four nodes at a smaller size, together with `status`, `hot`,
-`move context`, `backup`, `deploy` and `dead-letters list`.
+`move context`, `backup`, `deploy` and `dead-letters list`. `scripts/test-tutorial` passed at 4dd9927, and `scripts/test` at 6abe9e4 and 2a65f9b.
 
 ## Bugs
 
-Each is fixed and has a test.
+Each is fixed, and all but the last have a test.
 
 | bug | effect | commit |
 | --- | --- | --- |
@@ -26,6 +26,7 @@ Each is fixed and has a test.
 | Two examples: interest could be collected early, and waitlist offers returned out of order | Wrong results | cc1c2b7 |
 | A remote scan whose page exceeded 8 MiB was fetched from its start every time | The event was refused at its deadline | 6abe9e4 |
 | A backup included staged plans ([backup-cut.md](backup-cut.md)) | A restored cluster could have an event that the original refused | fe9ff16 |
+| A colocation that exceeded the limits of an event was repeated at once | It would keep blocking the context. Not reproduced | 99e32b7 |
 
 The test suite had passed with each of them. Most need a size that no random workload reaches, or two features together.
 
@@ -44,6 +45,7 @@ The module and package layers needed no change; `ArchitectureTest` and `PackageC
 - A leader's snapshot chunk ends with the undo writes of its uncommitted deletions, so it can exceed the 32 MiB limit of a
   message. It is then dropped, and the transfer starts again. Found by reading, and not reproduced.
 - A record of standing access to an absent unit outlives the deletion or move of its context. It takes a few bytes. Also not reproduced.
+- Refusals are classified by the first words of their reason, in `OverloadThrottle` and `EventOutcome`. An enum on the wire would be safer.
 - `Attempt` has about 500 lines. It is one state machine, whose parts, waiting and staging are already other classes.
 - The registration importer has its own retry loop, because its events are idempotent and need no look-up.
 - The chaos tool's list application resembles the simulator's. They are deployed separately and share only the checker.
