@@ -69,3 +69,8 @@ unknown. When no replica answers, as after a power loss of all nodes, there is n
 
 Another client may have sent the same key, so this client never knows that it holds the only copy.
 Only logged outcomes are final, and a request that was never sent is still unknown, not refused.
+
+## The deadline under a storm of retries
+With 40 nodes, 145,000 extra requests/s and immediate retries from a pool of 31 threads, a client reported `unknown` after 10,042 ms, although its timeout
+is 9 s. Every submission took two monitors, one of which the client's loop needed too. Monitors are unfair, and on a saturated machine their holder is preempted. That cause was
+inferred, not observed. The submission queue now takes no lock.

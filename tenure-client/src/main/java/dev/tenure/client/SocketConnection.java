@@ -36,9 +36,8 @@ final class SocketConnection implements Connection {
   /** Complete by the time that {@link #open} returns. */
   private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
 
-  // Guarded by this, so that no request is queued behind the task that closes the protocol.
-  private boolean isClosed;
-  private @Nullable Throwable loopFailure;
+  private volatile boolean isClosed;
+  private volatile @Nullable Throwable loopFailure;
 
   private SocketConnection() {}
 
@@ -118,7 +117,7 @@ final class SocketConnection implements Connection {
     CompletableFuture<Void> closed =
         CompletableFuture.runAsync(
                 () -> {
-                  submissions.runAllTasks();
+                  submissions.close();
                   protocol.resultNow().close();
                 },
                 loop::execute)
@@ -165,11 +164,10 @@ final class SocketConnection implements Connection {
     protocol.completeExceptionally(new ConnectException(reason));
   }
 
-  private synchronized void executeIfOpen(Runnable task) {
-    if (isClosed) {
+  private void executeIfOpen(Runnable task) {
+    if (isClosed || !submissions.tryAddTask(task)) {
       throw new IllegalStateException("the client is closed", loopFailure);
     }
-    submissions.addTask(task);
   }
 
   /** Returns whether the connection was open. */
@@ -177,8 +175,8 @@ final class SocketConnection implements Connection {
     if (isClosed) {
       return false;
     }
-    isClosed = true;
     loopFailure = failure;
+    isClosed = true;
     return true;
   }
 

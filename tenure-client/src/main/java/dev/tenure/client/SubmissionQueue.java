@@ -1,51 +1,66 @@
 package dev.tenure.client;
 
 import dev.tenure.core.environment.Scheduler;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Passes tasks from any thread to the client's loop, in order and in bounded batches. The loop
  * reads replies and runs timers between two batches, so a backlog delays no timeout of a sent
- * request and does not make leaders look silent.
+ * request and does not make leaders look silent. It takes no lock, for which many submitting
+ * threads could make the loop, or each other, wait beyond the deadline's margin.
  */
 final class SubmissionQueue {
   static final int MAX_BATCH_SIZE = 1024;
 
   private final Scheduler scheduler;
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
+  private volatile boolean isClosed;
 
   SubmissionQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  synchronized void addTask(Runnable task) {
-    if (tasks.isEmpty()) {
+  /** Returns false, and never runs {@code task}, if the queue is closed. */
+  boolean tryAddTask(Runnable task) {
+    tasks.add(task);
+    if (isClosed) {
+      // Closing runs whatever it takes from the queue.
+      return !tasks.remove(task);
+    }
+    if (isBatchScheduled.compareAndSet(false, true)) {
       scheduler.execute(this::runBatch);
     }
-    tasks.add(task);
+    return true;
   }
 
-  /** Runs every queued task now. Call it on the loop. */
-  void runAllTasks() {
-    takeTasks(Integer.MAX_VALUE).forEach(Runnable::run);
+  /** Runs every queued task now, and accepts no more. Call it on the loop. */
+  void close() {
+    isClosed = true;
+    runTasks(Integer.MAX_VALUE);
   }
 
   private void runBatch() {
-    takeTasks(MAX_BATCH_SIZE).forEach(Runnable::run);
-  }
-
-  private synchronized List<Runnable> takeTasks(int maxCount) {
-    List<Runnable> batch = new ArrayList<>(Math.min(maxCount, tasks.size()));
-    while (batch.size() < maxCount && !tasks.isEmpty()) {
-      batch.add(tasks.remove());
+    if (isClosed) {
+      return;
     }
-    if (!tasks.isEmpty()) {
+    runTasks(MAX_BATCH_SIZE);
+    isBatchScheduled.set(false);
+    if (!tasks.isEmpty() && isBatchScheduled.compareAndSet(false, true)) {
       // Unlike a task, a timer waits for the loop's next iteration.
       scheduler.schedule(0, this::runBatch);
     }
-    return batch;
+  }
+
+  private void runTasks(int maxCount) {
+    for (int count = 0; count < maxCount; count++) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        return;
+      }
+      task.run();
+    }
   }
 }

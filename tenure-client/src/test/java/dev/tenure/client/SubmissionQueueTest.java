@@ -6,8 +6,12 @@ import dev.tenure.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,7 +28,7 @@ class SubmissionQueueTest {
   void timerRunsBeforeABacklogHasDrained() {
     CompletableFuture<Integer> executedCountAtTimer = new CompletableFuture<>();
     loop.execute(() -> {
-      queue.addTask(
+      queue.tryAddTask(
           () -> loop.schedule(0, () -> executedCountAtTimer.complete(executedIndexes.size())));
       addBacklog();
     });
@@ -35,20 +39,47 @@ class SubmissionQueueTest {
   }
 
   @Test
-  void runAllTasksLeavesNoBacklog() {
+  void closingLeavesNoBacklog() {
     int executedCount =
         loop.callAndWait(() -> {
           addBacklog();
-          queue.runAllTasks();
+          queue.close();
           return executedIndexes.size();
         });
 
     assertThat(executedCount).isEqualTo(TASK_COUNT);
   }
 
+  @RepeatedTest(20)
+  void runsExactlyTheTasksThatItAcceptsWhileItCloses() {
+    LongAdder executedCount = new LongAdder();
+    Supplier<Long> addUntilClosed =
+        () -> {
+          long acceptedCount = 0;
+          while (queue.tryAddTask(
+              () -> {
+                executedCount.increment();
+                lastTask.complete(null);
+              })) {
+            acceptedCount++;
+          }
+          return acceptedCount;
+        };
+    List<CompletableFuture<Long>> adders =
+        Stream.generate(
+                () -> CompletableFuture.supplyAsync(addUntilClosed, Thread.ofPlatform()::start))
+            .limit(4)
+            .toList();
+    lastTask.join();
+    CompletableFuture.runAsync(queue::close, loop::execute).join();
+
+    long acceptedCount = adders.stream().mapToLong(CompletableFuture::join).sum();
+    assertThat(loop.callAndWait(executedCount::sum)).isEqualTo(acceptedCount);
+  }
+
   private void addBacklog() {
     IntStream.range(0, TASK_COUNT)
-        .forEach(index -> queue.addTask(() -> executedIndexes.add(index)));
-    queue.addTask(() -> lastTask.complete(null));
+        .forEach(index -> queue.tryAddTask(() -> executedIndexes.add(index)));
+    queue.tryAddTask(() -> lastTask.complete(null));
   }
 }
