@@ -130,3 +130,4 @@ longest, and no maximum suited both rates. It now follows the node's requests. O
 6.5 ms gave 42 to 68, because the loops waited for a core 2 to 4% of the time instead of 10 to 17%. At 20,000/s they were equal. The maximum is 6 ms, which
 makes 0.9 ms at 20,000/s.
 
+[The roofline](roofline.md) has the distance that remains.
