@@ -6,7 +6,7 @@ then for duplicated logic, files with two jobs, vague names and dead code.
 ## What was read
 
 - At 96d8968, in full: the main source of every module, the scripts, and the status page's scripts.
-- Every later change of the main source up to 2de1e1b, as a diff.
+- Every later change of the main source up to 22382c0, as a diff.
 - The tests as of 31e4b34, less closely; the README, the docs and this journal.
 - The Maven files, the style sheet and the SQL of the PostgreSQL peer, less closely.
 
