@@ -15,8 +15,8 @@ final class LogCompactor {
   /** The log may grow to this multiple of the snapshots' size, which bounds write amplification. */
   private static final int LOG_TO_SNAPSHOT_RATIO = 3;
 
-  /** With 64 KiB chunks, a snapshot is written at up to 16 MiB/s. */
-  private static final long CHUNK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  /** With 64 KiB chunks, a snapshot is written at 2 MiB/s while the log is just at its limit. */
+  private static final long MAX_CHUNK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(32);
 
   private static final int RETRY_DELAY_TICKS = 10;
 
@@ -117,8 +117,8 @@ final class LogCompactor {
     if (chunk == null) {
       job.writer().finishFile(file -> finishJob(job, file));
     } else {
-      // Pacing ends when the log grows faster than paced snapshots can release it.
-      long delayNs = getLogFillRatio() > 2 ? 0 : CHUNK_INTERVAL_NS;
+      // A burst of chunks would saturate a busy loop, so the speed settles at what the log requires.
+      long delayNs = (long) (MAX_CHUNK_INTERVAL_NS * Math.clamp(2 - getLogFillRatio(), 0, 1));
       job.writer()
           .writeChunk(
               chunk,
