@@ -1,65 +1,135 @@
 # An independent check of the promises
 
 The project's tests were written together with the protocol, so they can share its blind spots. This
-check was written afterwards, separately from the product and its tests. Like them, it is a model's
-work. It has its own application, recorder and checker, which are not in this repository.
+check is a model's work. That model had written none of the product, and wrote the check from the
+requirements and the manual, without reading the project's checkers. It read product code to call the
+client, fault injection and administration, and later to review parallel commit and to fix findings 8 and 9.
+
+The check has its own application, recorder and checker, which are not in this repository. It replaces an
+[earlier check](#the-earlier-check), also a model's, whose code was lost.
+
+**At commit e002f3a, 807,000 requests under faults broke no promise.**
 
 ## Promises and how each was checked
 
 | promise | check |
 | --- | --- |
-| An acknowledged event survives crashes, and a minority of lost or old disks | Every committed write is in the state that is read after a final kill of all nodes |
-| Commits and rejections are strictly serializable | No cycle of write-read, read-write and real-time edges, over fields, entries, exact counters and key ranges |
-| A refused or rejected event never takes effect | Every value that anyone reads names a committed request |
-| An answer comes within 10 s | Every call and look-up |
-| `unknown` means lost contact, and can be resolved | It overlaps a fault, and look-ups from any client or node end in an outcome that the other checks accept |
-| A request takes effect once | No write overwrites itself, and blind increments sum to the commits |
-| An idempotency key has one outcome | Concurrent and later copies, by Java and HTTP, get equal answers |
-| Escrow changes no result | A quota of 5 is never exceeded, each rejection had 5 possible holders, and counter, size and set agree |
+| An acknowledged event survives crashes, and a minority of empty or old disks | The state after a final kill of all nodes has every committed write |
+| Commits and rejections are strictly serializable | No cycle of write-write, write-read, read-write and real-time edges, over fields, entries, key ranges, contexts and ownership edges |
+| A refused or rejected event never takes effect | Every value that anyone reads or overwrites names a committed request |
+| An answer comes within 10 s | Every call and look-up, less the time for which an HTTP request's own node was paused or starting |
+| `unknown` means lost contact, and can be resolved | It overlaps a fault, unless it is a key's documented answer to overload. Look-ups from any client or node agree |
+| A request takes effect once | No write overwrites itself. Counters and balances equal the sums of the commits |
+| An idempotency key has one outcome | Concurrent and later copies, by Java and HTTP, get equal answers, also after a restart and a restore |
+| Escrow changes no result | Each stock of 25 is taken exactly 25 times before any rejection. Quotas of 5, 12 and 40 are never exceeded, and each rejection had enough possible holders. Counter reads lie within their real-time bounds, and transfers keep the sum |
 | Ownership has no cycle, and an event uses only what its target owns | No snapshot or set of simultaneous edges has a cycle; each rejection and each accepted path is justified |
-| A deleted context is gone, and its id is free | Each read of a final field belongs to an incarnation of that time |
+| A deleted context is gone, and its id is free | Each read finds the incarnation of that time, or none, and no entry of an earlier one |
 | Follow-ups and timers run once, not early, and not after a cancellation | Deliveries equal committed sends less cancellations; each rejected one is one dead letter |
-| A move is atomic, and a drain loses nothing | The checks above hold while contexts move, and after the drained node is wiped |
-| A deployment switches all events at one instant, and refuses an incompatible jar | The switch is a vertex in the graph, between the command's start and end |
-| A backup is one cut, with timers and outcomes; a corrupt one is refused | The restored state is a read in the graph, during the command; keys are repeated there |
-| Every connection is authenticated, by role | Missing, wrong and foreign tokens fail, and so does the client's token for `deploy` |
+| A move is atomic, and a drain loses nothing | The checks above hold while contexts and replicas move, and after the drained node is wiped |
+| A deployment switches all events at one instant, and refuses an incompatible jar | Every result names its version, and the switch is a write in the graph |
+| A backup is one cut, with timers and outcomes, and restores onto another node count | The state restored on three nodes is a read in the graph, during the command. It has all effects of an event or none. A corrupt file is refused |
+| Every connection is authenticated, by role | Missing, wrong and foreign tokens fail, and so does the client's token for `deploy` and `/status` |
 
 ## Method
 
-Five node processes with eight shards serve about 450 requests/s, open loop, once for each placement.
-Every write stores its request's unique token and returns the previous one. Events touch up to four of
-40 contexts. The load includes a hot counter, two quotas at their limit, rarely written fields with
-standing access, range reads, opposite edges sent together, and deletion with re-creation.
+Five node processes with eight shards serve three Java clients and HTTP, open loop. Every write stores its
+request's unique token and returns the previous one, so each key has one chain of versions. A rejection
+carries its reads in the exception. A read of an absent key is matched to a deletion by real time.
 
-Each run injects these in a random order, about 2 s apart:
+The *contended* mix sends 700 requests/s. It has bursts on hot fields and on quotas at their limit, standing
+access, range reads, maps of up to 3,000 entries that grow and shrink, events that create or delete up to 64
+contexts, and opposite edges sent together. The *uncontended* mix sends 1,500/s, mostly to 2 to 4 of 3,000
+contexts, often as soon as the previous writer is answered, so that plans are staged.
 
-- two nodes killed; two paused; all killed, with half the boot markers lost;
-- rotating one-way partitions, held commit messages, and disk and clock faults, on two nodes at a time;
+Each run injects 17 scenarios in a random order, while contexts move throughout:
+
+- two nodes killed; two paused; all killed, with about half the boot markers lost;
+- rotating one-way partitions, held commit messages, disk faults and clock faults;
 - three nodes cut off for 11 s while a fourth restarts;
-- an empty and an old disk, while one other node is paused and another has missed the last writes;
-- a drain to a new node, during which another node is killed.
-
-Moves run throughout, and the deployment and the backup start together with a random fault.
+- an empty and an old disk, while one other replica is paused and the third has missed the last writes;
+- replicas moved away and back while their node is paused, and then an empty disk;
+- quick failovers by pause, handover, SIGTERM and SIGKILL;
+- coordinators deposed while their prepares and grants are held;
+- 12,000 more requests/s on the hot units for 4.5 s, with a pause;
+- a drain to a new node while another is killed; a deployment and a backup, each during partitions.
 
 ## Counts
 
-At commit 9b29537, on a busy 32-core machine over loopback, no check had a violation.
+The four clusters ran at once on 32 otherwise almost idle cores, over loopback, with a mean sync of 0.7 ms,
+for 204 s. Commit e002f3a has the code of 22382c0.
 
-| placement | requests | committed | rejected | refused | `unknown` answers, all resolved |
-| --- | --- | --- | --- | --- | --- |
-| `ownership` | 33,888 | 25,983 | 4,001 | 3,904 | 215 |
-| `scatter` | 31,872 | 24,793 | 4,197 | 2,882 | 306 |
+| mix | placement | requests | committed | rejected | refused | `unknown` answers, all resolved |
+| --- | --- | --- | --- | --- | --- | --- |
+| contended | `ownership` | 148,241 | 75,067 | 10,110 | 63,032 | 717 |
+| contended | `scatter` | 150,934 | 77,767 | 10,763 | 62,358 | 714 |
+| uncontended | `ownership` | 252,296 | 166,929 | 8,057 | 77,231 | 1,193 |
+| uncontended | `scatter` | 255,529 | 170,096 | 8,042 | 77,314 | 1,512 |
 
-Together they had 6,892 HTTP exchanges, 11,837 repetitions of a key and 253 moved contexts.
+The other 234 requests were HTTP reads without a key that lost their connection. About three quarters of the
+refusals were `overloaded`. The slowest answer to a Java client took 9.02 s.
 
-Five earlier runs, with 207,000 requests, had no wrong answer either. Two of them shared the machine
-with a 40-node benchmark. Those had 514 and 8 answers later than 10 s, and `unknown` answers outside
-the injected faults; the first did not finish.
+Together they had 55,355 HTTP exchanges, 60,364 repetitions of a key and 2,155 moved contexts. The nodes
+counted at least 536 elections, 205,000 hand-downs, 22 deleted replicas, 93 installed snapshots, and 921
+staged plans that a new leader recovered, 409 of them as commits.
+
+Runs of earlier commits shared their cores with other work:
+
+| commit | requests | result |
+| --- | --- | --- |
+| 8df9e57, 31e4b34, c4d3209 | 777,000 | No wrong answer. At load averages of 50 to 120, 1,290 answers came later than 10 s, and 26,500 were `unknown` outside the faults. One run ended early, when `drain` timed out |
+| 2a65f9b | 541,000 | Finding 7. These runs limited the pending requests |
+| 4dd9927 | 475,000 | No violation, with 12 restores |
+
+So the deadline needs CPU. The late answers that were inspected were a node's first HTTP requests (finding 9),
+but Java clients were also late, by up to 0.7 s, at 31e4b34.
 
 ## The checks can fail
 
-Each run corrupts its own history in 14 ways, one answer at a time, and the matching check must fail.
-Three bugs were also planted in the product:
+Each run corrupts its own history in 31 ways, one at a time, and the matching check must fail. All did, and so
+did a 32nd corruption, added afterwards, on one of the final histories. One bug was also planted in the product:
+a new leader aborts every staged plan. In 46,000 requests the check reported 46 events with missing writes.
+
+Two parts of the check changed after a failure:
+
+- One corruption was not detected, because the path that it claimed could have existed. It now claims an impossible one.
+- One `unknown` outside a fault was reported. A retry had joined an earlier call with the same key in the same
+  client, and shared its timeout after 1.4 s. The check now accepts that if the earlier call overlaps a fault.
+  The four final histories also pass the original rule.
+
+## Findings
+
+7. **A restore that was no prefix of the history, fixed.** A staged plan whose grants were durable at the cut
+   committed in the restored cluster, while the original withdrew it and ordered it later. A review of the code
+   found this first. The check then showed it in one of four restores, for at least five events, and in none of
+   the 16 after [the fix](backup-cut.md).
+8. **A starved deployment, fixed.** Under contention `deploy` was refused up to five times in a row. The switch
+   needs the version unit of every shard at once, but with fewer than 32 shards it had no rank, and yielded
+   those units whenever a backlog delayed one. In the simulator, with 300 conflicting events pending, three of
+   five seeds missed the deadline. With an exclusive rank all five finished in 1.7 to 5.9 s, most of it
+   probably spent waiting for holders. `SimulatedDeploymentTest`. Faster colocation, added at the same time, also
+   ended the refusals in two real runs, and the two changes were not measured against each other. In the final
+   runs every deployment succeeded at its first attempt.
+9. **A late first HTTP answer, fixed.** The fix of finding 4 was incomplete. A request's 9 s began only after the
+   node's own client had connected, which may take 5 s. With a delay of 4 s the answer took 12.2 s. The timeout
+   now runs from the request's arrival. `GatewayConnectionIT`.
+
+Reading parallel commit for a schedule that breaks a promise found nothing further. The three tests that
+changed with it fail, with and without staging, when the rule that each protects is removed.
+
+## Not checked
+
+Loss of unsynced writes, since the page cache survives a kill; snapshots of large shards; five replicas; TLS;
+`recover`; `--spread-load`; the import; and the expiry of outcomes on real processes. Timers near a clock fault
+are checked for their count, not their time. Safety was checked at up to 1,500 requests/s and in bursts of 13,500,
+not at the registration load.
+
+## The earlier check
+
+It covered the same promises with a similar method, at 450 requests/s. At commit 9b29537, its 65,760 requests
+had no violation. Five runs before that, with 207,000 requests, had no wrong answer either. Two of those shared
+the machine with a 40-node benchmark, and had 514 and 8 answers later than 10 s.
+
+It corrupted its history in 14 ways, and three bugs were planted:
 
 | planted bug | result |
 | --- | --- |
@@ -67,14 +137,11 @@ Three bugs were also planted in the product:
 | An unverified replica votes | 15 serializability violations, among others, after one old disk |
 | Writers do not recall standing access | **Missed at first**, probably because no shard read one field 32 times between two writes. With more concentrated reads: a stale read |
 
-Two checks were wrong at first. One did not accept an edge from a context to itself as a cycle. The
-other counted the time for which an HTTP request's own node was paused, unless the request began during
-a pause of any node. It now subtracts the pauses of exactly that node.
+Two of its checks were wrong at first. One did not accept an edge from a context to itself as a cycle. The other
+counted the time for which an HTTP request's own node was paused.
 
-## Findings
-
-The random runs found no wrong answer. Findings 1 to 4 came from reading the code for a schedule that
-breaks a promise. The first three were reproduced before their fix.
+Its random runs found no wrong answer. Findings 1 to 4 came from reading the code for a schedule that breaks a
+promise. The first three were reproduced before their fix.
 
 1. **A dirty read, fixed.** A final field has no guard; only its context's header has. A leader that
    could not replicate deleted a context and created it again. Another node, planning a deletion, fetched
@@ -92,16 +159,10 @@ breaks a promise. The first three were reproduced before their fix.
 4. **A late first HTTP answer, fixed.** A node's first HTTP request waited up to 2 s for probes of all
    shards before its 9 s timeout began. One run showed 10.8 s, on a starved machine.
    `GatewayConnectionIT`.
-5. **Slow recovery, open.** A backlog on the hot units outlasts the faults. Requests were refused with
+5. **Slow recovery, open then; see finding 8.** A backlog on the hot units outlasts the faults. Requests were refused with
    "deadline exceeded" for 7 to 12 s after the last fault, and p99 took up to 14 s to return to normal.
    Meanwhile `deploy` can starve: in one run it was refused four times in 67 s. No promise is broken.
    Other load on the machine makes these times uncertain.
 6. **Limits of HTTP, now documented.** A paused node cannot answer its own connections within 10 s.
    A look-up of a request without a key, after its outcome was delivered, can answer `refused` for a
    read and `unknown` for a write.
-
-## Not checked
-
-Loss of unsynced writes, since the page cache survives a kill; snapshots of large shards; five replicas;
-TLS; `recover`; and the expiry of outcomes on real processes. Safety was checked at hundreds of requests
-per second, not at the registration load.
