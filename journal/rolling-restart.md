@@ -33,3 +33,8 @@ Two more changes keep the hot shard on a warm JVM:
 - **Growth gave the hot shard to a JVM that was 14 s old,** and the p99 stayed between 115 and 170 ms for 12 s. The replica balancer
   preferred a follower's replica only within one pair of nodes. When the limit on concurrent moves left only the leader's, it moved that,
   and the destination inherited the leadership. It now waits for the next pass instead.
+
+## Result
+On 40 machines of 4 cores at 2de1e1b, with one restart at a time, nothing was refused and the p99 was 39 ms. Two of 415 seconds had a p99
+above 100 ms (111 and 195 ms), and the worst second of the growth had 81 ms. Early TLS connections, eager compilation, parallel commit and the changes
+above all lie between this run and the one that refused 3,231 requests, so no gain is isolated. The simulator and the balancer's model test each rule.

@@ -72,3 +72,130 @@ outage, the inverses of the refused requests are rejected. Up to 89% of a second
 
 Four overload runs on even traffic were stopped before their export, so they are unchecked. An import of 20,000 students into 200 nodes with
 400 shards on 8 cores failed at a load average of 213; that is the run in which the two nodes exited.
+
+## The second 30-minute run
+Resident memory was flat at 8df9e57, which requests an old collection whenever the old generation has grown by a tenth: the mean went from
+449.5 to 452.5 MiB, against 287 to 328 MiB before. It is higher because the young generation is larger.
+
+The first start failed on every node. The build had been unpacked in another directory, and a class from the AOT cache has no code source location
+once its jar has moved, which `EagerCompilation` assumed. No test runs a moved checkout, and the distribution has no cache.
+
+## After parallel commit
+At 2de1e1b, the median at 20,000/s on 40 machines of 4 cores fell from 17–20 ms to 10–15 ms under `ownership`, and from 24–27 ms to 19 ms under
+`scatter`. Many other changes lie between those commits, and the versions did not alternate. 20 machines were again better than 40 at every rate
+above 20,000/s, except in the median. On 40, a socket write carried 1.4 messages on average at 20,000/s, so packets are probably still the cost.
+No batching delay and no `--spread-load` was tried.
+
+- **One partition missed its target.** After a pause of the hot shard's leader, `tenure move leader` was to give the shard back for the next fault.
+  That node was still the preferred leader, so the command changed nothing, and the interim leader [retained](rolling-restart.md) the shard. The command
+  printed that other node and succeeded. The partition then hit a follower of the hot shard (nothing refused, slowest 0.48 s), and was repeated in a
+  new run. Open: the command should fail or repeat its edit in that case.
+- **One empty node took 13 s from its start message to readiness,** against 5 s from its launch in the other run. Unexplained. A guess is that a peer's
+  connection to the destroyed machine was still in TCP's retransmission backoff.
+- The rate steps lasted 15 s, and not the 30 s that define the sustained rate, to save machine time.
+
+## Superseded figures
+These come from before parallel commit, when a write took four round trips and two syncs in sequence. The method was that of
+docs/separate-machines.md. The tunnel used about 0.7 cores of each loaded machine, so the 2-core figures mostly measure the cost of packets.
+
+### 40 machines
+
+| Cores | Placement | Rate | Commit | p50 ms | p99 ms | Worst second's p99 | Refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | `ownership` | 20,000 | f48d19a § | 19 | 54 | 68 | 0 |
+| 4 | `ownership` | 20,000 | f48d19a § | 20 | 47 | 69 | 0 |
+| 4 | `scatter` | 20,000 | f48d19a § | 27 | 75 | 255 | 0 |
+| 4 | `scatter` | 20,000 | f48d19a § | 24 | 51 | 62 | 0 |
+| 4 | `ownership` | 20,000 | 9732753 | 17 | 37 | 43 | 0 |
+| 4 | `scatter` | 20,000 | 9732753 | 25 | 51 | 66 | 0 |
+| 4 | `ownership` | 10,000 | 9732753 | 19 | 72 | 115 | 0 |
+| 4 | `ownership` | 40,000 † | 9732753 | 44 | 2,163 | 2,920 | 77,950 |
+| 2 | `ownership` | 20,000 | 9732753 | 30 | 1,868 | 6,808 | 4,717 |
+| 2 | `scatter`, 30 minutes | 20,000 | 1aa9f56 | 48 | 117 | 665 | 0 |
+
+† With `--batching-delay-us 2000`.
+
+§ With the connection change of e423a91.
+
+At 20,000/s on 4 cores, p99 stayed within 50 ms in two of three `ownership` runs and in none of three
+`scatter` runs. On 2 cores it never did.
+
+### Adding machines
+
+The table gives p99 in ms and the share refused, on 2 cores under `ownership` at commit 9732753 (‡ at 6c7c22f, with CUBIC).
+
+| Rate | 10 machines | 20 machines | 40 machines |
+| --- | --- | --- | --- |
+| 5,000 | 41 | 33 | 43 ‡ |
+| 7,500 | 56 | | |
+| 10,000 | 63 | 48 | 58 |
+| 15,000 | | 65 | 196 |
+| 20,000 | 96 † | 107 † | 1,868, 0.8% |
+| 30,000 † | 3,310, 7% | 8,937, 18% | 4,053, 5% |
+| 20,000 †, no hot department | 120 | | |
+| 30,000 †, no hot department | 2,603, 7% | 152 | |
+| 40,000 †, no hot department | | 8,073, 4% | 138 |
+
+The sustained rates are 5,000, 10,000 and 5,000/s: **40 machines sustained no more than 10.** Latency is near
+the limit at every rate, and the hot department's leader is saturated first.
+
+### Faults
+
+40 virtual machines served 20,000/s, alternating 60 s of `opening` with its inverse. Every
+history passed `check_history.py`. A power loss here discards unsynced writes. Faults of one node lasted 5 to 8 s, and under
+`ownership` they hit the preferred leader of the hot department.
+
+Each cell gives **refused / unknown / slowest request in s / recovery in s**. Recovery runs from the command that
+starts the fault to the end of the last request that failed or took over 500 ms, so it includes the node's return. A partition took 0.6 to 1.4 s to start.
+
+| fault | 2 cores, `ownership` | 2 cores, `scatter` |
+| --- | --- | --- |
+| Pause | 5,236 / 10 / 9.0 / 11 | 0 / 0 / 0.7 / 0.7 |
+| Partition | 0 / 0 / 1.1 / 12 | 0 / 0 / 0.8 / 1.5 |
+| Partition, outbound | 1,094 / 0 / 6.3 / 15 | 0 / 0 / 0.7 / 1.4 |
+| Partition, inbound | 0 / 0 / 1.8 / 3.6 | 0 / 0 / 1.0 / 2.3 |
+| Power loss of one | 5,368 / 0 / 8.6 / over 34 | 0 / 0 / 1.3 / 32 |
+| Power loss of all; restarts from 5 to 24 s later | 564,239 / 30,366 / 9.2 / 48 | 543,661 / 21,744 / 9.3 / 54 |
+| Machine replaced by an empty one | 0 / 0 / 2.9 / 48 | 0 / 0 / 1.9 / 33 |
+
+These runs are of 9732753 with
+`--batching-delay-us 2000`; there the hot shard's leader has no spare CPU with which to catch up. Many requests during their last row
+were rejections, a consequence of the outage before it.
+
+On 4-core machines under `ownership`, at f48d19a with the connection change of e423a91:
+
+| fault | refused | unknown | slowest s | recovery s |
+| --- | --- | --- | --- | --- |
+| Pause | 0 | 0 | 0.6 | 0.5 |
+| The three partitions | 0 | 0 | 0.6 to 0.9 | 1.2 to 2.3 |
+| Power loss of one | 0 | 0 | 0.5 | 0.5 |
+| Power loss of all | 471,608 | 12,944 | 9.2 | 36 |
+
+### Growing, restarting and draining
+
+On 4-core machines at commit d140b02, a cluster grew from 20 to 40 nodes, restarted each with SIGTERM at intervals of 8 s, and drained
+to 30 in 12 s. Of 10.4 million requests at 20,000/s, none was unknown and the p99 was 146 ms. 3,231 were refused, within 3 s during the
+restarts, and the worst second's p99 was 2.3 s. Nodes now open their TLS connections early: with that, six restarts
+refused nothing and had one second with a p99 above 100 ms (827 ms). The full sequence was not repeated.
+
+### 30 minutes
+
+36 million requests ran without faults on 2-core machines, under `scatter` at commit 1aa9f56. None was refused or unknown.
+The table gives the highest sample of each period.
+
+| minutes | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean resident MiB | 287 | 296 | 306 | 314 | 321 | 328 |
+| Mean live log MiB | 61 | 50 | 52 | 51 | 50 | 51 |
+| Mean data directory MiB | 110 | 109 | 109 | 109 | 109 | 109 |
+| Grants in the cluster | 5,000 | 5,588 | 6,011 | 7,415 | 6,957 | 4,759 |
+| Decision records, all replicas | 3,838 | 4,016 | 4,010 | 3,974 | 3,242 | 3,216 |
+| Outcome records, all replicas | 20,195 | 18,411 | 10,426 | 10,406 | 12,462 | 14,424 |
+
+Resident memory had not leveled off, because the JVM leaves old garbage uncollected in a mostly empty heap. The live
+heap of three nodes stayed between 52 and 55 MiB from minute 22 to 29.
+
+### 200 nodes
+
+200 processes on one 8-core machine ran 100 requests/s for 11 minutes under random faults. The history
+passed the checker, and the slowest answer took 9.7 s.
