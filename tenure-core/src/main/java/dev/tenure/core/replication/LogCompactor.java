@@ -117,7 +117,8 @@ final class LogCompactor {
     if (chunk == null) {
       job.writer().finishFile(file -> finishJob(job, file));
     } else {
-      // A burst of chunks would saturate a busy loop, so the speed settles at what the log requires.
+      // A burst of chunks would saturate a busy loop, so the speed settles at what the log
+      // requires.
       long delayNs = (long) (MAX_CHUNK_INTERVAL_NS * Math.clamp(2 - getLogFillRatio(), 0, 1));
       job.writer()
           .writeChunk(

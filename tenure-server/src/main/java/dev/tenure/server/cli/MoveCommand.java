@@ -110,19 +110,33 @@ final class MoveCommand {
     public Integer call() throws IOException {
       try (AdminSession session = cluster.openAdminSession()) {
         ClusterOperator operator = new ClusterOperator(session);
-        operator.editMap(new MapEditRequest.MoveLeader(shard.id, destination));
-        ClusterMap map =
-            operator
-                .awaitStatus(
-                    "the handover",
-                    waitOption.getTimeout(),
-                    status -> status.hasPreferredLeader(shard.id))
-                .map();
+        // If the destination was already preferred, a hot shard's leader may take that preference.
+        // The second request then changes the map, which no leader overrides.
+        if (!requestHandover(operator) && !requestHandover(operator)) {
+          throw new IOException(
+              "shard "
+                  + ClusterStatus.getShardName(shard.id)
+                  + " was not handed over to "
+                  + destination
+                  + ", because its preferred leader changed meanwhile");
+        }
         System.out.printf(
-            "%s leads shard %s.%n",
-            map.getAssignment(shard.id).getPreferredLeader(), ClusterStatus.getShardName(shard.id));
+            "%s leads shard %s.%n", destination, ClusterStatus.getShardName(shard.id));
         return ExitCode.OK;
       }
+    }
+
+    /** Returns whether the destination leads the shard afterwards. */
+    private boolean requestHandover(ClusterOperator operator) throws IOException {
+      operator.editMap(new MapEditRequest.MoveLeader(shard.id, destination));
+      ClusterMap map =
+          operator
+              .awaitStatus(
+                  "the handover",
+                  waitOption.getTimeout(),
+                  status -> status.hasPreferredLeader(shard.id))
+              .map();
+      return map.getAssignment(shard.id).getPreferredLeader().equals(destination);
     }
   }
 }
