@@ -87,3 +87,13 @@ timeout after 10.005 s, which is a violation. We blamed the scheduler. But seven
 The client ran all its queued submissions as one loop task. Once it refused most requests itself, immediate retries kept hundreds of
 thousands in that queue, and neither replies nor timers were handled during one pass. It now runs 1,024 for each iteration of its loop. The same
 seven-node run then met the deadline, once. Its additional clients committed only 36/s, on 2,800 contexts that they all write.
+
+## The full-size tables, again
+Before parallel commit, early refusals and the array limit, one `ownership` run on shared cores missed 1 s for `defective-code` (1,622 ms) and `node-loss` (1,146 ms), and
+a lost majority left 500 to 780 outcomes unknown. On an idle machine both placements now meet the bounds in every row of one faulty node, and a lost majority left none unknown. The cause of the
+`node-loss` figure was never found; it did not recur in either run.
+
+The first overload run on 40 nodes [missed the deadline](client-failure-detection.md) by 42 ms. The second, after that fix and at 135,000 instead of 165,000 requests/s because the sustained
+rate had turned out lower, met it. Its goodput is low because the additional writes take three exclusive units on three shards, and because the retrying clients used about half of the cores.
+
+The first 200-node run ended when its paused node received a termination signal, at the moment that the shell which had launched the run exited. The run was repeated in its own session.
