@@ -94,6 +94,6 @@ a lost majority left 500 to 780 outcomes unknown. On an idle machine both placem
 `node-loss` figure was never found; it did not recur in either run.
 
 The first overload run on 40 nodes [missed the deadline](client-failure-detection.md) by 42 ms. The second, after that fix and at 135,000 instead of 165,000 requests/s because the sustained
-rate had turned out lower, met it. Its goodput is low because the additional writes take three exclusive units on three shards, and because the retrying clients used about half of the cores.
+rate had turned out lower, met it. Its goodput is low because the additional writes take three exclusive units on three shards, and because the retrying clients share the cores.
 
 The first 200-node run ended when its paused node received a termination signal, at the moment that the shell which had launched the run exited. The run was repeated in its own session.
