@@ -8,7 +8,9 @@ client, fault injection and administration, and later to review parallel commit 
 The check has its own application, recorder and checker, which are not in this repository. It replaces an
 [earlier check](#the-earlier-check), also a model's, whose code was lost.
 
-**At commit e002f3a, 807,000 requests under faults broke no promise.**
+**At the last commit checked, 1ea92bc, 340,000 requests under faults gave no wrong answer and lost nothing, but the
+run failed on timing.** While new JVMs warmed up on too few cores, two HTTP answers came later than 10 s, and 154
+answers were `unknown` without a fault (finding 10). At e002f3a, with twice the cores, 807,000 requests broke no promise.
 
 ## Promises and how each was checked
 
@@ -55,6 +57,21 @@ Each run injects 17 scenarios in a random order, while contexts move throughout:
 
 ## Counts
 
+### At 1ea92bc
+
+The contended mix ran once, with both clusters and their clients on 8 cores while the test suite used the other 24. It
+ran over loopback, with a mean sync of 0.7 ms, for 236 s. Since e002f3a only the pacing of snapshots and `move leader` had changed.
+
+| placement | requests | committed | rejected | refused | `unknown` answers, all resolved | of those, without a fault | later than 10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ownership` | 169,966 | 83,583 | 10,640 | 75,665 | 996 | 153 | 2 |
+| `scatter` | 169,752 | 83,401 | 10,455 | 75,818 | 1,628 | 1 | 0 |
+
+The other 156 requests were HTTP reads without a key that lost their connection. The slowest answer to a Java client
+took 9.19 s. Every other check passed, and both histories had all 32 corruptions detected. The run was not repeated.
+
+### At e002f3a
+
 The four clusters ran at once on 32 otherwise almost idle cores, over loopback, with a mean sync of 0.7 ms,
 for 204 s. Commit e002f3a has the code of 22382c0.
 
@@ -72,6 +89,8 @@ Together they had 55,355 HTTP exchanges, 60,364 repetitions of a key and 2,155 m
 counted at least 536 elections, 205,000 hand-downs, 22 deleted replicas, 93 installed snapshots, and 921
 staged plans that a new leader recovered, 409 of them as commits.
 
+### Before that
+
 Runs of earlier commits shared their cores with other work:
 
 | commit | requests | result |
@@ -85,8 +104,8 @@ but Java clients were also late, by up to 0.7 s, at 31e4b34.
 
 ## The checks can fail
 
-Each run corrupts its own history in 31 ways, one at a time, and the matching check must fail. All did, and so
-did a 32nd corruption, added afterwards, on one of the final histories. One bug was also planted in the product:
+Each run corrupts its own history in 32 ways (31 until e002f3a), one at a time, and the matching check must fail.
+All did. One bug was also planted in the product:
 a new leader aborts every staged plan. In 46,000 requests the check reported 46 events with missing writes.
 
 Two parts of the check changed after a failure:
@@ -94,24 +113,29 @@ Two parts of the check changed after a failure:
 - One corruption was not detected, because the path that it claimed could have existed. It now claims an impossible one.
 - One `unknown` outside a fault was reported. A retry had joined an earlier call with the same key in the same
   client, and shared its timeout after 1.4 s. The check now accepts that if the earlier call overlaps a fault.
-  The four final histories also pass the original rule.
+  The four histories of e002f3a also pass the original rule.
 
 ## Findings
 
 7. **A restore that was no prefix of the history, fixed.** A staged plan whose grants were durable at the cut
    committed in the restored cluster, while the original withdrew it and ordered it later. A review of the code
    found this first. The check then showed it in one of four restores, for at least five events, and in none of
-   the 16 after [the fix](backup-cut.md).
+   the 18 after [the fix](backup-cut.md).
 8. **A starved deployment, fixed.** Under contention `deploy` was refused up to five times in a row. The switch
    needs the version unit of every shard at once, but with fewer than 32 shards it had no rank, and yielded
    those units whenever a backlog delayed one. In the simulator, with 300 conflicting events pending, three of
    five seeds missed the deadline. With an exclusive rank all five finished in 1.7 to 5.9 s, most of it
    probably spent waiting for holders. `SimulatedDeploymentTest`. Faster colocation, added at the same time, also
-   ended the refusals in two real runs, and the two changes were not measured against each other. In the final
-   runs every deployment succeeded at its first attempt.
+   ended the refusals in two real runs, and the two changes were not measured against each other. From e002f3a
+   on, every deployment succeeded at its first attempt.
 9. **A late first HTTP answer, fixed.** The fix of finding 4 was incomplete. A request's 9 s began only after the
    node's own client had connected, which may take 5 s. With a delay of 4 s the answer took 12.2 s. The timeout
    now runs from the request's arrival. `GatewayConnectionIT`.
+10. **A cold cluster without spare CPU misses promise 3, open.** Load that starts at its full rate on twelve new JVMs
+    that share 8 cores builds a backlog for about 14 s. Of the requests sent in its first 3 s, 154 were `unknown`,
+    mostly because a running leader gave no final outcome within 9 s. Two of the nodes' first HTTP requests took
+    10.0004 and 10.35 s. All resolved correctly, and neither happened again after the warm-up. The cause was not profiled.
+    A guess for HTTP: the time before the handler starts and after the outcome, with cold code, exceeds the margin of 1 s.
 
 Reading parallel commit for a schedule that breaks a promise found nothing further. The three tests that
 changed with it fail, with and without staging, when the rule that each protects is removed.
