@@ -112,7 +112,8 @@ final class MoveCommand {
         ClusterOperator operator = new ClusterOperator(session);
         // If the destination was already preferred, a hot shard's leader may take that preference.
         // The second request then changes the map, which no leader overrides.
-        if (!requestHandover(operator) && !requestHandover(operator)) {
+        boolean hasMoved = requestHandover(operator);
+        if (!hasMoved && !requestHandover(operator)) {
           throw new IOException(
               "shard "
                   + ClusterStatus.getShardName(shard.id)
