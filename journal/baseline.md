@@ -3,7 +3,8 @@
 The published scheme and its optimizations were written together, with a switch for each, so no commit has
 exclusive admission alone. The tag `baseline` is 20ab609, the first commit that ran the main job at full
 size. With every feature disabled it is the published scheme; that rate was only simulated (75/s, see
-`admission-and-commit.md`). The baseline's own sustained rate is below 20,000/s and was not located.
+`admission-and-commit.md`). The baseline's own sustained rate lies between 5,000/s (p99 13 ms) and 10,000/s (59 ms), in single runs. Later figures are in
+`one-machine-figures.md`.
 
 Alternating runs of `opening` at 20,000/s, 40 nodes, on a 32-core machine that ran nothing else. All twelve
 histories passed the checker.
