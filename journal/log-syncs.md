@@ -47,3 +47,8 @@ Both deserve another measurement on a quiet machine with the full workload. Not 
 - Frames are not padded to blocks. At 500 syncs/s that would fill 2 MB of log a second per node, and force snapshots.
 - Segment sizes double from 128 KiB. Three full segments for each of 400 nodes would be 4.8 GB of zeros at startup.
 - The log is read only at startup. A follower beyond the 16 MiB cache gets a snapshot from the live state, which removes the need for an index.
+
+## The pace of snapshots
+At 50,000 requests/s under `ownership`, p99 rose to 100-380 ms for a second every 4 to 5 s, which is about how often the hot leader's log reaches its limit. A snapshot took 13% of a loop
+in one profile, and that loop is 80% busy already. The interval between chunks, formerly 4 ms, now falls from 32 ms to nothing as the log goes from its limit to twice that.
+In one pair of runs at 52,000/s, 1 of 24 seconds exceeded 60 ms instead of 3. That does not confirm the cause: neither run had the large spikes, and the later runs on a quiet machine were disturbed by its host.
