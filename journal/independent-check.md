@@ -11,6 +11,7 @@ The check has its own application, recorder and checker, which are not in this r
 **At the last commit checked, 1ea92bc, 340,000 requests under faults gave no wrong answer and lost nothing, but the
 run failed on timing.** While new JVMs warmed up on too few cores, two HTTP answers came later than 10 s, and 154
 answers were `unknown` without a fault (finding 10). At e002f3a, with twice the cores, 807,000 requests broke no promise.
+Nor did 305,000 at 2649cc7, which has the same node code as 1ea92bc, on 32 idle cores. That run does not clear the finding.
 
 ## Promises and how each was checked
 
