@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-/** The option that names an existing cluster on this machine. */
+/** The option that names a cluster on this machine. */
 final class ClusterDirectoryOption {
   @Option(
       names = "--data",

@@ -50,12 +50,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "The number of nodes. A higher number than before adds nodes.")
   int nodeCount;
 
-  @Option(
-      names = "--data",
-      required = true,
-      paramLabel = "DIR",
-      description = "The cluster's directory.")
-  Path directory;
+  @Mixin ClusterDirectoryOption data;
 
   @Mixin NodeOptions options = new NodeOptions();
 
@@ -75,6 +70,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     options.parseTracingSettings();
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
+    Path directory = data.directory;
     Files.createDirectories(directory);
     try (Closeable _ =
         FileLocks.openLocked(directory.resolve("launch.lock"), "the cluster in " + directory)) {
@@ -96,7 +92,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (nodeCount < existingCount) {
       throw new IllegalArgumentException(
           "--nodes is %d, but the cluster in %s has %d"
-              .formatted(nodeCount, directory, existingCount));
+              .formatted(nodeCount, data.directory, existingCount));
     }
     long startNs = System.nanoTime();
     cluster.defineNodes(nodeCount - existingCount);
@@ -143,7 +139,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   private LaunchSettings applyGivenOptions(LaunchSettings saved) {
     if (usesTls && !saved.usesTls()) {
       throw new IllegalArgumentException(
-          "the cluster in " + directory + " was created without --tls");
+          "the cluster in " + data.directory + " was created without --tls");
     }
     Map<String, String> nodeOptions = new HashMap<>(saved.nodeOptions());
     for (OptionSpec option : options.getGivenOptions()) {
@@ -155,7 +151,7 @@ final class ClusterStartCommand implements Callable<Integer> {
           && !previous.equalsIgnoreCase(value)) {
         throw new IllegalArgumentException(
             "%s is %s, but the cluster in %s was created with %s"
-                .formatted(name, value, directory, previous));
+                .formatted(name, value, data.directory, previous));
       }
     }
     nodeOptions.put("--app", options.applicationJar.toAbsolutePath().toString());
