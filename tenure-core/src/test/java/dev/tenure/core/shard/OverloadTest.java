@@ -39,7 +39,7 @@ class OverloadTest {
     List<Call> calls = submitEvents(3_000, 0, addTo(first));
     cluster.clock.runFor(50);
 
-    assertThat(cluster.getCount("event.runs") - initialRunCount).isBetween(128L, 512L);
+    assertThat(cluster.getCount("event.runs") - initialRunCount).isEqualTo(320);
     assertThat(countMessages(ShardMessage.Prepare.class)).isEqualTo(64);
     answers.deliverMessages();
     calls.forEach(Call::awaitResult);
@@ -138,7 +138,7 @@ class OverloadTest {
     cluster.clock.runFor(60);
 
     long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
-    assertThat(handedRunCount).isBetween(96L, 512L);
+    assertThat(handedRunCount).isEqualTo(162);
     cluster.getLeaderNode(0).resumeReplication();
     calls.forEach(Call::awaitResult);
   }
