@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupStream {
   static final long MAX_BACKLOG_BYTES = 32 << 20;
-  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
+
+  /** A page of this size takes no further batch. With the largest batch, it fits in a message. */
+  private static final int FULL_PAGE_BYTES = 768 << 10;
 
   /** Bounds the time for which one read occupies the event loop. */
   private static final int MAX_PAGE_CHUNKS = 2;
@@ -41,17 +43,27 @@ final class BackupStream {
 
   BackupPage readPage(long endPosition) {
     List<byte[]> batches = new ArrayList<>();
-    long minBacklogBytes = Math.max(0, backlogBytes - MAX_PAGE_ENTRY_BYTES);
-    for (; backlogBytes > minBacklogBytes && position < endPosition; position++) {
-      batches.add(backlog.remove());
-      backlogBytes -= batches.getLast().length;
+    int pageBytes = 0;
+    for (;
+        pageBytes < FULL_PAGE_BYTES && !backlog.isEmpty() && position < endPosition;
+        position++) {
+      byte[] entry = backlog.remove();
+      batches.add(entry);
+      backlogBytes -= entry.length;
+      pageBytes += entry.length;
     }
-    for (int count = 0; count < MAX_PAGE_CHUNKS && cursor != null && backlog.isEmpty(); count++) {
+    for (int count = 0;
+        count < MAX_PAGE_CHUNKS
+            && pageBytes < FULL_PAGE_BYTES
+            && cursor != null
+            && backlog.isEmpty();
+        count++) {
       byte[] chunk = cursor.readChunk();
       if (chunk == null) {
         cursor = null;
       } else {
         batches.add(chunk);
+        pageBytes += chunk.length;
       }
     }
     return new BackupPage(

@@ -5,14 +5,9 @@ import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Unit;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * units like any other, so one entry format, one snapshot format and one undo mechanism cover them.
  */
 public final class ReplicatedStore implements StateMachine {
-  private static final int CHUNK_BYTES = 64 << 10;
-  private static final int SNAPSHOT_SCAN_UNITS = 64;
   private static final int PREFETCHED_WRITES = 64;
 
   /** Learns when this replica starts and stops leading. */
@@ -76,7 +69,7 @@ public final class ReplicatedStore implements StateMachine {
 
   @Override
   public SnapshotCursor openSnapshot() {
-    return new Cursor();
+    return new StoreCursor(store, () -> log == null ? new UndoIndex() : log.getUndoIndex());
   }
 
   @Override
@@ -114,57 +107,6 @@ public final class ReplicatedStore implements StateMachine {
         store.prefetchContext(context);
         previous = context;
       }
-    }
-  }
-
-  /** Copies each unit at some committed value. Log replay repairs whatever changes meanwhile. */
-  private final class Cursor implements SnapshotCursor {
-    private final Iterator<ContextKey> contexts = store.getContexts().iterator();
-    private @Nullable ContextKey context = findNextContext();
-    private byte[] nextKey = UnitKeys.MIN;
-
-    @Override
-    public byte @Nullable [] readChunk() {
-      if (context == null) {
-        return null;
-      }
-      WriteBatch chunk = new WriteBatch();
-      Set<ContextKey> visited = new HashSet<>();
-      while (context != null && chunk.getByteCount() < CHUNK_BYTES) {
-        visited.add(context);
-        copyUnits(context, chunk);
-      }
-      if (log != null) {
-        // A leader's store is ahead of its commit index, so the chunk ends by undoing the excess.
-        log.visitUndoWrites((written, key, value) -> {
-          if (visited.contains(written)) {
-            chunk.addWrite(written, key, value);
-          }
-        });
-      }
-      return chunk.encode();
-    }
-
-    private void copyUnits(ContextKey current, WriteBatch chunk) {
-      List<Unit> units =
-          store.scanUnits(current, nextKey, UnitKeys.MAX, false, SNAPSHOT_SCAN_UNITS);
-      for (Unit unit : units) {
-        if (chunk.getByteCount() >= CHUNK_BYTES) {
-          nextKey = unit.key();
-          return;
-        }
-        chunk.addWrite(current, unit.key(), unit.value());
-      }
-      if (units.size() == SNAPSHOT_SCAN_UNITS) {
-        nextKey = UnitKeys.getSuccessor(units.getLast().key());
-      } else {
-        context = findNextContext();
-        nextKey = UnitKeys.MIN;
-      }
-    }
-
-    private @Nullable ContextKey findNextContext() {
-      return contexts.hasNext() ? contexts.next() : null;
     }
   }
 }

@@ -44,6 +44,9 @@ public final class ShardLog {
    */
   private final Map<ContextKey, Entry> emptiedContexts = new HashMap<>();
 
+  /** Built for a snapshot chunk and kept until the next commit, so other writes pay nothing. */
+  private @Nullable UndoIndex undoIndex;
+
   private Entry openEntry = new Entry();
   private List<Runnable> confirmations = new ArrayList<>();
   private boolean isFlushScheduled;
@@ -66,7 +69,11 @@ public final class ShardLog {
     if (isClosed) {
       throw new IllegalStateException("write to " + context + " after leadership ended");
     }
-    openEntry.undos.add(new Write(context, key, store.putValue(context, key, value)));
+    Write undo = new Write(context, key, store.putValue(context, key, value));
+    openEntry.undos.add(undo);
+    if (undoIndex != null) {
+      undoIndex.addUndo(undo);
+    }
     openEntry.writes.addWrite(context, key, value);
     if (value == null && !context.isSystem() && store.getByteCount(context) == 0) {
       emptiedContexts.put(context, openEntry);
@@ -124,6 +131,7 @@ public final class ShardLog {
 
   void onEntryCommitted() {
     Entry entry = uncommitted.removeFirst();
+    undoIndex = null;
     if (!emptiedContexts.isEmpty()) {
       for (Write undo : entry.undos) {
         if (emptiedContexts.remove(undo.context(), entry)) {
@@ -134,10 +142,22 @@ public final class ShardLog {
     runCallbacks(entry.callbacks);
   }
 
+  /** Returns the committed values of the units that have uncommitted writes. */
+  UndoIndex getUndoIndex() {
+    if (undoIndex == null) {
+      undoIndex = new UndoIndex();
+      for (Entry entry : uncommitted) {
+        entry.undos.forEach(undoIndex::addUndo);
+      }
+      openEntry.undos.forEach(undoIndex::addUndo);
+    }
+    return undoIndex;
+  }
+
   /**
    * Passes the writes that restore the committed state to {@code visitor}, in the order to apply.
    */
-  void visitUndoWrites(WriteBatch.Visitor visitor) {
+  private void visitUndoWrites(WriteBatch.Visitor visitor) {
     visitUndoWrites(openEntry, visitor);
     uncommitted.descendingIterator().forEachRemaining(entry -> visitUndoWrites(entry, visitor));
   }

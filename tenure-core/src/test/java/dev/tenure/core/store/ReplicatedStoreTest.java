@@ -2,10 +2,12 @@ package dev.tenure.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.unit.ContextKey;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.LeadershipListener {
+  private static final ContextKey CONTEXT = new ContextKey(1000, "c");
+
   private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final List<byte[]> committed = new ArrayList<>();
@@ -47,10 +51,93 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
   @Test
   void snapshotOmitsTheLeadersUncommittedWrites() {
     leader.onLeadershipAcquired(this, 1);
-    log.writeUnit(new ContextKey(1000, "c"), new byte[1], new byte[1]);
+    log.writeUnit(CONTEXT, new byte[1], new byte[1]);
     follower.restoreChunk(leader.openSnapshot().readChunk());
 
     assertThat(listUnits(follower)).isEmpty();
+  }
+
+  @Test
+  void uncommittedWritesDoNotEnlargeAChunk() {
+    leader.onLeadershipAcquired(this, 1);
+    writeUnits(100, 20_000);
+    commitWrites();
+    for (int index = 0; index < 100; index++) {
+      log.writeUnit(CONTEXT, new byte[] {(byte) index}, index < 80 ? null : new byte[1]);
+    }
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+      assertThat(chunk.length).isLessThan(100_000);
+      restored.restoreChunk(chunk);
+    }
+
+    assertThat(listUnits(restored)).hasSize(100).isEqualTo(listUnits(follower));
+  }
+
+  /** A backup depends on this, since it does not replay the entries that precede a chunk. */
+  @Test
+  void chunksOfLargeContextsHaveExactlyTheCommittedValues() {
+    leader.onLeadershipAcquired(this, 1);
+    for (int round = 0; round < 200; round++) {
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      SnapshotCursor cursor = leader.openSnapshot();
+      for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+        restored.restoreChunk(chunk);
+        assertThat(listUnits(follower).entrySet().containsAll(listUnits(restored).entrySet()))
+            .as("every restored unit is committed")
+            .isTrue();
+        for (int count = random.nextInt(300); count > 0; count--) {
+          log.writeUnit(
+              new ContextKey(1000, "c" + random.nextInt(2)),
+              new byte[] {(byte) random.nextInt(250)},
+              random.nextInt(3) == 0 ? null : new byte[random.nextInt(1_500)]);
+        }
+        log.appendOpenEntry();
+        while (!uncommitted.isEmpty() && random.nextInt(3) > 0) {
+          restored.applyEntry(commitEntry());
+        }
+      }
+      assertThat(listUnits(restored)).isEqualTo(listUnits(follower));
+      writeUnits(1, round);
+    }
+    assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  @Test
+  void snapshotCopiesLargeValuesOnlyAFewTimes() {
+    leader.onLeadershipAcquired(this, 1);
+    writeUnits(100, 100_000);
+    commitWrites();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    SnapshotCursor cursor = leader.openSnapshot();
+    long snapshotBytes = 0;
+    for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+      snapshotBytes += chunk.length;
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 * snapshotBytes);
+  }
+
+  private void writeUnits(int unitCount, int valueBytes) {
+    for (int index = 0; index < unitCount; index++) {
+      log.writeUnit(CONTEXT, new byte[] {(byte) index}, new byte[valueBytes]);
+    }
+  }
+
+  private void commitWrites() {
+    log.appendOpenEntry();
+    commitEntry();
+  }
+
+  private byte[] commitEntry() {
+    byte[] entry = uncommitted.remove();
+    leader.applyEntry(entry);
+    follower.applyEntry(entry);
+    return entry;
   }
 
   private void runSteps() {
@@ -69,9 +156,7 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
         loseLeadership();
         leader.onLeadershipAcquired(this, 1);
       } else if (!uncommitted.isEmpty()) {
-        committed.add(uncommitted.remove());
-        leader.applyEntry(committed.getLast());
-        follower.applyEntry(committed.getLast());
+        committed.add(commitEntry());
       }
     }
   }

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
 import dev.tenure.client.RefusedException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.value.ValueCodec;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +50,10 @@ class LargeEventTest {
       for (int index = 0; index < memberCount; index++) {
         members.add(new Archive("€".repeat(1_000) + members.size()));
       }
+    }
+
+    public void clearBlocks() {
+      blocks.clear();
     }
 
     public int countBlocks() {
@@ -92,6 +99,32 @@ class LargeEventTest {
 
     assertThat(client.call(archive, Archive::sumBlockBytes, asContext(remote), isDescending))
         .isEqualTo(blockCount * BLOCK_BYTES);
+  }
+
+  /** The deletion can commit only once the lagging follower has installed a snapshot. */
+  @Test
+  void followerGetsASnapshotWhileALargeDeletionIsUncommitted(SimulatedCluster cluster) {
+    int shard = cluster.findHomeShard(archive);
+    SimulatedNode leader = cluster.awaitLeader(shard);
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader) && node.getReplicaStatus(shard) != null)
+            .toList();
+    followers.getFirst().crash();
+    cluster.runFor(Duration.ofSeconds(2));
+    client.call(archive, Archive::addBlocks, 180);
+    client.call(archive, Archive::addBlocks, 180);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    followers.getLast().crash();
+    var deletion = client.submit(archive, Archive::clearBlocks);
+    cluster.runFor(Duration.ofMillis(50));
+    followers.getFirst().restart();
+
+    assertThat(cluster.await(deletion)).isInstanceOf(Outcome.Committed.class);
+    assertThat(followers.getFirst().getCounters().getValues())
+        .containsKey("replication.snapshots_installed");
+    assertThat(client.call(archive, Archive::countBlocks)).isZero();
   }
 
   @Test
