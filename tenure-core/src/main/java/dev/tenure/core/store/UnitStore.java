@@ -1,6 +1,7 @@
 package dev.tenure.core.store;
 
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.StandingKeys;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -22,6 +23,7 @@ public final class UnitStore {
    */
   private final Map<ContextKey, Integer> holderCounts = new HashMap<>();
 
+  private long holderBytes;
   private long byteCount;
 
   public byte @Nullable [] getValue(ContextKey context, byte[] key) {
@@ -80,6 +82,11 @@ public final class UnitStore {
     return holderCounts.containsKey(context);
   }
 
+  /** Returns the size of the holder units of all contexts. Event loop only. */
+  public long getHolderBytes() {
+    return holderBytes;
+  }
+
   public byte @Nullable [] putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
     UnitTable units = contexts.findEntry(context);
     if (units == null) {
@@ -87,10 +94,10 @@ public final class UnitStore {
       contexts.addEntry(units);
     }
     byte[] previous = units.putValue(key, value);
-    byteCount += Page.getEntrySize(key, value) - Page.getEntrySize(key, previous);
-    if ((previous == null) != (value == null)
-        && !context.isSystem()
-        && UnitKeys.hasPrefix(key, UnitKeys.HOLDERS)) {
+    int addedBytes = Page.getEntrySize(key, value) - Page.getEntrySize(key, previous);
+    byteCount += addedBytes;
+    if ((previous == null) != (value == null) && StandingKeys.isHolderKey(context, key)) {
+      holderBytes += addedBytes;
       holderCounts.merge(
           context,
           value == null ? -1 : 1,
@@ -109,6 +116,7 @@ public final class UnitStore {
   void clear() {
     contexts.clear();
     holderCounts.clear();
+    holderBytes = 0;
     byteCount = 0;
   }
 

@@ -22,6 +22,10 @@ public final class StandingKeys {
         .toByteArray();
   }
 
+  public static boolean isHolderKey(ContextKey context, byte[] key) {
+    return !context.isSystem() && UnitKeys.hasPrefix(key, UnitKeys.HOLDERS);
+  }
+
   public static byte[] parseUnitKey(byte[] holderKey) {
     return new ByteReader(holderKey, 1, holderKey.length - 1).readBytes();
   }

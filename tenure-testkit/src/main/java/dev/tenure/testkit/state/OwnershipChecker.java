@@ -55,9 +55,7 @@ public final class OwnershipChecker {
   }
 
   private void checkDirectoryEntry(int shard, ContextKey context) {
-    // Standing access to an absent unit is recorded above END, also for a context that does not
-    // exist.
-    List<Unit> units = image.shards().get(shard).scanUnits(context, UnitKeys.MIN, UnitKeys.END);
+    List<Unit> units = image.shards().get(shard).scanUnits(context, UnitKeys.MIN, UnitKeys.MAX);
     int homeShard = image.locateContext(context);
     byte[] header = image.readUnit(homeShard, context, UnitKeys.HEADER);
     boolean isForwardOnly =
