@@ -55,7 +55,12 @@ final class RandomOperator {
             ClusterMap.METADATA_SHARD,
             MapEditRequest.COMMAND,
             edit,
-            result -> LOG.info("{}: {} {}", edit, result.status(), result.getText()));
+            result ->
+                LOG.info(
+                    "{}: {} {}",
+                    edit,
+                    result.status(),
+                    result.isSuccess() ? "" : result.getText()));
   }
 
   void transferLeadership() {

@@ -53,8 +53,11 @@ public final class ClusterCommands {
     }
     controller.editMap(
         MapEditRequest.readFrom(arguments)::applyTo,
-        isCommitted ->
-            callback.accept(isCommitted ? AdminResult.ofSuccess("") : AdminResult.ofNotLeader()));
+        version ->
+            callback.accept(
+                version.isPresent()
+                    ? AdminResult.ofSuccess(writer -> writer.writeVarLong(version.getAsLong()))
+                    : AdminResult.ofNotLeader()));
   }
 
   private void moveContext(ByteReader arguments, Consumer<AdminResult> callback) {

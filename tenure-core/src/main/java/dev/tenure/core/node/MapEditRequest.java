@@ -11,7 +11,10 @@ import java.util.List;
 
 /** An operator's change to the cluster map: the arguments of the admin command {@link #COMMAND}. */
 public sealed interface MapEditRequest extends Message {
-  /** Runs on the leader of the metadata group, and succeeds once the change is committed. */
+  /**
+   * Runs on the leader of the metadata group, and returns the version of the map once the change is
+   * committed.
+   */
   String COMMAND = "edit-map";
 
   /** Returns the changed map, or throws {@link IllegalArgumentException}. */

@@ -11,8 +11,11 @@ import java.util.List;
  * @param retiring former replicas that the Raft group may still count as voters, and that therefore
  *     keep their data; empty unless the shard is moving
  * @param version the version of the map in which this assignment last changed
+ * @param handoverVersion the version of the map that last chose the preferred leader, even if it
+ *     chose the same one again
  */
-public record Assignment(List<Address> replicas, List<Address> retiring, long version) {
+public record Assignment(
+    List<Address> replicas, List<Address> retiring, long version, long handoverVersion) {
   public Assignment {
     replicas = List.copyOf(replicas);
     retiring = List.copyOf(retiring);
@@ -45,7 +48,11 @@ public record Assignment(List<Address> replicas, List<Address> retiring, long ve
   Assignment withReplicas(List<Address> newReplicas) {
     List<Address> newRetiring = getHosts();
     newRetiring.removeAll(newReplicas);
-    return new Assignment(newReplicas, newRetiring, version);
+    return new Assignment(newReplicas, newRetiring, version, handoverVersion);
+  }
+
+  Assignment withoutRetiring() {
+    return new Assignment(replicas, List.of(), version, handoverVersion);
   }
 
   /** Returns the assignment in which {@code destination} has the position of {@code source}. */
@@ -59,6 +66,6 @@ public record Assignment(List<Address> replicas, List<Address> retiring, long ve
   Assignment withPreferredLeader(Address leader) {
     List<Address> newReplicas = new ArrayList<>(replicas);
     newReplicas.addFirst(newReplicas.remove(replicas.indexOf(leader)));
-    return new Assignment(newReplicas, retiring, version);
+    return new Assignment(newReplicas, retiring, version, handoverVersion);
   }
 }

@@ -111,9 +111,22 @@ public record ClusterMap(
 
   /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
   ClusterMap withAssignment(int shard, Assignment assignment) {
+    Assignment previous = getAssignment(shard);
+    boolean isSameLeader = assignment.getPreferredLeader().equals(previous.getPreferredLeader());
+    return stampAssignment(
+        shard, assignment, isSameLeader ? previous.handoverVersion() : version + 1);
+  }
+
+  /** Returns the map that plans a handover to {@code leader}, even if it is already preferred. */
+  ClusterMap withHandover(int shard, Address leader) {
+    return stampAssignment(shard, getAssignment(shard).withPreferredLeader(leader), version + 1);
+  }
+
+  private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
     List<Assignment> newAssignments = new ArrayList<>(assignments);
     newAssignments.set(
-        shard + 1, new Assignment(assignment.replicas(), assignment.retiring(), version + 1));
+        shard + 1,
+        new Assignment(assignment.replicas(), assignment.retiring(), version + 1, handoverVersion));
     return new ClusterMap(clusterId, version, policy, replicationFactor, members, newAssignments);
   }
 
@@ -148,7 +161,7 @@ public record ClusterMap(
     for (Assignment assignment : assignments) {
       writeNodes(assignment.replicas(), indexes, writer);
       writeNodes(assignment.retiring(), indexes, writer);
-      writer.writeVarLong(assignment.version());
+      writer.writeVarLong(assignment.version()).writeVarLong(assignment.handoverVersion());
     }
   }
 
@@ -162,7 +175,10 @@ public record ClusterMap(
     List<Assignment> assignments =
         reader.readList(_ ->
             new Assignment(
-                readNodes(reader, members), readNodes(reader, members), reader.readVarLong()));
+                readNodes(reader, members),
+                readNodes(reader, members),
+                reader.readVarLong(),
+                reader.readVarLong()));
     if (assignments.size() < 2
         || assignments.stream().anyMatch(assignment -> assignment.replicas().isEmpty())) {
       throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");

@@ -11,6 +11,7 @@ import dev.tenure.core.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
@@ -40,7 +41,7 @@ public final class Controller {
   private final ControllerOptions options;
   private final ClusterMonitor monitor = new ClusterMonitor();
   private final Queue<Member> unpolledMembers = new ArrayDeque<>();
-  private final Queue<Consumer<Boolean>> commitCallbacks = new ArrayDeque<>();
+  private final Queue<Consumer<OptionalLong>> commitCallbacks = new ArrayDeque<>();
 
   /** The last map that this leader appended, which may not be committed yet. */
   private ClusterMap map;
@@ -62,14 +63,15 @@ public final class Controller {
   }
 
   /**
-   * Commits the result of {@code edit}, one of {@link MapEdits}. Calls {@code callback} with true
-   * once it is committed, or with false if leadership ends first, in which case it may still
-   * commit.
+   * Commits the result of {@code edit}, one of {@link MapEdits}. Calls {@code callback} with the
+   * map's version once it is committed, or with none if leadership ends first, in which case it may
+   * still commit.
    */
-  public void editMap(UnaryOperator<ClusterMap> edit, Consumer<Boolean> callback) {
+  public void editMap(UnaryOperator<ClusterMap> edit, Consumer<OptionalLong> callback) {
     commitMap(edit.apply(map));
+    OptionalLong version = OptionalLong.of(map.version());
     commitCallbacks.add(callback);
-    replica.confirmLeadership(() -> commitCallbacks.remove().accept(true));
+    replica.confirmLeadership(() -> commitCallbacks.remove().accept(version));
   }
 
   void start() {
@@ -78,7 +80,7 @@ public final class Controller {
 
   void stop() {
     isStopped = true;
-    commitCallbacks.forEach(callback -> callback.accept(false));
+    commitCallbacks.forEach(callback -> callback.accept(OptionalLong.empty()));
   }
 
   void admitMember(Member member) {

@@ -78,6 +78,9 @@ final class InitialLayout {
       replicas.add(members.get(index));
     }
     return new Assignment(
-        replicas.stream().map(Member::address).toList(), List.of(), ClusterMap.FOUNDING_VERSION);
+        replicas.stream().map(Member::address).toList(),
+        List.of(),
+        ClusterMap.FOUNDING_VERSION,
+        ClusterMap.FOUNDING_VERSION);
   }
 }

@@ -5,7 +5,7 @@ import dev.tenure.core.placement.Member.State;
 import java.util.Locale;
 
 /**
- * The changes to the map that an operator can ask for. Each is idempotent, and throws {@link
+ * The changes to the map that an operator can ask for. Each may be repeated, and throws {@link
  * IllegalArgumentException} with the reason if it cannot be made.
  */
 public final class MapEdits {
@@ -53,7 +53,10 @@ public final class MapEdits {
         : map.withAssignment(shard, assignment.withReplacement(source, destination));
   }
 
-  /** Makes {@code leader}, which must be a replica of {@code shard}, its preferred leader. */
+  /**
+   * Makes {@code leader}, which must be a replica of {@code shard}, its preferred leader, and plans
+   * the handover. The current leader then neither delays it nor retains the shard.
+   */
   public static ClusterMap moveLeader(ClusterMap map, int shard, Address leader) {
     Assignment assignment = getAssignment(map, shard);
     requireActiveMember(map, leader);
@@ -62,9 +65,7 @@ public final class MapEdits {
           "%s cannot lead shard %d, whose replicas are %s"
               .formatted(leader, shard, assignment.replicas()));
     }
-    return assignment.getPreferredLeader().equals(leader)
-        ? map
-        : map.withAssignment(shard, assignment.withPreferredLeader(leader));
+    return map.withHandover(shard, leader);
   }
 
   private static Assignment getAssignment(ClusterMap map, int shard) {

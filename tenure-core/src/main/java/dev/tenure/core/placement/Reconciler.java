@@ -50,7 +50,7 @@ final class Reconciler {
   /** For each shard that is led here while its preferred leader is healthy, when to hand over. */
   private final Map<Integer, Long> transferTimesNs = new HashMap<>();
 
-  /** Shards whose preferred leader changed while this node led them. They need no return delay. */
+  /** Shards whose handover was planned while this node led them. They need no return delay. */
   private final Set<Integer> plannedTransfers = new HashSet<>();
 
   private ClusterMap map;
@@ -87,9 +87,7 @@ final class Reconciler {
       } else {
         replication.joinGroup(shard, assignment.getHosts());
       }
-      if (!assignment
-          .getPreferredLeader()
-          .equals(previousMap.getAssignment(shard).getPreferredLeader())) {
+      if (assignment.handoverVersion() != previousMap.getAssignment(shard).handoverVersion()) {
         plannedTransfers.add(shard);
         transferTimesNs.remove(shard);
       }

@@ -32,7 +32,7 @@ final class RepairPlanner {
     if ((!assignment.retiring().isEmpty() || assignment.isFounding()) && draft.isSettled(shard)) {
       draft.setAssignment(
           shard,
-          new Assignment(assignment.replicas(), List.of(), assignment.version()),
+          assignment.withoutRetiring(),
           assignment.isFounding() ? "placement.shards_founded" : "placement.moves_completed");
     }
   }

@@ -79,11 +79,14 @@ final class MoveCommand {
     public Integer call() throws IOException {
       try (AdminSession session = cluster.openAdminSession()) {
         ClusterOperator operator = new ClusterOperator(session);
-        operator.editMap(new MapEditRequest.MoveReplica(shard.id, source, destination));
+        long version =
+            operator.editMap(new MapEditRequest.MoveReplica(shard.id, source, destination));
         ClusterMap map =
             operator
                 .awaitStatus(
-                    "the move", waitOption.getTimeout(), status -> status.isSettled(shard.id))
+                    "the move",
+                    waitOption.getTimeout(),
+                    status -> status.map().version() >= version && status.isSettled(shard.id))
                 .map();
         System.out.printf(
             "Shard %s is on %s.%n",
@@ -110,10 +113,16 @@ final class MoveCommand {
     public Integer call() throws IOException {
       try (AdminSession session = cluster.openAdminSession()) {
         ClusterOperator operator = new ClusterOperator(session);
-        // If the destination was already preferred, a hot shard's leader may take that preference.
-        // The second request then changes the map, which no leader overrides.
-        boolean hasMoved = requestHandover(operator);
-        if (!hasMoved && !requestHandover(operator)) {
+        long version = operator.editMap(new MapEditRequest.MoveLeader(shard.id, destination));
+        ClusterMap map =
+            operator
+                .awaitStatus(
+                    "the handover",
+                    waitOption.getTimeout(),
+                    status ->
+                        status.map().version() >= version && status.hasPreferredLeader(shard.id))
+                .map();
+        if (!map.getAssignment(shard.id).getPreferredLeader().equals(destination)) {
           throw new IOException(
               "shard "
                   + ClusterStatus.getShardName(shard.id)
@@ -125,19 +134,6 @@ final class MoveCommand {
             "%s leads shard %s.%n", destination, ClusterStatus.getShardName(shard.id));
         return ExitCode.OK;
       }
-    }
-
-    /** Returns whether the destination leads the shard afterwards. */
-    private boolean requestHandover(ClusterOperator operator) throws IOException {
-      operator.editMap(new MapEditRequest.MoveLeader(shard.id, destination));
-      ClusterMap map =
-          operator
-              .awaitStatus(
-                  "the handover",
-                  waitOption.getTimeout(),
-                  status -> status.hasPreferredLeader(shard.id))
-              .map();
-      return map.getAssignment(shard.id).getPreferredLeader().equals(destination);
     }
   }
 }

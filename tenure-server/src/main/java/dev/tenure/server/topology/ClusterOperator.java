@@ -87,11 +87,16 @@ public final class ClusterOperator {
     }
   }
 
-  /** Returns once the metadata group has committed {@code edit}. Replicas move afterwards. */
-  public void editMap(MapEditRequest edit) throws IOException {
-    awaitSuccess(
-        session.sendToLeader(
-            ClusterMap.METADATA_SHARD, MapEditRequest.COMMAND, edit, COMMAND_TIMEOUT));
+  /**
+   * Commits {@code edit}, and returns the version of the map that has it. Nodes install that map,
+   * and replicas move, afterwards.
+   */
+  public long editMap(MapEditRequest edit) throws IOException {
+    byte[] version =
+        awaitSuccess(
+            session.sendToLeader(
+                ClusterMap.METADATA_SHARD, MapEditRequest.COMMAND, edit, COMMAND_TIMEOUT));
+    return new ByteReader(version).readVarLong();
   }
 
   /**

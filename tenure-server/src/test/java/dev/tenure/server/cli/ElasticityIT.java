@@ -89,6 +89,15 @@ class ElasticityIT {
   }
 
   @Test
+  void movesLeadershipToEachReplica() throws Exception {
+    ClusterStatus settled = awaitStatus(ElasticityIT::isSettled);
+    for (Address replica : settled.map().getAssignment(0).replicas()) {
+      assertThat(runCommand(0, "move leader --shard 0 --to " + replica))
+          .contains(replica + " leads shard 0.");
+    }
+  }
+
+  @Test
   void recoversShardsThatHaveLostTheirMajority() throws Exception {
     accounts.forEach(account -> client.call(account, Account::deposit, 1L));
     awaitStatus(status ->

@@ -6,6 +6,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.MapEditRequest;
@@ -150,6 +151,31 @@ class ElasticityTest {
                   .equals(followers.getLast().getAddress());
         });
 
+    loads.forEach(IncrementLoad::stop);
+    loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
+  }
+
+  @Test
+  void handsAHotShardToItsRestartedPreferredLeaderOnRequest() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    List<IncrementLoad> loads = startHotShard(cluster);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode leader = cluster.awaitLeader(0);
+    restartGracefully(cluster, leader);
+    assertThat(cluster.awaitLeader(0)).isNotEqualTo(leader);
+    assertThat(Clusters.getMap(cluster).getAssignment(0).getPreferredLeader())
+        .isEqualTo(leader.getAddress());
+
+    AdminResult result =
+        Clusters.editMap(cluster, new MapEditRequest.MoveLeader(0, leader.getAddress()));
+
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(new ByteReader(result.body()).readVarLong())
+        .isEqualTo(Clusters.getMap(cluster).getAssignment(0).handoverVersion());
+    assertThat(cluster.findLeader(0)).contains(leader);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(0)).contains(leader);
+    assertThat(cluster.getCounters()).doesNotContainKey("placement.leaders_retained");
     loads.forEach(IncrementLoad::stop);
     loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
   }

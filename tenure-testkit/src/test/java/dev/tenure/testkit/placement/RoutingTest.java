@@ -126,7 +126,7 @@ class RoutingTest {
   private static ClusterMap createMap(long version, List<Address> replicas) {
     List<Member> members =
         NODES.stream().map(node -> new Member(node, "", node.host(), Member.State.ACTIVE)).toList();
-    Assignment assignment = new Assignment(replicas, List.of(), version);
+    Assignment assignment = new Assignment(replicas, List.of(), version, version);
     return new ClusterMap(
         7, version, PlacementPolicy.OWNERSHIP, 3, members, List.of(assignment, assignment));
   }
