@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
 
 /**
@@ -26,18 +27,19 @@ public final class ShardLinks {
 
   private static final class Link {
     final PrepareWindow prepareWindow;
+    final ResendBudget blindResends;
 
     /** When the latest request that has been answered was sent. */
     long answeredUpToNs;
 
-    long nextBlindResendNs;
     long lastHeardNs;
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
 
-    Link(PrepareWindow prepareWindow) {
+    Link(PrepareWindow prepareWindow, long nowNs) {
       this.prepareWindow = prepareWindow;
+      this.blindResends = new ResendBudget(BLIND_RESEND_INTERVAL_NS, MAX_BLIND_RESEND_BURST, nowNs);
     }
   }
 
@@ -51,10 +53,12 @@ public final class ShardLinks {
     this.router = router;
     this.links = new Link[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
-      links[shard] = new Link(new PrepareWindow(environment.scheduler(), shardCount));
+      links[shard] =
+          new Link(
+              new PrepareWindow(environment.scheduler(), shardCount),
+              environment.scheduler().getNowNs());
       recordContact(shard);
       links[shard].answeredUpToNs = links[shard].lastHeardNs;
-      links[shard].nextBlindResendNs = links[shard].lastHeardNs;
     }
   }
 
@@ -139,16 +143,7 @@ public final class ShardLinks {
    */
   boolean tryResend(int shard, long dueNs, long nowNs) {
     Link link = links[shard];
-    if (link.answeredUpToNs >= dueNs) {
-      return true;
-    }
-    if (link.nextBlindResendNs > nowNs) {
-      return false;
-    }
-    link.nextBlindResendNs =
-        Math.max(link.nextBlindResendNs, nowNs - MAX_BLIND_RESEND_BURST * BLIND_RESEND_INTERVAL_NS)
-            + BLIND_RESEND_INTERVAL_NS;
-    return true;
+    return link.answeredUpToNs >= dueNs || link.blindResends.tryAcquirePermit(nowNs);
   }
 
   public static String describeUnreachable(int shard) {

@@ -1,16 +1,14 @@
 package dev.tenure.server.jvm;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Requests a concurrent collection whenever G1's old generation has grown, so that resident memory
  * follows the live data. G1 by itself waits until garbage fills about half of the heap limit.
  */
 public final class OldGenerationMonitor {
-  private static final long CHECK_INTERVAL_SECONDS = 60;
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(60);
   private static final long MIN_GROWTH_BYTES = 4 << 20;
   private static final int MIN_GROWTH_PERCENT = 10;
 
@@ -26,9 +24,7 @@ public final class OldGenerationMonitor {
   /** Does nothing unless the collector is G1 and {@link System#gc} is concurrent. */
   public static void start() {
     if (JvmFlags.isEnabled("ExplicitGCInvokesConcurrent")) {
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getName().equals("G1 Old Gen"))
-          .forEach(OldGenerationMonitor::scheduleChecks);
+      MemoryPools.findUsedBytes("G1 Old Gen").ifPresent(OldGenerationMonitor::scheduleChecks);
     }
   }
 
@@ -41,15 +37,9 @@ public final class OldGenerationMonitor {
     }
   }
 
-  private static void scheduleChecks(MemoryPoolMXBean pool) {
+  private static void scheduleChecks(LongSupplier usedBytes) {
     OldGenerationMonitor monitor = new OldGenerationMonitor(System::gc);
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("tenure-heap-monitor").daemon().factory())
-            .scheduleWithFixedDelay(
-                () -> monitor.checkOccupancy(pool.getUsage().getUsed()),
-                CHECK_INTERVAL_SECONDS,
-                CHECK_INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
+    MemoryPools.scheduleChecks(
+        "tenure-heap-monitor", CHECK_INTERVAL, () -> monitor.checkOccupancy(usedBytes.getAsLong()));
   }
 }

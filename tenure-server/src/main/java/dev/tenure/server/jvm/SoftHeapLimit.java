@@ -1,9 +1,6 @@
 package dev.tenure.server.jvm;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,7 +10,7 @@ import java.util.function.LongSupplier;
  * the node; see journal/catalog-import.md.
  */
 public final class SoftHeapLimit {
-  private static final long CHECK_INTERVAL_MS = 200;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final long limitBytes;
   private final LongSupplier usedBytes;
@@ -30,9 +27,8 @@ public final class SoftHeapLimit {
   public static void start() {
     JvmFlags.findSize("SoftMaxHeapSize")
         .ifPresent(limitBytes ->
-            ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getName().equals("Tenured Gen"))
-                .forEach(pool -> scheduleChecks(pool, limitBytes)));
+            MemoryPools.findUsedBytes("Tenured Gen")
+                .ifPresent(usedBytes -> scheduleChecks(limitBytes, usedBytes)));
   }
 
   /** Live data near or above the limit may grow by a third between collections. */
@@ -43,13 +39,8 @@ public final class SoftHeapLimit {
     }
   }
 
-  private static void scheduleChecks(MemoryPoolMXBean pool, long limitBytes) {
-    SoftHeapLimit limit =
-        new SoftHeapLimit(limitBytes, () -> pool.getUsage().getUsed(), System::gc);
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("tenure-heap-limit").daemon().factory())
-            .scheduleWithFixedDelay(
-                limit::checkOccupancy, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  private static void scheduleChecks(long limitBytes, LongSupplier usedBytes) {
+    SoftHeapLimit limit = new SoftHeapLimit(limitBytes, usedBytes, System::gc);
+    MemoryPools.scheduleChecks("tenure-heap-limit", CHECK_INTERVAL, limit::checkOccupancy);
   }
 }
