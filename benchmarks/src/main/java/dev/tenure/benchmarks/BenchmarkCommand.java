@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ReplayCommand.class,
       SustainedCommand.class,
+      OverloadCommand.class,
       ElasticityCommand.class,
       HostileCommand.class,
       ScenarioCommand.class,

@@ -45,6 +45,22 @@ public final class ClusterLoad implements AutoCloseable {
     }
   }
 
+  /** Returns a submitter that repeats a refused event at once, up to {@code retryCount} times. */
+  public static EventSubmitter withImmediateRetries(EventSubmitter submitter, int retryCount) {
+    if (retryCount == 0) {
+      return submitter;
+    }
+    return (client, index) ->
+        submitter
+            .submitEvent(client, index)
+            .thenCompose(outcome ->
+                outcome instanceof Outcome.Refused
+                    ? withImmediateRetries(submitter, retryCount - 1)
+                        .submitEvent(client, index)
+                        .<Outcome<?>>thenApply(next -> next)
+                    : CompletableFuture.<Outcome<?>>completedFuture(outcome));
+  }
+
   /**
    * Runs {@code workload}. Unknown outcomes are resolved periodically during the run, before they
    * expire, and for up to {@code resolveTimeout} after it.

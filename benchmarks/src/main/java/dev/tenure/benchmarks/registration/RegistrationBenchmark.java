@@ -32,12 +32,19 @@ public final class RegistrationBenchmark {
 
   public Result runWorkload(Path directory, @Nullable Disruption disruption)
       throws IOException, InterruptedException, SQLException {
-    Path compressedTrace = directory.resolve("trace.csv.gz");
-    Path trace = Files.exists(compressedTrace) ? compressedTrace : directory.resolve("trace.csv");
-    requireExists(trace);
+    Path trace = findTrace(directory);
     Phase phase =
         new Phase(String.valueOf(directory.toRealPath().getFileName()), trace, disruption);
     return runPhases(directory.resolve("catalog"), List.of(phase)).getFirst();
+  }
+
+  public Result runSurge(Path directory, Surge surge)
+      throws IOException, InterruptedException, SQLException {
+    try (TemporaryDirectory workload = system.createTemporaryDirectory()) {
+      Phase phase = new Phase("overload", workload.resolve("trace.csv"), null);
+      surge.writeTrace(findTrace(directory), phase.traceFile());
+      return runPhases(directory.resolve("catalog"), List.of(phase)).getFirst();
+    }
   }
 
   /** Generates a catalog and a trace for each case, and runs them on one cluster. */
@@ -127,6 +134,13 @@ public final class RegistrationBenchmark {
           phase.name() + " disrupts a node, which --postgres does not support");
     }
     disruption.validateNodeCount(system.nodeCount);
+  }
+
+  private static Path findTrace(Path directory) {
+    Path compressedTrace = directory.resolve("trace.csv.gz");
+    Path trace = Files.exists(compressedTrace) ? compressedTrace : directory.resolve("trace.csv");
+    requireExists(trace);
+    return trace;
   }
 
   private static void requireExists(Path path) {

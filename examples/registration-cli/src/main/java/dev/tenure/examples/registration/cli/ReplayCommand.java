@@ -50,6 +50,13 @@ final class ReplayCommand implements Callable<Integer> {
   boolean isExclusive;
 
   @Option(
+      names = "--retries",
+      paramLabel = "N",
+      description =
+          "Repeat a refused request at once, up to N times. The last outcome is recorded.")
+  int retryCount;
+
+  @Option(
       names = "--clients",
       paramLabel = "N",
       description = "The number of clients. By default, one for each 150,000 requests/s.")
@@ -77,6 +84,7 @@ final class ReplayCommand implements Callable<Integer> {
             ? OpenLoopDriver.computeSenderCount(trace)
             : requestedClientCount;
     RegistrationCommand.requireAtLeast("--clients", clientCount, 1);
+    RegistrationCommand.requireAtLeast("--retries", retryCount, 0);
     // The files are opened first, so that an unwritable path fails before any event is sent.
     try (ClusterLoad load = ClusterLoad.connect(descriptor, clientCount);
         OutputStream history = historyFile == null ? null : OutputFiles.createStream(historyFile);
@@ -85,9 +93,11 @@ final class ReplayCommand implements Callable<Integer> {
       Recording recording =
           load.run(
               trace,
-              (client, index) ->
-                  trace.submitRequest(
-                      isExclusive ? client.withExclusiveAdmission() : client, index),
+              ClusterLoad.withImmediateRetries(
+                  (client, index) ->
+                      trace.submitRequest(
+                          isExclusive ? client.withExclusiveAdmission() : client, index),
+                  retryCount),
               Duration.ofSeconds(resolveTimeoutSeconds),
               err);
       if (history != null) {

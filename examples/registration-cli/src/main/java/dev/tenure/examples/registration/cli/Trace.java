@@ -6,10 +6,13 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.examples.registration.Reason;
 import dev.tenure.examples.registration.RegistrationException;
 import dev.tenure.load.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A trace file in memory. Rows are stored in order in primitive arrays, so that a run reads memory
@@ -69,6 +72,25 @@ public final class Trace implements Workload {
   public String getArgument(int index, int position) {
     int slot = index * Operation.MAX_ARGUMENT_COUNT + position;
     return arguments.substring(argumentOffsets[slot], argumentOffsets[slot + 1]);
+  }
+
+  /**
+   * Writes the rows whose time, after the monotonic {@code convertTime}, is before {@code endUs}.
+   */
+  public void writeRescheduled(Path file, LongUnaryOperator convertTime, long endUs)
+      throws IOException {
+    CsvTable.writeRows(
+        file,
+        COLUMNS,
+        IntStream.range(0, rowCount)
+            .takeWhile(index -> convertTime.applyAsLong(scheduledUs[index]) < endUs)
+            .mapToObj(index ->
+                List.of(
+                    convertTime.applyAsLong(scheduledUs[index]),
+                    getOperation(index),
+                    getArgument(index, 0),
+                    getArgument(index, 1),
+                    getArgument(index, 2))));
   }
 
   CompletableFuture<? extends Outcome<?>> submitRequest(TenureClient client, int index) {
