@@ -1,9 +1,11 @@
 package dev.tenure.client;
 
-import dev.tenure.core.environment.Scheduler;
+import dev.tenure.transport.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Passes tasks from any thread to the client's loop, in order and in bounded batches. The loop
@@ -14,24 +16,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class SubmissionQueue {
   static final int MAX_BATCH_SIZE = 1024;
 
-  private final Scheduler scheduler;
+  /** The length from which submitters are slowed, so that no task waits for seconds. */
+  static final int MAX_TASK_COUNT = 1 << 16;
+
+  /** One pause, and no wait for room, since a callback on the loop may need a submitter's lock. */
+  static final long BACKPRESSURE_PAUSE_NS = 500_000;
+
+  private final EventLoop loop;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger taskCount = new AtomicInteger();
   private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
   private volatile boolean isClosed;
 
-  SubmissionQueue(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  SubmissionQueue(EventLoop loop) {
+    this.loop = loop;
   }
 
   /** Returns false, and never runs {@code task}, if the queue is closed. */
   boolean tryAddTask(Runnable task) {
+    if (taskCount.incrementAndGet() > MAX_TASK_COUNT && !loop.isCurrentThread()) {
+      LockSupport.parkNanos(BACKPRESSURE_PAUSE_NS);
+    }
     tasks.add(task);
     if (isClosed) {
       // Closing runs whatever it takes from the queue.
       return !tasks.remove(task);
     }
     if (isBatchScheduled.compareAndSet(false, true)) {
-      scheduler.execute(this::runBatch);
+      loop.execute(this::runBatch);
     }
     return true;
   }
@@ -50,7 +62,7 @@ final class SubmissionQueue {
     isBatchScheduled.set(false);
     if (!tasks.isEmpty() && isBatchScheduled.compareAndSet(false, true)) {
       // Unlike a task, a timer waits for the loop's next iteration.
-      scheduler.schedule(0, this::runBatch);
+      loop.schedule(0, this::runBatch);
     }
   }
 
@@ -60,6 +72,7 @@ final class SubmissionQueue {
       if (task == null) {
         return;
       }
+      taskCount.decrementAndGet();
       task.run();
     }
   }

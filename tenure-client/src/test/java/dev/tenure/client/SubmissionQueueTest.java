@@ -39,6 +39,25 @@ class SubmissionQueueTest {
   }
 
   @Test
+  void slowsAnotherThreadButNotTheLoopBeyondTheLimit() {
+    int excessCount = 100;
+    long durationNs =
+        loop.callAndWait(() -> {
+          // A pause for each of these would exceed the test's timeout.
+          IntStream.range(0, 4 * SubmissionQueue.MAX_TASK_COUNT)
+              .forEach(_ -> queue.tryAddTask(() -> {}));
+          long startNs = System.nanoTime();
+          CompletableFuture.runAsync(
+                  () -> IntStream.range(0, excessCount).forEach(_ -> queue.tryAddTask(() -> {})),
+                  Thread.ofPlatform()::start)
+              .join();
+          return System.nanoTime() - startNs;
+        });
+
+    assertThat(durationNs).isGreaterThan(excessCount * SubmissionQueue.BACKPRESSURE_PAUSE_NS / 2);
+  }
+
+  @Test
   void closingLeavesNoBacklog() {
     int executedCount =
         loop.callAndWait(() -> {
