@@ -2,6 +2,7 @@ package dev.tenure.server;
 
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.DeploymentService;
@@ -67,8 +68,13 @@ public final class NodeServer {
         new VersionedRunner(
             CodeBundle.of(ApplicationLoader.selectClassFiles(settings.applicationJar())),
             ApplicationLoader::loadClassFiles);
-    loop = new EventLoop("tenure-loop", settings.batchingDelay().toNanos(), failureHandler);
     Counters counters = new Counters();
+    loop =
+        new EventLoop(
+            "tenure-loop",
+            settings.batchingDelay().toNanos(),
+            counters.getCounter(RequestAdmission.STARTED_COUNTER_NAME)::getValue,
+            failureHandler);
     MetricRoutes.registerHeapGauges(counters);
     FileDisk disk = new FileDisk(settings.dataDirectory(), settings.address(), loop, counters);
     network = TcpNetwork.createForNode(loop, settings.address(), credentials, counters);

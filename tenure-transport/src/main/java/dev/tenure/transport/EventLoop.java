@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -39,18 +40,23 @@ public final class EventLoop implements Scheduler, AutoCloseable {
 
   /** Creates a loop on a daemon thread, without a batching delay. */
   public EventLoop(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, 0, failureHandler);
+    this(threadName, 0, () -> 0, failureHandler);
   }
 
   /**
    * Creates a loop on a daemon thread.
    *
    * @param batchingDelayNs the minimum duration of an iteration under load; 0 for none
+   * @param startedRequestCount a monotonic count, whose rate is the load; called on the loop
    * @param failureHandler called on the loop with the first exception that leaves a task
    */
-  public EventLoop(String threadName, long batchingDelayNs, Consumer<Throwable> failureHandler) {
+  public EventLoop(
+      String threadName,
+      long batchingDelayNs,
+      LongSupplier startedRequestCount,
+      Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    this.pacer = new IterationPacer(batchingDelayNs);
+    this.pacer = new IterationPacer(batchingDelayNs, startedRequestCount);
     this.nettyLoop = new NettyLoop(threadName);
   }
 

@@ -2,6 +2,7 @@ package dev.tenure.transport;
 
 import dev.tenure.core.environment.Channel;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Trades latency for CPU under load, by giving the iterations of a loop a minimum duration.
@@ -11,6 +12,8 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>The delay grows with the rate of requests that involve other nodes, up to a maximum. That rate
  * is about equal on all nodes, whereas the message rate would slow a hot shard's leader most.
+ * Refused requests do not count, since a longer delay would only make events hold access for
+ * longer.
  */
 final class IterationPacer {
   private static final long RATE_WINDOW_NS = 100_000_000;
@@ -21,18 +24,19 @@ final class IterationPacer {
   private static final double COMMIT_MESSAGES_PER_REQUEST = 4;
 
   private final long maxDelayNs;
+  private final LongSupplier startedRequestCount;
   private long windowStartNs = System.nanoTime();
   private long iterationStartNs = windowStartNs;
-  private long requestCount;
+  private long windowStartRequestCount;
   private long commitMessageCount;
   private long delayNs;
 
-  IterationPacer(long maxDelayNs) {
+  IterationPacer(long maxDelayNs, LongSupplier startedRequestCount) {
+    this.startedRequestCount = startedRequestCount;
     this.maxDelayNs = maxDelayNs;
   }
 
   void countMessage(Channel channel) {
-    requestCount += channel == Channel.CLIENT ? 1 : 0;
     commitMessageCount += channel == Channel.COMMIT ? 1 : 0;
   }
 
@@ -46,11 +50,12 @@ final class IterationPacer {
   long computeSleepNs(long nowNs) {
     long windowNs = nowNs - windowStartNs;
     if (windowNs >= RATE_WINDOW_NS) {
+      long requestCount = startedRequestCount.getAsLong() - windowStartRequestCount;
       double distributedCount =
           Math.min((double) requestCount, commitMessageCount / COMMIT_MESSAGES_PER_REQUEST);
       delayNs = computeDelayNs(distributedCount * 1e9 / windowNs);
       windowStartNs = nowNs;
-      requestCount = 0;
+      windowStartRequestCount += requestCount;
       commitMessageCount = 0;
     }
     long sleepNs = Math.clamp(iterationStartNs + delayNs - nowNs, 0, delayNs);

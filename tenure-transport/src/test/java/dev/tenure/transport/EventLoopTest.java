@@ -7,6 +7,7 @@ import dev.tenure.core.environment.Channel;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -62,10 +63,13 @@ class EventLoopTest {
   @CsvSource({"20, 80, 0", "130, 450, 200000", "1000, 4000, 700000", "1000, 0, 0", "20, 4000, 0"})
   void delaysIterationsByTheRateOfRequestsThatInvolveOtherNodes(
       int requestCount, int commitMessageCount, long expectedSleepNs) {
-    IterationPacer pacer = new IterationPacer(1_000_000);
+    AtomicLong startedCount = new AtomicLong();
+    IterationPacer pacer = new IterationPacer(1_000_000, startedCount::get);
     long nowNs = System.nanoTime() + 1_000_000_000;
     assertThat(pacer.computeSleepNs(nowNs)).isZero();
-    IntStream.range(0, requestCount).forEach(_ -> pacer.countMessage(Channel.CLIENT));
+    startedCount.set(requestCount);
+    // Requests that are refused on arrival do not start.
+    IntStream.range(0, 5_000).forEach(_ -> pacer.countMessage(Channel.CLIENT));
     IntStream.range(0, commitMessageCount).forEach(_ -> pacer.countMessage(Channel.COMMIT));
 
     assertThat(pacer.computeSleepNs(nowNs + 100_000_000)).isZero();

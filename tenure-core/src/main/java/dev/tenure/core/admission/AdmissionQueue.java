@@ -2,13 +2,13 @@ package dev.tenure.core.admission;
 
 import dev.tenure.core.commit.Backlog;
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.Stall;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.request.Request;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import dev.tenure.core.unit.ContextKey;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,51 +16,31 @@ import org.jspecify.annotations.Nullable;
  * Limits the events that run at once, queues the others, and refuses under overload.
  *
  * <p>A running event costs kilobytes here and at each participant, and a queued one only its
- * request. So a small <em>window</em> of events runs. An event leaves the window when it stalls or
- * grows old, so that those that wait for a lock, a worker or a failover do not delay the others.
- * Stalled events are refused before they can reach the limit on running events.
+ * request. So only a small {@link EventWindow} of events runs.
  */
 final class AdmissionQueue {
-  private static final int MAX_WINDOW_GROWTH = 64;
-  private static final int MAX_WINDOW_EVENTS = 512;
   private static final int MAX_QUEUED_EVENTS = 16_384;
   private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
   private static final int TICKET_OVERHEAD_BYTES = 256;
-  private static final long SLOW_EVENT_NS = 100_000_000;
-  private static final long MAX_WINDOW_TIMEOUT_NS = 2_000_000_000;
-
-  private static final int THRASHING_WINDOW_EVENTS = 16;
-  private static final long THRASHING_DURATION_NS = 1_000_000_000;
-
-  /** For how many distinct contexts the window's events must be stalled to start thrashing. */
-  private static final int THRASHING_ONSET_CONTEXTS = 12;
-
-  private static final int THRASHING_RENEWAL_CONTEXTS = 3;
 
   /** Which events share a queue. */
   enum Kind {
     /** The unrelated events of one shard. */
-    SHARD(128, 128, 200_000_000, "overloaded: shard %d receives more events than it can finish"),
+    SHARD(128, 128, "overloaded: shard %d receives more events than it can finish"),
     /**
      * The events of one contended context. Those that queue for access stay in the window, because
      * starting more would only lengthen that queue. The window can be small, since a shard has many
      * such queues.
      */
-    CONTEXT(
-        16,
-        32,
-        MAX_WINDOW_TIMEOUT_NS,
-        "overloaded: a context on shard %d receives more events than it can finish");
+    CONTEXT(16, 32, "overloaded: a context on shard %d receives more events than it can finish");
 
     private final int minWindowEvents;
     private final int initialWindowEvents;
-    private final long windowTimeoutNs;
     private final String refusalFormat;
 
-    Kind(int minWindowEvents, int initialWindowEvents, long windowTimeoutNs, String refusalFormat) {
+    Kind(int minWindowEvents, int initialWindowEvents, String refusalFormat) {
       this.minWindowEvents = minWindowEvents;
       this.initialWindowEvents = initialWindowEvents;
-      this.windowTimeoutNs = windowTimeoutNs;
       this.refusalFormat = refusalFormat;
     }
   }
@@ -68,74 +48,70 @@ final class AdmissionQueue {
   /** One accepted event. */
   final class Ticket {
     private final int byteCount;
+    private final long latestStartNs;
     private final Consumer<Ticket> starter;
     private final Consumer<EventOutcome> onRefused;
-    private @Nullable RunningEvent event;
-    private long startedNs;
-    private boolean isRunning;
 
-    private Ticket(int byteCount, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
+    /** Set once the event has started. */
+    private EventWindow.@Nullable Slot slot;
+
+    private Ticket(
+        int byteCount,
+        long latestStartNs,
+        Consumer<Ticket> starter,
+        Consumer<EventOutcome> onRefused) {
       this.byteCount = byteCount;
+      this.latestStartNs = latestStartNs;
       this.starter = starter;
       this.onRefused = onRefused;
     }
 
-    private @Nullable Stall findStall() {
-      return event == null ? null : event.findStall();
-    }
-
     void setEvent(RunningEvent started) {
-      event = isRunning ? started : null;
+      Objects.requireNonNull(slot).setEvent(started);
     }
 
-    /**
-     * Reports that the event no longer runs here. Its request still counts against the memory
-     * limit.
-     */
-    void stopRunning() {
-      if (!isRunning) {
-        return;
-      }
-      isRunning = false;
-      event = null;
-      runningCount--;
-      if (window.remove(this)) {
-        meanDurationNs += (leader.getNowNs() - startedNs - meanDurationNs) / 16;
-      }
-      if (!queue.isEmpty() && !isStartScheduled) {
-        isStartScheduled = true;
-        leader.runBeforeFlush(AdmissionQueue.this::startQueuedEvents);
-      }
+    /** Reports that the event continues on the shard of the contended {@code context}. */
+    void recordHandDown(ContextKey context) {
+      window.recordHandDown(Objects.requireNonNull(slot), context);
+      scheduleStart();
+    }
+
+    boolean isWindowCongested() {
+      return window.isCongested();
     }
 
     /** Reports, once, that the event has ended. */
     void releaseTicket() {
-      stopRunning();
       totalByteCount -= byteCount;
+      if (slot != null) {
+        window.removeSlot(slot);
+        scheduleStart();
+      }
     }
   }
 
   private final LeaderTerm leader;
   private final Kind kind;
+  private final EventWindow window;
   private final Backlog<Ticket> queue = new Backlog<>();
-  private final LinkedHashSet<Ticket> window = new LinkedHashSet<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
   private @Nullable EventOutcome refusal;
-  private int windowCapacity;
 
-  /** The moving average of the time for which events that finished in the window were in it. */
-  private long meanDurationNs;
+  /** No queued event expires before this. */
+  private long nextExpiryNs = Long.MAX_VALUE;
 
-  private long thrashingUntilNs = Long.MIN_VALUE;
-  private int runningCount;
   private long totalByteCount;
   private boolean isStartScheduled;
 
   AdmissionQueue(LeaderTerm leader, Kind kind) {
     this.leader = leader;
     this.kind = kind;
-    this.windowCapacity = kind.initialWindowEvents;
+    this.window =
+        new EventWindow(
+            leader,
+            new WindowCapacity(kind.minWindowEvents, kind.initialWindowEvents),
+            /* keepsWaitingEvents= */ kind == Kind.CONTEXT);
     this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         leader.getEnvironment().counters().getCounter("admission.overload_refusals");
@@ -144,19 +120,24 @@ final class AdmissionQueue {
   /**
    * Runs {@code starter} now or when its turn comes, or else passes a refusal to {@code onRefused}.
    */
-  void admitEvent(int byteCount, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
+  void admitEvent(
+      int byteCount, long deadlineNs, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
     long nowNs = leader.getNowNs();
-    Ticket ticket = new Ticket(byteCount + TICKET_OVERHEAD_BYTES, starter, onRefused);
+    // An event that starts with little time left is likely to take access and still be refused.
+    long latestStartNs = nowNs + (deadlineNs - nowNs) / 2;
+    Ticket ticket =
+        new Ticket(byteCount + TICKET_OVERHEAD_BYTES, latestStartNs, starter, onRefused);
     boolean isWithinLimits = totalByteCount <= MAX_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
-    boolean canStart = queue.isEmpty() && hasCapacity();
+    boolean canStart = queue.isEmpty() && window.hasRoom();
     if (!isWithinLimits || !(canStart || queue.tryAdd(ticket, nowNs))) {
       refuseTicket(ticket);
       return;
     }
     totalByteCount += ticket.byteCount;
     if (canStart) {
-      startEvent(ticket, nowNs);
+      startEvent(ticket);
     } else {
+      nextExpiryNs = Math.min(nextExpiryNs, latestStartNs);
       queuedCounter.increment();
       leader.requestTick();
     }
@@ -172,19 +153,33 @@ final class AdmissionQueue {
 
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
   void reviewWindow() {
-    if (!queue.isEmpty()) {
-      detectThrashing();
-      resizeWindow();
+    long nowNs = leader.getNowNs();
+    window.updateCapacity(!queue.isEmpty());
+    if (window.isCongested()) {
+      queue.recordService(nowNs);
+    }
+    do {
       startQueuedEvents();
+    } while (!queue.isEmpty() && window.evictEvents(queue.isOverloaded(nowNs)));
+    while (queue.isFirstOverdue(nowNs)) {
+      refuseQueuedTicket(queue.removeFirst(nowNs));
     }
-    while (!queue.isEmpty() && evictFromWindow()) {
-      startQueuedEvents();
+    if (nowNs >= nextExpiryNs) {
+      refuseExpiredEvents(nowNs);
     }
-    while (queue.isFirstOverdue(leader.getNowNs())) {
-      Ticket overdue = queue.removeFirst(leader.getNowNs());
-      overdue.releaseTicket();
-      refuseTicket(overdue);
-    }
+  }
+
+  /** A resent or returned request joins the tail with little time left, so all are examined. */
+  private void refuseExpiredEvents(long nowNs) {
+    List<Ticket> expired = queue.removeMatching(ticket -> nowNs >= ticket.latestStartNs);
+    nextExpiryNs =
+        queue.stream().mapToLong(ticket -> ticket.latestStartNs).min().orElse(Long.MAX_VALUE);
+    expired.forEach(this::refuseQueuedTicket);
+  }
+
+  private void refuseQueuedTicket(Ticket ticket) {
+    ticket.releaseTicket();
+    refuseTicket(ticket);
   }
 
   private void refuseTicket(Ticket ticket) {
@@ -195,88 +190,23 @@ final class AdmissionQueue {
     ticket.onRefused.accept(refusal);
   }
 
-  /**
-   * Events that are stalled at many different contexts wait for each other, and each further one
-   * lowers the throughput. So they stay in the window, and it shrinks.
-   */
-  private void detectThrashing() {
-    long contextCount =
-        window.stream()
-            .map(Ticket::findStall)
-            .filter(stall -> stall != null && !stall.isShardSilent())
-            .distinct()
-            .count();
-    long nowNs = leader.getNowNs();
-    if (contextCount
-        >= (isThrashing(nowNs) ? THRASHING_RENEWAL_CONTEXTS : THRASHING_ONSET_CONTEXTS)) {
-      thrashingUntilNs = nowNs + THRASHING_DURATION_NS;
+  private void scheduleStart() {
+    if (!queue.isEmpty() && !isStartScheduled) {
+      isStartScheduled = true;
+      leader.runBeforeFlush(this::startQueuedEvents);
     }
-  }
-
-  private boolean isThrashing(long nowNs) {
-    return nowNs < thrashingUntilNs;
-  }
-
-  /** Grows the window while few events are slow: 128 of 20 ms each allow only 6,400 a second. */
-  private void resizeWindow() {
-    long nowNs = leader.getNowNs();
-    long slowCount =
-        window.stream()
-            .filter(
-                ticket -> nowNs - ticket.startedNs > SLOW_EVENT_NS || ticket.findStall() != null)
-            .count();
-    int capacity =
-        slowCount > window.size() / 8
-            ? windowCapacity / 2
-            : windowCapacity + Math.min(windowCapacity / 2, MAX_WINDOW_GROWTH);
-    windowCapacity =
-        Math.clamp(
-            capacity,
-            isThrashing(nowNs) ? THRASHING_WINDOW_EVENTS : kind.minWindowEvents,
-            MAX_WINDOW_EVENTS);
-  }
-
-  /** Returns whether any event left the window. */
-  private boolean evictFromWindow() {
-    int initialSize = window.size();
-    long nowNs = leader.getNowNs();
-    // Under a lack of CPU all events are slow, and replacing them would only make them slower.
-    long timeoutNs = Math.clamp(4 * meanDurationNs, kind.windowTimeoutNs, MAX_WINDOW_TIMEOUT_NS);
-    for (Ticket ticket : new ArrayList<>(window)) {
-      RunningEvent event = ticket.event;
-      Stall stall = ticket.findStall();
-      if (event != null
-          && stall != null
-          && (stall.isShardSilent() || (kind == Kind.SHARD && !isThrashing(nowNs)))) {
-        window.remove(ticket);
-        if (runningCount - window.size() > leader.getOptions().maxEventsInFlight() * 3 / 4) {
-          leader.incrementCounter("admission.stall_refusals");
-          event.refuseEvent(leader.getLinks().describeStall(stall));
-        }
-      } else if (nowNs - ticket.startedNs > timeoutNs) {
-        window.remove(ticket);
-      }
-    }
-    return window.size() < initialSize;
   }
 
   private void startQueuedEvents() {
     isStartScheduled = false;
     long nowNs = leader.getNowNs();
-    while (!queue.isEmpty() && hasCapacity()) {
-      startEvent(queue.removeFirst(nowNs), nowNs);
+    while (!queue.isEmpty() && window.hasRoom()) {
+      startEvent(queue.removeFirst(nowNs));
     }
   }
 
-  private boolean hasCapacity() {
-    return window.size() < windowCapacity && runningCount < leader.getOptions().maxEventsInFlight();
-  }
-
-  private void startEvent(Ticket ticket, long nowNs) {
-    runningCount++;
-    window.add(ticket);
-    ticket.isRunning = true;
-    ticket.startedNs = nowNs;
+  private void startEvent(Ticket ticket) {
+    ticket.slot = window.addSlot();
     ticket.starter.accept(ticket);
   }
 }

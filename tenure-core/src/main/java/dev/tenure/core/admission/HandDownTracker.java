@@ -57,7 +57,7 @@ final class HandDownTracker {
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
     pending.handDownTimer = new RetryTimer(pending.handedDownNs);
-    Objects.requireNonNull(pending.ticket).stopRunning();
+    Objects.requireNonNull(pending.ticket).recordHandDown(target.context());
     handedDown.add(pending);
     sendHandDown(pending);
     leader.requestTick();
@@ -129,6 +129,7 @@ final class HandDownTracker {
             Objects.requireNonNull(pending.handedFor),
             pending.outcomeKey,
             timeoutMs,
+            Objects.requireNonNull(pending.ticket).isWindowCongested(),
             pending.request.payload(),
             Objects.requireNonNull(pending.handedSlices)),
         Urgency.IMMEDIATE);

@@ -53,7 +53,7 @@ public final class HandedEvents {
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY));
       return;
     }
-    events.recordHandDown(fromShard, message.contended());
+    events.recordHandDown(fromShard, message.contended(), message.isSenderCongested());
     EventSpec spec =
         new EventSpec(
             EventInput.Origin.CLIENT,
@@ -66,6 +66,7 @@ public final class HandedEvents {
     selectQueue(message.contended())
         .admitEvent(
             message.payload().length + message.slices().length,
+            spec.deadlineNs(),
             ticket -> {
               events.cacheSlices(fromShard, message.slices());
               ticket.setEvent(events.startEvent(spec, end -> endEvent(origin, ticket, end)));

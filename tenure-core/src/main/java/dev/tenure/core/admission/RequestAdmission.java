@@ -39,6 +39,8 @@ import java.util.Map;
  * then no longer pending, and only a pending request's outcome unit can be taken.
  */
 public final class RequestAdmission {
+  /** Counts the requests whose events have started, which excludes those refused on arrival. */
+  public static final String STARTED_COUNTER_NAME = "admission.started_requests";
 
   /**
    * A request follows a moving context only so often, or duplicated answers would multiply its
@@ -53,12 +55,14 @@ public final class RequestAdmission {
   private final AdmissionQueue queue;
   private final Map<ByteBuffer, PendingRequest> pendingRequests = new HashMap<>();
   private final HandDownTracker handDowns;
+  private final Counters.Counter startedCounter;
   private final List<Counters.Counter> replyCounters = new ArrayList<>();
 
   public RequestAdmission(LeaderTerm leader, Coordinator coordinator, EventCoordinator events) {
     this.leader = leader;
     this.coordinator = coordinator;
     this.events = events;
+    this.startedCounter = leader.getEnvironment().counters().getCounter(STARTED_COUNTER_NAME);
     this.outcomes = new OutcomeTable(leader);
     this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
     this.handDowns =
@@ -158,6 +162,7 @@ public final class RequestAdmission {
   private void enqueueRequest(PendingRequest pending) {
     queue.admitEvent(
         pending.request.payload().length,
+        pending.deadlineNs,
         ticket -> startRequest(pending, ticket),
         refusal -> settleRequest(pending, refusal, -1));
   }
@@ -166,6 +171,7 @@ public final class RequestAdmission {
     if (pending.isAnswered) {
       ticket.releaseTicket();
     } else {
+      startedCounter.increment();
       pending.ticket = ticket;
       ticket.setEvent(startEvent(pending));
     }

@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRequest {
   /** How long after submission the coordinator may still commit the event. */
-  static final long COORDINATOR_TIMEOUT_NS = SECONDS.toNanos(8);
+  static final long COORDINATOR_TIMEOUT_NS = SECONDS.toNanos(6);
 
   /**
-   * Leaves a second for the coordinator's refusal to arrive, and a second below the promised 10.
+   * Leaves 2 s for the coordinator's refusal to be logged and to arrive, and 2 s of the promised 10
+   * for delivering the answer. New JVMs on saturated cores need more than 1 s for each.
    */
-  static final long CLIENT_TIMEOUT_NS = SECONDS.toNanos(9);
+  static final long CLIENT_TIMEOUT_NS = SECONDS.toNanos(8);
 
   static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(500);
 

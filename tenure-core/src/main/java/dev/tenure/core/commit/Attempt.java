@@ -13,6 +13,7 @@ import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -140,6 +141,12 @@ public final class Attempt {
   /** Returns why this attempt makes no progress, or null if it does. */
   public @Nullable Stall findStall() {
     return parts.findStall(waitPolicy.isStalled(leader.getNowNs()));
+  }
+
+  /** Returns a context in whose queue this attempt waits, or null. */
+  public @Nullable ContextKey findAwaitedContext() {
+    Stall stall = parts.findStall(true);
+    return stall == null ? null : stall.awaitedContext();
   }
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
@@ -300,7 +307,7 @@ public final class Attempt {
     long nowNs = leader.getNowNs();
     if (!isUndecided
         || scope == Scope.NOTHING
-        || !waitPolicy.isStuck(plan, leader.getLinks().getMeanRoundTripNs(), nowNs)
+        || !waitPolicy.isStuck(plan, leader.getLinks().getStuckTimeoutNs(), nowNs)
         || (isExclusive && parts.findSilentPart(nowNs) == null)) {
       return;
     }

@@ -1,6 +1,10 @@
 package dev.tenure.core.commit;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A first-in, first-out queue that tells a burst from overload.
@@ -56,6 +60,14 @@ public final class Backlog<T> {
     return queue.isEmpty();
   }
 
+  public boolean isOverloaded(long nowNs) {
+    return nowNs < overloadedUntilNs;
+  }
+
+  public Stream<T> stream() {
+    return queue.stream().map(Queued::element);
+  }
+
   /** Adds {@code element}, or returns false if it has to be refused. */
   public boolean tryAdd(T element, long nowNs) {
     if (queue.isEmpty()) {
@@ -72,17 +84,34 @@ public final class Backlog<T> {
   /** Returns whether the oldest element has waited for so long that it should be refused. */
   public boolean isFirstOverdue(long nowNs) {
     return !queue.isEmpty()
-        && getWaitNs(nowNs) > (nowNs < overloadedUntilNs ? MAX_OVERLOAD_WAIT_NS : MAX_WAIT_NS);
+        && getWaitNs(nowNs) > (isOverloaded(nowNs) ? MAX_OVERLOAD_WAIT_NS : MAX_WAIT_NS);
+  }
+
+  /**
+   * Removes and returns the elements that match {@code filter}, which does not count as service.
+   */
+  public List<T> removeMatching(Predicate<T> filter) {
+    List<T> removed = new ArrayList<>();
+    queue.removeIf(queued -> filter.test(queued.element()) && removed.add(queued.element()));
+    return removed;
   }
 
   public T removeFirst(long nowNs) {
-    sampleProgress(nowNs);
-    lastServedNs = nowNs;
+    recordService(nowNs);
     return queue.removeFirst().element();
   }
 
+  /**
+   * Reports that the consumer is working, and not waiting for a failover, although it may take
+   * nothing.
+   */
+  public void recordService(long nowNs) {
+    sampleProgress(nowNs);
+    lastServedNs = nowNs;
+  }
+
   private boolean shouldRefuse(long nowNs) {
-    if (nowNs < overloadedUntilNs) {
+    if (isOverloaded(nowNs)) {
       return getWaitNs(nowNs) > OVERLOAD_WAIT_NS;
     }
     sampleProgress(nowNs);

@@ -102,6 +102,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               ContextKey.readFrom(reader),
               reader.readBytes(),
               reader.readVarInt(),
+              reader.readBoolean(),
               reader.readBytes(),
               reader.readBytes());
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
@@ -171,6 +172,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
         writer
             .writeBytes(handDown.outcomeKey())
             .writeVarInt(handDown.timeoutMs())
+            .writeBoolean(handDown.isSenderCongested())
             .writeBytes(handDown.payload())
             .writeBytes(handDown.slices());
       }

@@ -13,6 +13,8 @@ import java.util.List;
 /** What the components of one shard's leader share during one term. Event loop only. */
 public final class LeaderTerm {
   private static final long TICK_INTERVAL_NS = 15_000_000;
+  private static final long MAX_TICK_DELAY_NS = 40_000_000;
+  private static final int SATURATED_TICK_COUNT = 2;
 
   /** The parts of the leader that lie above the commit protocol. */
   public interface Hooks {
@@ -40,6 +42,8 @@ public final class LeaderTerm {
   private final AccessTable accessTable;
   private final Hooks hooks;
   private boolean isTickScheduled;
+  private long tickDueNs;
+  private int lateTickCount;
   private boolean isEnded;
 
   public LeaderTerm(
@@ -126,15 +130,29 @@ public final class LeaderTerm {
   public void requestTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
+      tickDueNs = getNowNs() + TICK_INTERVAL_NS;
       scheduleTask(
           TICK_INTERVAL_NS,
           () -> {
+            lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
             isTickScheduled = false;
             if (hooks.onTick(getNowNs())) {
               requestTick();
             }
           });
     }
+  }
+
+  /**
+   * Returns whether the latest ticks were all late, which one collection or pause does not cause.
+   */
+  public boolean isLoopSaturated() {
+    return lateTickCount >= SATURATED_TICK_COUNT;
+  }
+
+  /** Returns whether the loop is behind with its timers, which also send the heartbeats. */
+  public boolean isTickLate() {
+    return isTickScheduled && getNowNs() - tickDueNs > MAX_TICK_DELAY_NS;
   }
 
   boolean isEnded() {

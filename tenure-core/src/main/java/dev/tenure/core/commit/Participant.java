@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Participant {
 
-  private static final long CONTENDED_INQUIRY_INTERVAL_NS = 25_000_000;
-
   private final LeaderTerm leader;
   private final TermFences fences;
 
@@ -269,7 +267,7 @@ public final class Participant {
 
     @Override
     public void onContention() {
-      if (leader.getNowNs() - lastInquiryNs >= CONTENDED_INQUIRY_INTERVAL_NS) {
+      if (leader.getNowNs() - lastInquiryNs >= leader.getLinks().getStuckTimeoutNs()) {
         sendInquiry(true);
       }
     }

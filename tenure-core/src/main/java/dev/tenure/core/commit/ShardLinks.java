@@ -20,6 +20,9 @@ public final class ShardLinks {
   /** How long an event waits for an unreachable shard, in case it has just returned. */
   private static final long MIN_WAIT_NS = 400_000_000;
 
+  static final long MIN_STUCK_TIMEOUT_NS = 25_000_000;
+  private static final long MAX_STUCK_TIMEOUT_NS = 1_000_000_000;
+
   private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
 
   private static final long BLIND_RESEND_INTERVAL_NS = 20_000_000;
@@ -46,6 +49,8 @@ public final class ShardLinks {
   private final Environment environment;
   private final ShardRouter router;
   private final Link[] links;
+
+  /** The moving average of the time in which any shard answers a prepare or a fetch. */
   private long meanRoundTripNs;
 
   public ShardLinks(Environment environment, ShardRouter router, int shardCount) {
@@ -126,9 +131,12 @@ public final class ShardLinks {
             && nowNs - sinceNs > MIN_WAIT_NS);
   }
 
-  /** Returns the moving average of the time in which any shard answers a prepare or a fetch. */
-  long getMeanRoundTripNs() {
-    return meanRoundTripNs;
+  /**
+   * Returns for how long an attempt may make no progress before it counts as stuck. On a slow
+   * cluster a fixed timeout would make every attempt seem stuck, and slow it further.
+   */
+  long getStuckTimeoutNs() {
+    return Math.clamp(4 * meanRoundTripNs, MIN_STUCK_TIMEOUT_NS, MAX_STUCK_TIMEOUT_NS);
   }
 
   void recordAnswer(int shard, long sentNs) {

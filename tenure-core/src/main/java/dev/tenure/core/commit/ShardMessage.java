@@ -89,7 +89,12 @@ public sealed interface ShardMessage {
    * @param slices what the sender's plan read from its own shard, so that no fetch is needed
    */
   record HandDown(
-      ContextKey contended, byte[] outcomeKey, int timeoutMs, byte[] payload, byte[] slices)
+      ContextKey contended,
+      byte[] outcomeKey,
+      int timeoutMs,
+      boolean isSenderCongested,
+      byte[] payload,
+      byte[] slices)
       implements ShardMessage {}
 
   /**

@@ -25,9 +25,6 @@ final class WaitPolicy {
   /** The grace of a read, and of an attempt for whose access others are probably waiting. */
   private static final long SHORT_GRACE_NS = 1_000_000;
 
-  /** After this long without progress, an attempt gives up the access that others wait for. */
-  private static final long STUCK_TIMEOUT_NS = 25_000_000;
-
   private static final long STUCK_TIMEOUT_PER_CONTEXT_NS = 20_000;
   private static final int MAX_STUCK_DOUBLINGS = 8;
 
@@ -69,13 +66,11 @@ final class WaitPolicy {
 
   /** Returns whether there has been no progress for the initial stuck timeout. */
   boolean isStalled(long nowNs) {
-    return nowNs - lastProgressNs > STUCK_TIMEOUT_NS;
+    return nowNs - lastProgressNs > ShardLinks.MIN_STUCK_TIMEOUT_NS;
   }
 
   /** Returns whether there has been no progress for the current stuck timeout. */
-  boolean isStuck(Plan plan, long meanRoundTripNs, long nowNs) {
-    // On a slow cluster every attempt would seem stuck, and preparing again would slow it further.
-    long baseTimeoutNs = Math.clamp(4 * meanRoundTripNs, STUCK_TIMEOUT_NS, 4 * STUCK_TIMEOUT_NS);
+  boolean isStuck(Plan plan, long baseTimeoutNs, long nowNs) {
     long timeoutNs =
         (baseTimeoutNs + STUCK_TIMEOUT_PER_CONTEXT_NS * plan.contexts().size())
             << Math.min(stuckCount, MAX_STUCK_DOUBLINGS);

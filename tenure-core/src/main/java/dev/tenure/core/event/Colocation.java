@@ -28,7 +28,8 @@ final class Colocation {
    */
   private static final long BACKLOG_AGE_NS = 200_000_000;
 
-  private static final int BACKLOG_WAIT_THRESHOLD = 4;
+  private static final long BACKLOG_PERIOD_NS = 1_000_000_000;
+  private static final int BACKLOG_WAIT_THRESHOLD = 3;
   private static final int MAX_CONCURRENT_MOVES = 8;
 
   private static final long RETRY_DELAY_NS = 10_000_000_000L;
@@ -39,12 +40,19 @@ final class Colocation {
   private final Map<Pair, Integer> waitCounts = new HashMap<>();
   private final Map<ContextKey, Integer> backlogWaitCounts = new HashMap<>();
   private long period;
+  private long backlogPeriod;
+  private long congestedUntilNs = Long.MIN_VALUE;
 
   /** The contexts that are being moved, or whose move has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
 
   Colocation(EventCoordinator events) {
     this.events = events;
+  }
+
+  /** Reports a congested sender, whose backlog waits there and so leaves its events young. */
+  void recordCongestion() {
+    congestedUntilNs = events.leader.getNowNs() + PERIOD_NS;
   }
 
   /**
@@ -57,6 +65,9 @@ final class Colocation {
     if (period != nowNs / PERIOD_NS) {
       period = nowNs / PERIOD_NS;
       waitCounts.clear();
+    }
+    if (backlogPeriod != nowNs / BACKLOG_PERIOD_NS) {
+      backlogPeriod = nowNs / BACKLOG_PERIOD_NS;
       backlogWaitCounts.clear();
     }
     ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
@@ -69,7 +80,7 @@ final class Colocation {
     boolean isPairHot =
         waitCounts.merge(new Pair(local, remote.context()), 1, Integer::sum) >= WAIT_THRESHOLD;
     boolean isBacklogged =
-        eventAgeNs > BACKLOG_AGE_NS
+        (eventAgeNs > BACKLOG_AGE_NS || nowNs < congestedUntilNs)
             && backlogWaitCounts.merge(remote.context(), 1, Integer::sum) >= BACKLOG_WAIT_THRESHOLD;
     if (!isPairHot && !isBacklogged) {
       return;

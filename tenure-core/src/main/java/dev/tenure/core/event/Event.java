@@ -103,6 +103,16 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   @Override
+  public @Nullable ContextKey findAwaitedContext() {
+    return planner.isFinished() ? null : attempt.findAwaitedContext();
+  }
+
+  @Override
+  public boolean hasRank() {
+    return isExclusive || isLarge;
+  }
+
+  @Override
   public void refuseEvent(String reason) {
     endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
   }
@@ -219,7 +229,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
     Attempt started =
         events.coordinator.startAttempt(
-            isExclusive || isLarge ? planner.computeRank(isExclusive) : Demand.SHARED_RANK,
+            hasRank() ? planner.computeRank(isExclusive) : Demand.SHARED_RANK,
             spec.deadlineNs(),
             this);
     events.reportAttempt(started, spec);
@@ -250,7 +260,12 @@ final class Event implements Attempt.Listener, RunningEvent {
             result instanceof RunResult.Planned planned
                 ? planned.footprint()
                 : ((RunResult.LimitExceeded) result).footprint());
-    if (!tryHandDown(plan)) {
+    if (recalls != null && !Recalls.fitsInLogEntry(plan, leader.getShard())) {
+      refuseEvent(
+          "with its recalls of standing access, the event writes more than "
+              + Recalls.MAX_LOCAL_BYTES
+              + " bytes; split it into several events");
+    } else if (!tryHandDown(plan)) {
       trace.enterPhase(Phase.PREPARING);
       rankIfLarge(plan);
       prepareWithinWindows(plan);
@@ -268,7 +283,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   /** Continues with an attempt that queues for all its contexts at once. */
   private void rankIfLarge(Plan next) {
-    if (next.isLarge() && !isLarge && !isExclusive) {
+    if (next.isLarge() && !hasRank()) {
       leader.incrementCounter("event.large_plans");
       isLarge = true;
       attempt.abortAttempt();

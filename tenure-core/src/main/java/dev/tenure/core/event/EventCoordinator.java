@@ -87,7 +87,10 @@ public final class EventCoordinator {
   }
 
   /** Reports that {@code fromShard} handed an event down for {@code context}. */
-  public void recordHandDown(int fromShard, ContextKey context) {
+  public void recordHandDown(int fromShard, ContextKey context, boolean isSenderCongested) {
+    if (isSenderCongested) {
+      colocation.recordCongestion();
+    }
     contention.recordHandDown(fromShard, context);
   }
 

@@ -1,6 +1,10 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -18,6 +22,9 @@ import java.util.TreeSet;
 
 /** The standing access that one event has been told to recall, because it writes the units. */
 final class Recalls {
+  /** Leaves room in the entry for the largest result. A run's own limit does not count recalls. */
+  static final int MAX_LOCAL_BYTES = Transaction.MAX_BYTES + (2 << 20);
+
   private record Location(int shard, ContextKey context) {}
 
   private final Map<Location, Set<byte[]>> holderKeys = new HashMap<>();
@@ -27,6 +34,18 @@ final class Recalls {
         .computeIfAbsent(
             new Location(shard, correction.context()), _ -> new TreeSet<>(UnitKeys.ORDER))
         .add(correction.key());
+  }
+
+  /**
+   * Returns whether the writes of {@code plan} on {@code shard}, recalls included, fit in a log
+   * entry.
+   */
+  static boolean fitsInLogEntry(Plan plan, int shard) {
+    List<ContextClaims> contexts =
+        plan.contexts().stream().filter(claims -> claims.shard() == shard).toList();
+    ByteWriter writer = new ByteWriter(512);
+    new Demand(contexts, Demand.SHARED_RANK, false).writeTo(writer, true);
+    return writer.toByteArray().length <= MAX_LOCAL_BYTES;
   }
 
   /** Adds to {@code contexts} the deletion of each holder unit together with that of its copy. */

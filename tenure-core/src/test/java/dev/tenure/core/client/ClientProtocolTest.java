@@ -92,7 +92,7 @@ class ClientProtocolTest {
     cluster.runFor(9_000);
     assertThat(cluster.sent)
         .extracting(copy -> copy.request().timeoutMs())
-        .containsExactly(8_000, 7_500, 6_500, 4_500, 500);
+        .containsExactly(6_000, 5_500, 4_500, 2_500, 1);
     assertStatuses(UNKNOWN);
   }
 
@@ -127,7 +127,7 @@ class ClientProtocolTest {
     cluster.runFor(3_000);
     client.submit(new Submission(CONTEXT, new byte[0], false, null), submittedNs, completions::add);
     cluster.runFor(6_500);
-    assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(5_000);
+    assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(3_000);
     assertStatuses(UNKNOWN);
   }
 

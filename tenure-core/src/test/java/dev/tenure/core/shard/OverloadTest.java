@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
@@ -43,6 +44,19 @@ class OverloadTest {
     assertThat(countMessages(ShardMessage.Prepare.class)).isEqualTo(64);
     answers.deliverMessages();
     calls.forEach(Call::awaitResult);
+  }
+
+  @Test
+  void queuedRequestIsRefusedWithinItsOwnTimeout() {
+    cluster.getLeaderNode(0).stallReplication();
+    List<Call> earlier = submitEvents(3_000, 0, addTo(local));
+    Call late =
+        cluster.createCall(0, addTo(local)).setTimeoutMs(200).sendCopy(Request.Kind.ONLY_COPY);
+    cluster.clock.runFor(200);
+
+    assertThat(late.replies).extracting(Reply::status).containsExactly(Reply.Status.REFUSED);
+    cluster.getLeaderNode(0).resumeReplication();
+    earlier.forEach(Call::awaitResult);
   }
 
   @Test

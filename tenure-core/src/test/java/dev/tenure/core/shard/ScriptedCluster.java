@@ -76,6 +76,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     private final Script script;
     private ContextKey dominator;
     private long acknowledgedBelow;
+    private int timeoutMs = 8_000;
     private int copyCount;
 
     private Call(int shard, Script script) {
@@ -86,6 +87,11 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
     Call setExclusiveAt(ContextKey context) {
       dominator = context;
+      return this;
+    }
+
+    Call setTimeoutMs(int remainingMs) {
+      timeoutMs = remainingMs;
       return this;
     }
 
@@ -100,7 +106,8 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
           CLIENT,
           getLeader(id.shard()),
           Channel.CLIENT,
-          new Request(kind, id, copyCount++, acknowledgedBelow, 8_000, dominator != null, payload));
+          new Request(
+              kind, id, copyCount++, acknowledgedBelow, timeoutMs, dominator != null, payload));
       return this;
     }
 

@@ -162,7 +162,7 @@ class TenureClientTest {
     assertThatThrownBy(() -> client.call(account, Account::addAmount, 1000L))
         .isInstanceOf(RefusedException.class)
         .hasMessageStartingWith("no majority");
-    cluster.runFor(Duration.ofMillis(500));
+    cluster.runFor(Duration.ofMillis(1_500));
     assertThatThrownBy(() -> deposits.getLast().resultNow().getOrThrow())
         .isInstanceOf(UnknownOutcomeException.class);
 

@@ -7,11 +7,14 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.load.OpenLoad.Phase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Every event needs exclusive access to several of a few counters, which start on different shards.
@@ -56,6 +59,31 @@ class ContentionBacklogTest {
     assertLatencyIsNormal(cluster, load, rate);
     assertThat(overload.commitCount / 2).isGreaterThan(rate * 8 / 10);
     assertThat(overload.failureReasons).allMatch(reason -> reason.startsWith("overloaded"));
+  }
+
+  /**
+   * Slow messages lengthen every hold, so almost all events wait and are handed down. {@code
+   * capacity} is about the most that the nodes can commit per second at that cost.
+   */
+  @ParameterizedTest
+  @CsvSource({"100, 2000", "300, 700"})
+  void threefoldLoadOnSlowNodesKeepsGoodput(
+      int messageCostUs, int capacity, SimulatedCluster cluster, Random random) {
+    OpenLoad load = createLoad(cluster, () -> random.ints(3, 0, OpenLoad.COUNTER_COUNT));
+    load.runPhase(capacity / 4, 3_000);
+    cluster
+        .getNodes()
+        .forEach(node -> node.setMessageCost(Duration.ofNanos(messageCostUs * 1_000L)));
+    Phase onset = load.runPhase(3 * capacity, 3_000);
+    Phase overload = load.runPhase(3 * capacity, 2_000);
+    load.runPhase(capacity / 4, 2_000);
+
+    assertLatencyIsNormal(cluster, load, capacity / 4);
+    assertThat(overload.commitCount / 2).isGreaterThan(capacity * 8 / 10);
+    assertThat(List.of(onset, overload))
+        .flatMap(phase -> phase.failureReasons.stream().distinct().toList())
+        .isNotEmpty()
+        .allMatch(reason -> reason.toString().startsWith("overloaded"));
   }
 
   private static OpenLoad createLoad(SimulatedCluster cluster, Supplier<IntStream> counterIndexes) {
