@@ -62,4 +62,4 @@ needs four old waits for the same context, and moved none.
 The real run then committed 5,064/s on shared cores, and every refusal said "overloaded". The last slow request ended 2.6 s after the load.
 
 ## What remains
-Requests that arrive in the first second of an overload can wait 1.3 to 2.3 s.
+Requests that arrive in the first second of an overload can wait 1.3 to 2.3 s. [Congested windows](congested-windows.md) continues from here.

@@ -70,9 +70,11 @@ final class AdmissionQueue {
       Objects.requireNonNull(slot).setEvent(started);
     }
 
-    /** Reports that the event continues on the shard of the contended {@code context}. */
-    void recordHandDown(ContextKey context) {
-      window.recordHandDown(Objects.requireNonNull(slot), context);
+    /**
+     * Reports that the event continues on {@code shard}, which has the contended {@code context}.
+     */
+    void recordHandDown(int shard, ContextKey context) {
+      window.recordHandDown(Objects.requireNonNull(slot), shard, context);
       scheduleStart();
     }
 

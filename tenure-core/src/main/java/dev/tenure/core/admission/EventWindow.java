@@ -6,8 +6,10 @@ import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +19,28 @@ import org.jspecify.annotations.Nullable;
  * <p>An event leaves the window when it stalls, grows old or is handed down, so that those that
  * wait for a lock, a worker or a failover do not delay the others. In a congested window each
  * replacement would only wait too, so there they keep their slots.
+ *
+ * <p>Waits for a failed holder accumulate, however few events meet it. So waits count as contention
+ * only while a large share of all events has to wait, or the loop has lately been saturated, when
+ * healthy shards seem silent too.
  */
 final class EventWindow {
   private static final long SLOW_EVENT_NS = 100_000_000;
   private static final long MIN_TIMEOUT_NS = 200_000_000;
   private static final long MAX_TIMEOUT_NS = 2_000_000_000;
 
+  /** The share of events that have to wait, above which the shard is contended. */
+  private static final double CONTENDED_SHARE = 1.0 / 3;
+
+  private static final int AVERAGED_EVENT_COUNT = 32;
+
   /** One started event. */
   static final class Slot {
     private final long startedNs;
     private boolean isRunning = true;
     private @Nullable RunningEvent event;
-    private @Nullable ContextKey handedFor;
+    private @Nullable Stall handedTo;
+    private boolean hasWaited;
 
     private Slot(long startedNs) {
       this.startedNs = startedNs;
@@ -59,6 +71,13 @@ final class EventWindow {
   /** Includes the events that still run here and have left the window. */
   private int runningCount;
 
+  /**
+   * A moving average, to which an event adds 1 as it first waits, or 0 as it ends without a wait.
+   */
+  private double waitedShare;
+
+  private long saturatedUntilNs = Long.MIN_VALUE;
+
   /** If it {@code keepsWaitingEvents}, it behaves as if always congested, apart from its size. */
   EventWindow(LeaderTerm leader, WindowCapacity capacity, boolean keepsWaitingEvents) {
     this.leader = leader;
@@ -71,7 +90,7 @@ final class EventWindow {
   }
 
   boolean hasRoom() {
-    return slots.size() + (isCongested() ? handedSlots.size() : 0) < capacity.getEventCount()
+    return slots.size() + (isThrashing() ? handedSlots.size() : 0) < capacity.getEventCount()
         && runningCount < leader.getOptions().maxEventsInFlight()
         && !leader.isTickLate();
   }
@@ -83,44 +102,42 @@ final class EventWindow {
     return slot;
   }
 
-  void recordHandDown(Slot slot, ContextKey context) {
-    removeSlot(slot);
-    slot.handedFor = context;
+  void recordHandDown(Slot slot, int shard, ContextKey context) {
+    stopRunning(slot);
+    slot.handedTo = new Stall(shard, context);
     handedSlots.add(slot);
   }
 
   void removeSlot(Slot slot) {
-    if (!slot.isRunning) {
-      handedSlots.remove(slot);
-      return;
-    }
-    slot.isRunning = false;
-    slot.event = null;
-    runningCount--;
-    if (slots.remove(slot)) {
-      meanDurationNs += (leader.getNowNs() - slot.startedNs - meanDurationNs) / 16;
+    stopRunning(slot);
+    handedSlots.remove(slot);
+    if (!slot.hasWaited) {
+      waitedShare -= waitedShare / AVERAGED_EVENT_COUNT;
     }
   }
 
   void updateCapacity(boolean hasQueuedEvents) {
+    long nowNs = leader.getNowNs();
+    if (leader.isLoopSaturated()) {
+      saturatedUntilNs = nowNs + WindowCapacity.CONGESTION_DURATION_NS;
+    }
+    List<ContextKey> awaitedContexts = reviewHandDowns(nowNs);
     int eventCount = slots.size() + handedSlots.size();
     if (!hasQueuedEvents && eventCount < WindowCapacity.ONSET_CONTEXT_COUNT) {
       return;
     }
-    long nowNs = leader.getNowNs();
     int slowCount = 0;
-    List<ContextKey> awaitedContexts = new ArrayList<>();
     for (Slot slot : slots) {
       slowCount += nowNs - slot.startedNs > SLOW_EVENT_NS || slot.findStall() != null ? 1 : 0;
       ContextKey awaited = slot.findAwaitedContext();
       if (awaited != null) {
+        recordWait(slot);
         awaitedContexts.add(awaited);
       }
     }
-    // This shard cannot see the waits of a handed-down event, so a slow one counts as waiting.
-    handedSlots.stream()
-        .takeWhile(slot -> nowNs - slot.startedNs > SLOW_EVENT_NS)
-        .forEach(slot -> awaitedContexts.add(slot.handedFor));
+    if (!isContended()) {
+      awaitedContexts.clear();
+    }
     capacity.recordSample(
         new WindowCapacity.Sample(
             eventCount,
@@ -140,7 +157,7 @@ final class EventWindow {
   boolean evictEvents(boolean isOverloaded) {
     int initialSize = slots.size();
     long nowNs = leader.getNowNs();
-    boolean keepsWaiting = keepsWaitingEvents || isCongested();
+    boolean keepsWaiting = keepsWaitingEvents || isThrashing();
     // Under a lack of CPU all events are slow, and replacing them would only make them slower.
     long timeoutNs =
         keepsWaiting
@@ -164,5 +181,58 @@ final class EventWindow {
       }
     }
     return slots.size() < initialSize;
+  }
+
+  /**
+   * Forgets the hand-downs that are old or wait for a failover, and returns the contexts of the
+   * other slow ones. This shard cannot see their waits, so it assumes that they wait.
+   */
+  private List<ContextKey> reviewHandDowns(long nowNs) {
+    List<ContextKey> contexts = new ArrayList<>();
+    for (Iterator<Slot> iterator = handedSlots.iterator(); iterator.hasNext(); ) {
+      Slot slot = iterator.next();
+      if (nowNs - slot.startedNs <= SLOW_EVENT_NS) {
+        break;
+      }
+      Stall destination = Objects.requireNonNull(slot.handedTo);
+      if (nowNs - slot.startedNs < MAX_TIMEOUT_NS
+          && (wasSaturated() || !leader.getLinks().isSilent(destination.shard()))) {
+        recordWait(slot);
+        contexts.add(Objects.requireNonNull(destination.awaitedContext()));
+      } else {
+        iterator.remove();
+      }
+    }
+    return contexts;
+  }
+
+  private void recordWait(Slot slot) {
+    if (!slot.hasWaited) {
+      slot.hasWaited = true;
+      waitedShare += (1 - waitedShare) / AVERAGED_EVENT_COUNT;
+    }
+  }
+
+  private void stopRunning(Slot slot) {
+    if (slot.isRunning) {
+      slot.isRunning = false;
+      slot.event = null;
+      runningCount--;
+      if (slots.remove(slot)) {
+        meanDurationNs += (leader.getNowNs() - slot.startedNs - meanDurationNs) / 16;
+      }
+    }
+  }
+
+  private boolean isContended() {
+    return waitedShare > CONTENDED_SHARE || wasSaturated();
+  }
+
+  private boolean wasSaturated() {
+    return leader.getNowNs() < saturatedUntilNs;
+  }
+
+  private boolean isThrashing() {
+    return isCongested() && isContended();
   }
 }

@@ -57,7 +57,7 @@ final class HandDownTracker {
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
     pending.handDownTimer = new RetryTimer(pending.handedDownNs);
-    Objects.requireNonNull(pending.ticket).recordHandDown(target.context());
+    Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), target.context());
     handedDown.add(pending);
     sendHandDown(pending);
     leader.requestTick();

@@ -24,7 +24,7 @@ final class WindowCapacity {
   /** Other work may be what saturates the loop, and fewer events would not relieve it. */
   private static final int MIN_SATURATED_EVENTS = 16;
 
-  private static final long CONGESTION_DURATION_NS = 1_000_000_000;
+  static final long CONGESTION_DURATION_NS = 1_000_000_000;
 
   /** A wait for fewer contexts is a blocked unit, which must not stop the shard's other events. */
   static final int ONSET_CONTEXT_COUNT = 12;

@@ -89,7 +89,9 @@ class ClientProtocolTest {
     submitEvent();
     cluster.runFor(490);
     assertThat(cluster.sent).hasSize(1);
-    cluster.runFor(9_000);
+    cluster.runFor(7_410);
+    assertThat(completions).isEmpty();
+    cluster.runFor(200);
     assertThat(cluster.sent)
         .extracting(copy -> copy.request().timeoutMs())
         .containsExactly(6_000, 5_500, 4_500, 2_500, 1);
@@ -126,7 +128,7 @@ class ClientProtocolTest {
     long submittedNs = cluster.getNowNs();
     cluster.runFor(3_000);
     client.submit(new Submission(CONTEXT, new byte[0], false, null), submittedNs, completions::add);
-    cluster.runFor(6_500);
+    cluster.runFor(5_100);
     assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(3_000);
     assertStatuses(UNKNOWN);
   }
