@@ -20,7 +20,7 @@ Refusals became final up to 1.5 s after their deadline, and the margin was 1 s.
 | a queue takes at most half the remaining time; old stalled events are refused under overload; HTTP timeouts 1 s shorter | 4 | 3 | 5 | 0 |
 | instead of that last part, timeouts of 6 and 8 s for all; late is 40 ms | 6 | 2 | 500 | 0 |
 | no event starts while the timer is overdue | 6 | 1 | 4 | 0 |
-| part 2 | 6 | 0 | 0 | 0 |
+| part 2, before its review | 6 | 0 | 0 | 0 |
 
 Four of the six clusters in the second row ran with debugging output or a profiler.
 
@@ -60,10 +60,23 @@ The backoff by age, the fewer resends of either kind and a gradual end of conges
 Small windows kept events young and waits rare, so nothing moved, and the goodput stayed near 550/s for seconds or for good. A hand-down now says whether its sender is congested.
 With three such waits in a second, the 40 counters gather within 1 s. Two waits were slightly faster, but by a Poisson estimate would also gather 500 lukewarm counters.
 
-**What remains.** At 1 ms a message, the final code falls to between 30 and 70 commits/s of about 170, since a window that only a late timer shrinks stays at 16. With six times
+**What remains.** At 1 ms a message, the final code falls to between 20 and 80 commits/s of about 170, since a window that only a late timer shrinks stays at 16. With six times
 the capacity offered at that cost, the requests and their copies alone fill the CPU, nothing commits, and answers are unknown.
 
 Hand-downs for a single hot context never collapsed: `assigned-field` at 120,000/s answered 86,000/s on 40 real nodes, before this part.
+
+### A failed shard looked like congestion
+A review, by a model that had not written the change, found a regression. Twelve events that waited for the grants of a silent coordinator congested a healthy shard, which then refused
+4,114 of 5,000 unrelated events. Hand-downs to a silent shard did the same. Such waits never end, so they dominate any count of who waits *now*. `CongestionIsolationTest` has both cases.
+
+| waits count as contention only if | isolation | 300 µs a message, 3,000/s: commits in the fourth second | starved real clusters with an `unknown`, of 6 |
+| --- | --- | --- | --- |
+| always | broken | 587 | 0 |
+| a fifth of the events that *finish* have waited | holds | 2, since in a collapse nothing finishes | 1 |
+| a third of all events *begin* to wait | holds | 638 | 3 |
+| **that, or the loop was saturated in the last second** | holds | not repeated | 1, with one such answer and four elections |
+
+A failed holder of 12 or more contexts that a third of a shard's events need still throttles that shard. The old code did so from a sixth.
 
 ## 3. Overload on 40 real nodes
 **The old figure measured another workload.** The fault adds three-shard exclusive writes to 16,000 cells. Alone, those keep p99 within 50 ms up to somewhere between 20,000 and 30,000/s, and reach 40,000/s at 110 ms.
