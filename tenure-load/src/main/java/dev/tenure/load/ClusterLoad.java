@@ -25,6 +25,7 @@ public final class ClusterLoad implements AutoCloseable {
 
   private final List<TenureClient> clients;
   private final Duration resolveInterval;
+  private int retryCount;
 
   ClusterLoad(List<TenureClient> clients, Duration resolveInterval) {
     this.clients = new ArrayList<>(clients);
@@ -45,20 +46,12 @@ public final class ClusterLoad implements AutoCloseable {
     }
   }
 
-  /** Returns a submitter that repeats a refused event at once, up to {@code retryCount} times. */
-  public static EventSubmitter withImmediateRetries(EventSubmitter submitter, int retryCount) {
-    if (retryCount == 0) {
-      return submitter;
-    }
-    return (client, index) ->
-        submitter
-            .submitEvent(client, index)
-            .thenCompose(outcome ->
-                outcome instanceof Outcome.Refused
-                    ? withImmediateRetries(submitter, retryCount - 1)
-                        .submitEvent(client, index)
-                        .<Outcome<?>>thenApply(next -> next)
-                    : CompletableFuture.<Outcome<?>>completedFuture(outcome));
+  /**
+   * Makes later runs repeat a refused event at once, up to {@code count} times, and record the last
+   * attempt.
+   */
+  public void setRetryCount(int count) {
+    retryCount = count;
   }
 
   /**
@@ -80,7 +73,7 @@ public final class ClusterLoad implements AutoCloseable {
     Thread resolver =
         Thread.ofPlatform().name("load-resolver").start(() -> resolvePeriodically(recording));
     try {
-      OpenLoopDriver.recordRun(recording, senders, progressOutput);
+      OpenLoopDriver.recordRun(recording, senders, retryCount, progressOutput);
     } finally {
       resolver.interrupt();
       resolver.join();

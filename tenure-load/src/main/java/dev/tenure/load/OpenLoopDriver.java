@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class OpenLoopDriver {
   static final long SECOND_US = 1_000_000;
 
+  private static final long DEADLINE_US = 10 * SECOND_US;
   private static final long START_DELAY_US = 200_000;
   private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
   private static final long MAX_SEND_INTERVAL_US = 2_000;
@@ -35,14 +36,16 @@ public final class OpenLoopDriver {
   private final Recording recording;
   private final ProgressDisplay progress;
   private final CountDownLatch pendingRequests;
+  private final int retryCount;
   private final long sendIntervalUs;
   private final long zeroNs;
 
   private volatile @Nullable Throwable failure;
 
-  private OpenLoopDriver(Recording recording, PrintWriter progressOutput) {
+  private OpenLoopDriver(Recording recording, int retryCount, PrintWriter progressOutput) {
     this.workload = recording.getWorkload();
     this.recording = recording;
+    this.retryCount = retryCount;
     this.pendingRequests = new CountDownLatch(workload.getRequestCount());
     this.sendIntervalUs =
         (long)
@@ -71,18 +74,21 @@ public final class OpenLoopDriver {
       Workload workload, List<RequestSender> senders, PrintWriter progressOutput)
       throws InterruptedException {
     Recording recording = new Recording(workload);
-    recordRun(recording, senders, progressOutput);
+    recordRun(recording, senders, 0, progressOutput);
     return recording;
   }
 
-  /** Like {@link #run}, for a caller that needs the recording during the run. */
+  /**
+   * Like {@link #run}, for a caller that needs the recording during the run. With a {@code
+   * retryCount}, the senders must be thread-safe.
+   */
   static void recordRun(
-      Recording recording, List<RequestSender> senders, PrintWriter progressOutput)
+      Recording recording, List<RequestSender> senders, int retryCount, PrintWriter progressOutput)
       throws InterruptedException {
     if (senders.isEmpty()) {
       throw new IllegalArgumentException("senders must not be empty");
     }
-    OpenLoopDriver driver = new OpenLoopDriver(recording, progressOutput);
+    OpenLoopDriver driver = new OpenLoopDriver(recording, retryCount, progressOutput);
     for (int index = 0; index < senders.size(); index++) {
       driver.startSender(senders.get(index), index, senders.size());
     }
@@ -125,16 +131,26 @@ public final class OpenLoopDriver {
       if (scheduledUs > wakeUs) {
         wakeUs = sleepUntil(Math.max(scheduledUs, wakeUs + sendIntervalUs));
       }
-      sendRequest(sender, index);
+      sendRequest(sender, index, retryCount);
     }
   }
 
-  private void sendRequest(RequestSender sender, int index) {
+  private void sendRequest(RequestSender sender, int index, int remainingRetryCount) {
     recording.recordSend(index, getNowUs());
     var _ =
         sender
             .sendRequest(index)
-            .thenAccept(outcome -> handleOutcome(index, outcome))
+            .thenAccept(outcome -> {
+              // An attempt that missed the deadline is not repeated, so that the recording shows
+              // it.
+              if (outcome instanceof Outcome.Refused
+                  && remainingRetryCount > 0
+                  && getNowUs() - recording.getSentUs(index) <= DEADLINE_US) {
+                sendRequest(sender, index, remainingRetryCount - 1);
+              } else {
+                handleOutcome(index, outcome);
+              }
+            })
             .exceptionally(exception -> {
               failure = exception;
               return null;

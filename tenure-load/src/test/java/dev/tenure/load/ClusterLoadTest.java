@@ -15,12 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ClusterLoadTest {
@@ -49,24 +46,6 @@ class ClusterLoadTest {
     assertThat(recording.getReportedKind(0)).isEqualTo(OutcomeKind.UNKNOWN);
     assertThat(recording.getResolvedKind(0)).isEqualTo(OutcomeKind.REFUSED);
     assertThat(recording.getUnresolvedCount()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 1, false", "2, 3, false", "3, 4, true", "9, 4, true"})
-  void repeatsOnlyRefusalsUpToTheRetryCount(int retryCount, int expectedCount, boolean commits) {
-    AtomicInteger attemptCount = new AtomicInteger();
-    ClusterLoad.EventSubmitter submitter =
-        (_, index) ->
-            CompletableFuture.<Outcome<Integer>>completedFuture(
-                attemptCount.incrementAndGet() <= 3
-                    ? new Outcome.Refused<>("overloaded")
-                    : new Outcome.Committed<>(index, 1));
-
-    Outcome<?> outcome =
-        ClusterLoad.withImmediateRetries(submitter, retryCount).submitEvent(null, 7).join();
-
-    assertThat(attemptCount).hasValue(expectedCount);
-    assertThat(outcome).isInstanceOf(commits ? Outcome.Committed.class : Outcome.Refused.class);
   }
 
   /** Answers two look-ups with an unknown outcome, and later ones with a refusal. */

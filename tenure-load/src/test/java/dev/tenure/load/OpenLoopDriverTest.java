@@ -10,9 +10,12 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class OpenLoopDriverTest {
@@ -39,6 +42,28 @@ class OpenLoopDriverTest {
       assertThat(recording.getSentUs(index))
           .isBetween(workload.getScheduledUs(index), recording.getCompletedUs(index));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, REFUSED", "2, 3, REFUSED", "3, 4, COMMITTED", "9, 4, COMMITTED"})
+  void repeatsRefusalsAndRecordsTheLastAttempt(
+      int retryCount, int expectedCount, OutcomeKind expectedKind) throws InterruptedException {
+    Recording recording = new Recording(new UniformWorkload(1, 0, 1));
+    AtomicInteger attemptCount = new AtomicInteger();
+    RequestSender sender =
+        index ->
+            CompletableFuture.<Outcome<Integer>>supplyAsync(
+                () ->
+                    attemptCount.incrementAndGet() <= 3
+                        ? new Outcome.Refused<>("overloaded")
+                        : new Outcome.Committed<>(index, 1),
+                CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
+
+    OpenLoopDriver.recordRun(recording, List.of(sender), retryCount, NO_OUTPUT);
+
+    assertThat(attemptCount).hasValue(expectedCount);
+    assertThat(recording.getReportedKind(0)).isEqualTo(expectedKind);
+    assertThat(recording.getSentUs(0)).isGreaterThanOrEqualTo((expectedCount - 1) * 20_000L);
   }
 
   @Test

@@ -53,7 +53,7 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--retries",
       paramLabel = "N",
       description =
-          "Repeat a refused request at once, up to N times. The last outcome is recorded.")
+          "Repeat a refused request at once, up to N times. The last attempt is recorded.")
   int retryCount;
 
   @Option(
@@ -90,14 +90,13 @@ final class ReplayCommand implements Callable<Integer> {
         OutputStream history = historyFile == null ? null : OutputFiles.createStream(historyFile);
         OutputStream summaryJson =
             summaryFile == null ? null : OutputFiles.createStream(summaryFile)) {
+      load.setRetryCount(retryCount);
       Recording recording =
           load.run(
               trace,
-              ClusterLoad.withImmediateRetries(
-                  (client, index) ->
-                      trace.submitRequest(
-                          isExclusive ? client.withExclusiveAdmission() : client, index),
-                  retryCount),
+              (client, index) ->
+                  trace.submitRequest(
+                      isExclusive ? client.withExclusiveAdmission() : client, index),
               Duration.ofSeconds(resolveTimeoutSeconds),
               err);
       if (history != null) {
