@@ -39,7 +39,8 @@ simpler, but a backup interleaves chunks with newer entries, which those writes 
 for each chunk, however large: a snapshot of 10 MB in values of 100 KB allocated 459 MB, and now less than 80 MB.
 
 Recalling every holder of a deleted context adds writes that the event's byte limit does not count. So a shard now stores at
-most 2 MiB of holder records, and grants no more standing access beyond that.
+most 2 MiB of holder records, and grants no more standing access beyond that. An event whose recalls would still overflow its
+log entry is refused; that case was found by reading, and `RecallsTest` covers only the size rule.
 
 ## Structure
 

@@ -14,7 +14,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param offeredPerSecond requests divided by the time to the last scheduled one
  * @param answeredPerSecond committed and rejected requests divided by the time to the last
  *     completion
- * @param sendDelay how late the driver sent requests; this is part of their latency
+ * @param sendDelay how late the driver sent the last attempt of each request; this is part of their
+ *     latency
  * @param reasons the number of requests that did not commit, by reason up to its first colon or
  *     comma
  */

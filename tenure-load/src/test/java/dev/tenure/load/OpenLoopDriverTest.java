@@ -67,6 +67,23 @@ class OpenLoopDriverTest {
   }
 
   @Test
+  void refusalAfterTheDeadlineIsRecordedAndNotRepeated() throws InterruptedException {
+    Recording recording = new Recording(new UniformWorkload(1, 0, 1));
+    AtomicInteger attemptCount = new AtomicInteger();
+    RequestSender sender =
+        index -> {
+          attemptCount.incrementAndGet();
+          // Backdating the send saves waiting for 10 s.
+          recording.recordSend(index, recording.getSentUs(index) - 10_000_001);
+          return CompletableFuture.completedFuture(new Outcome.Refused<>("overloaded"));
+        };
+
+    OpenLoopDriver.recordRun(recording, List.of(sender), 3, NO_OUTPUT);
+
+    assertThat(attemptCount).hasValue(1);
+  }
+
+  @Test
   void failureOfASenderEndsTheRun() {
     RequestSender sender =
         _ -> {
