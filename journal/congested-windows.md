@@ -96,7 +96,9 @@ and a congested queue counts as served. In the chaos run the slowest request the
 | `opening` with three retries, one client | p50 rose to 23 s | The generator spent over half its time in collections, and its submission queue had no bound |
 | the cells, with retries without limit | **a refusal after 10.08 s, a violation** | In a scratch driver with the same options, all threads stood still for a second at a time while ZGC grew to 2.7 GB without a collection |
 
-With a pre-touched heap, neither happened. The unbounded queue was a defect of the client all the same.
+With a pre-touched heap, neither happened. The unbounded queue was a defect of the client all the same. The review objected that a larger heap only removes the
+condition under which the test failed. So the final code ran the original command three times, a number fixed in advance, and met the deadline each time.
+The stall was never measured in the failing run itself. The fault times the deadline from the actual send, so it does not check how far backpressure delays its sender.
 
 | option for a full submission queue | verdict |
 | --- | --- |
@@ -109,3 +111,9 @@ With a pre-touched heap, neither happened. The unbounded queue was a defect of t
 sends rose to 700,000/s and they took 11 cores. Loops then wait for a core 35 to 50% of the time, which lengthens every hold. The window's parameters made no difference to that.
 The shorter submission queue made these clients faster, and so this figure worse: 27,000/s at 400,000 sends/s before it.
 One chaos run had 3,182/s while the host was disturbed: its p50 before the fault was 30 ms instead of 7.
+
+**A check that failed for the recording.** The first `scatter` run of `benchmark overload` failed the external checker: 17 requests took over 10 s, up to 13.7 s. The history timed a request's four attempts as one,
+so it cannot show whether each met the deadline. It now has the last attempt, and an attempt that is late is not repeated. A second model found that as strict. In the next run, no request took over 8 s even with its retries.
+
+**Two fault tables ran on 20 cores by mistake,** through an inherited CPU affinity. Their unaffected p99 of 100 to 260 ms looked like a regression, until the old code gave 81 to 113 ms
+under four of the faults, against 84 to 164 ms for the new, in one run each. On 32 cores both tables meet every bound. Whether the new code is slower during warm-up on too few cores is not settled.

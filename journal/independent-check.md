@@ -8,10 +8,8 @@ client, fault injection and administration, and later to review parallel commit 
 The check has its own application, recorder and checker, which are not in this repository. It replaces an
 [earlier check](#the-earlier-check), also a model's, whose code was lost.
 
-**At the last commit checked, 1ea92bc, 340,000 requests under faults gave no wrong answer and lost nothing, but the
-run failed on timing.** While new JVMs warmed up on too few cores, two HTTP answers came later than 10 s, and 154
-answers were `unknown` without a fault (finding 10). At e002f3a, with twice the cores, 807,000 requests broke no promise.
-Nor did 305,000 at 2649cc7, which has the same node code as 1ea92bc, on 32 idle cores. That run does not clear the finding.
+**At the last commit checked, 611a83c, 984,000 requests under faults broke no promise,** on the 8 cores on which 1ea92bc had failed
+on timing (finding 10). A model that had written neither the product nor the check repeated it.
 
 ## Promises and how each was checked
 
@@ -57,6 +55,25 @@ Each run injects 17 scenarios in a random order, while contexts move throughout:
 - a drain to a new node while another is killed; a deployment and a backup, each during partitions.
 
 ## Counts
+
+### At 611a83c
+
+Each mix ran both clusters and their clients on one 8-core machine, over loopback, for 234 and 282 s. The mean sync of the contended mix was 0.7 ms.
+
+| mix | placement | requests | committed | rejected | refused | `unknown` answers, all resolved |
+| --- | --- | --- | --- | --- | --- | --- |
+| contended | `ownership` | 165,825 | 79,528 | 10,335 | 75,877 | 2,746 |
+| contended | `scatter` | 167,843 | 83,363 | 10,345 | 74,069 | 2,467 |
+| uncontended | `ownership` | 324,444 | 175,734 | 8,413 | 140,111 | 3,235 |
+| uncontended | `scatter` | 326,127 | 179,327 | 8,415 | 138,198 | 5,144 |
+
+The slowest answer to a Java client took 8.06 s, and every history had all 32 corruptions detected. In the contended mix, about 1,850 of each
+cluster's `unknown` answers were a key's answer to overload, which the check exempts. No other came without a fault.
+
+The first uncontended run failed in the driver, whose ports lay in that machine's ephemeral range: one cluster did not start, and the other's restore did not.
+The 253,744 requests that ran passed the other checks. The product's author repeated it with other ports and the same seed.
+
+The check asserts 10 s, and not the client's 6 and 8 s. It has no traffic for submission backpressure, large snapshot chunks, or standing access to a deleted context.
 
 ### At 1ea92bc
 
@@ -132,11 +149,12 @@ Two parts of the check changed after a failure:
 9. **A late first HTTP answer, fixed.** The fix of finding 4 was incomplete. A request's 9 s began only after the
    node's own client had connected, which may take 5 s. With a delay of 4 s the answer took 12.2 s. The timeout
    now runs from the request's arrival. `GatewayConnectionIT`.
-10. **A cold cluster without spare CPU misses promise 3, open.** Load that starts at its full rate on twelve new JVMs
+10. **A cold cluster without spare CPU missed promise 3, fixed.** Load that starts at its full rate on twelve new JVMs
     that share 8 cores builds a backlog for about 14 s. Of the requests sent in its first 3 s, 154 were `unknown`,
     mostly because a running leader gave no final outcome within 9 s. Two of the nodes' first HTTP requests took
-    10.0004 and 10.35 s. All resolved correctly, and neither happened again after the warm-up. The cause was not profiled.
-    A guess for HTTP: the time before the handler starts and after the outcome, with cold code, exceeds the margin of 1 s.
+    10.0004 and 10.35 s. All resolved correctly, and neither happened again after the warm-up.
+    The nodes ran too many events at once, and the timeouts left too little margin; see [congested windows](congested-windows.md).
+    On 6 cores, one of six clusters still gave one `unknown`, after four elections.
 
 Reading parallel commit for a schedule that breaks a promise found nothing further. The three tests that
 changed with it fail, with and without staging, when the rule that each protects is removed.
