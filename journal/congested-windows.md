@@ -117,3 +117,13 @@ so it cannot show whether each met the deadline. It now has the last attempt, an
 
 **Two fault tables ran on 20 cores by mistake,** through an inherited CPU affinity. Their unaffected p99 of 100 to 260 ms looked like a regression, until the old code gave 81 to 113 ms
 under four of the faults, against 84 to 164 ms for the new, in one run each. On 32 cores both tables meet every bound. Whether the new code is slower during warm-up on too few cores is not settled.
+
+## Cost to the main job
+`opening` at 20,000/s ran alternately at fc43e4a and 3a0bbcf, with the check of the final state only. Nothing was refused. The sustained rate was not measured again.
+
+| | p50, ms | p99 | worst second's p99 |
+| --- | --- | --- | --- |
+| before | 6.6, 6.2, 8.2 | 19.2, 19.4, 19.7 | 51, 35, 37 |
+| after | 6.2, 6.7, 7.2 | 18.7, 20.8, 22.4 | 30, 36, 61 |
+
+The ranges overlap. Both versions were slower than in [the benchmarks](../docs/benchmarks.md), which have 22 to 29 ms for the worst second.
