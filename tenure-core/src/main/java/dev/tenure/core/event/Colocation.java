@@ -24,7 +24,8 @@ final class Colocation {
 
   /**
    * Among many contended contexts no pair is frequent, but their queues block each other and do not
-   * drain. So a few waits for one remote context suffice if the events are of this age.
+   * drain. So a few waits for one remote context suffice if the events are of this age, or their
+   * senders are congested.
    */
   private static final long BACKLOG_AGE_NS = 200_000_000;
 

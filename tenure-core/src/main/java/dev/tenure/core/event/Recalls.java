@@ -45,7 +45,7 @@ final class Recalls {
         plan.contexts().stream().filter(claims -> claims.shard() == shard).toList();
     ByteWriter writer = new ByteWriter(512);
     new Demand(contexts, Demand.SHARED_RANK, false).writeTo(writer, true);
-    return writer.toByteArray().length <= MAX_LOCAL_BYTES;
+    return writer.getSize() <= MAX_LOCAL_BYTES;
   }
 
   /** Adds to {@code contexts} the deletion of each holder unit together with that of its copy. */
