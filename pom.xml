@@ -12,7 +12,12 @@
 
   <modules>
     <module>tenure-api</module>
-    <module>tenure-core</module>
+    <module>tenure-wire</module>
+    <module>tenure-raft</module>
+    <module>tenure-storage</module>
+    <module>tenure-runtime</module>
+    <module>tenure-shard</module>
+    <module>tenure-cluster</module>
     <module>tenure-instrument</module>
     <module>tenure-transport</module>
     <module>tenure-client</module>
@@ -25,6 +30,7 @@
     <module>examples/game</module>
     <module>examples/btree</module>
     <module>tenure-chaos</module>
+    <module>tenure-check</module>
     <module>tenure-system-tests</module>
     <module>benchmarks</module>
   </modules>
@@ -33,8 +39,12 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- How many *IT classes of a module run at once. scripts/test scales it to the machine. -->
-    <it.fork.count>1</it.fork.count>
+    <!-- How many test classes of a module run at once. scripts/test scales it to the machine. -->
+    <test.fork.count>1</test.fork.count>
+    <!-- For the nodes that *IT classes start, which are too short-lived to gain from a warm-up. -->
+    <test.node.options>-Dtenure.warmUpEvents=0</test.node.options>
+    <!-- Gives the nodes of a test one loop on any machine. With 4, they have two. -->
+    <test.node.cores>1</test.node.cores>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED</test.jvm.options>
     <!-- Messages are records that carry byte arrays, codecs write enum ordinals, and Ref has a phantom type. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:UnusedTypeParameter:OFF</errorprone.options>
@@ -49,7 +59,32 @@
       </dependency>
       <dependency>
         <groupId>dev.tenure</groupId>
-        <artifactId>tenure-core</artifactId>
+        <artifactId>tenure-wire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -170,7 +205,7 @@
       <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
-        <version>4.1.0</version>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>
@@ -290,6 +325,7 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${test.fork.count}</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -298,7 +334,11 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <forkCount>${it.fork.count}</forkCount>
+          <forkCount>${test.fork.count}</forkCount>
+          <environmentVariables>
+            <TENURE_JAVA_OPTIONS>${test.node.options}</TENURE_JAVA_OPTIONS>
+            <TENURE_CORE_COUNT>${test.node.cores}</TENURE_CORE_COUNT>
+          </environmentVariables>
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <tenure.home>${maven.multiModuleProjectDirectory}</tenure.home>

@@ -11,7 +11,12 @@
   </parent>
 
   <artifactId>benchmarks</artifactId>
-  <description>Benchmarks of Tenure and of a PostgreSQL peer. The jar is also the application of the scenarios.</description>
+  <description>Benchmarks of Tenure and of its PostgreSQL and Tarantool peers. The jar is also the application of the scenarios.</description>
+
+  <properties>
+    <!-- The tests check no latency, and their JVMs end before the optimizing compiler pays off. -->
+    <test.node.options>-Dtenure.warmUpEvents=0 -XX:TieredStopAtLevel=1</test.node.options>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -34,6 +39,11 @@
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
+    </dependency>
+    <dependency>
+      <groupId>org.msgpack</groupId>
+      <artifactId>msgpack-core</artifactId>
+      <version>0.9.10</version>
     </dependency>
     <!-- The compiler warns unless it can resolve the JDBC driver's annotations. -->
     <dependency>
@@ -65,7 +75,12 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
-                <include>dev.tenure:tenure-core</include>
+                <include>dev.tenure:tenure-wire</include>
+                <include>dev.tenure:tenure-raft</include>
+                <include>dev.tenure:tenure-storage</include>
+                <include>dev.tenure:tenure-runtime</include>
+                <include>dev.tenure:tenure-shard</include>
+                <include>dev.tenure:tenure-cluster</include>
                 <include>io.netty</include>
                 <include>dev.tenure:tenure-transport</include>
                 <include>dev.tenure:tenure-client</include>

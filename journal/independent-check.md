@@ -1,17 +1,93 @@
 # An independent check of the promises
 
-The project's tests were written together with the protocol, so they can share its blind spots. This
-check is a model's work. That model had written none of the product, and wrote the check from the
-requirements and the manual, without reading the project's checkers. It read product code to call the
-client, fault injection and administration, and later to review parallel commit and to fix findings 8 and 9.
+The project's tests were written together with the protocol, so they can share its blind spots, and `tenure chaos`
+injects one fault at a time. [Two earlier checks](#the-checks-that-were-not-kept) were independent, but their code
+was never committed, so nobody could repeat them after a fix. `scripts/check-promises` is in the repository.
 
-The check has its own application, recorder and checker, which are not in this repository. It replaces an
-[earlier check](#the-earlier-check), also a model's, whose code was lost.
+It is a model's work. That model had written none of the product. It took the promises from the requirements and the
+manual, and did not read the project's checkers. It read product code to control processes, to plant bugs and to explain findings.
 
-**At the last commit checked, 611a83c, 984,000 requests under faults broke no promise,** on the 8 cores on which 1ea92bc had failed
-on timing (finding 10). A model that had written neither the product nor the check repeated it.
+**In 14 runs with 484,940 requests, no answer was wrong, no write was lost, and no answer was late.** Five runs failed
+on one undocumented HTTP error (finding 11). [docs/faults.md](../docs/faults.md#checking-the-promises) lists what is checked.
 
-## Promises and how each was checked
+## Design
+
+| decision | reason, and the alternative |
+| --- | --- |
+| Every write stores its request's token and returns the previous one | That gives each register's version order with results of constant size. Appending to lists gives the order too, but reads grow with the run. The price: a committed write's result must be recovered, so HTTP writes always have a key |
+| A field, a map entry, a key range, a context that is deleted and created again, and an ownership edge are all registers | One dependency graph checks all five |
+| A deployment is a write of a version that every event reads, and a restored backup is a read during its command | Both become vertices of that graph. A failed deployment is repeated with the same jar, so versions only rise |
+| Every command with an effect also writes a register | A state's registers then tell which commands it includes, which fixes its counters, deliveries and dead letters. The final state and a backup share one check |
+| A write of an edge reads no other edge | Otherwise the check's own conflicts would order opposite edges, and not the runtime |
+| Faults come in rounds that end with `status --check` | Continuous faults would excuse every `unknown`, and a second disk could be lost before the first is rebuilt, which no promise covers. One round in six has only moves, a deployment and a backup |
+| No partitions | They need the node's own fault injection or root. Pauses are the only loss of contact with a live process |
+
+## Results
+
+Five nodes (four for seed 12) ran with C1 only, over loopback, on a 32-core machine that other work kept at load averages of 8 to 59.
+Up to four clusters ran at once. The sync time was not measured.
+
+| product at | seed | placement | requests/s | requests | node faults | `unknown` answers, all resolved | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| bcd3adc | 1 | `ownership` | 100 | 1,534 | 5 | 0 | 0 |
+| bcd3adc | 2 | `ownership` | 300 | 36,672 | 29 | 76 | 0 |
+| bcd3adc | 3 | `scatter` | 300 | 36,630 | 29 | 25 | 0 |
+| bcd3adc | 4 | `ownership` | 300 | 36,543 | 24 | 123 | 1 |
+| bcd3adc | 5 | `scatter` | 300 | 36,539 | 24 | 415 | 0 |
+| bcd3adc | 6 | `ownership` | 300 | 45,681 | 24 | 1,108 | 0 |
+| bcd3adc | 7 | `scatter` | 300 | 45,666 | 24 | 687 | 9 |
+| bcd3adc | 8 | `ownership` | 300 | 45,605 | 24 | 1,147 | 4 |
+| bcd3adc | 9 | `scatter` | 300 | 45,653 | 24 | 786 | 2 |
+| 8c16bd8 | 12 | `ownership` | 150 | 30,457 | 33 | 1,173 | 0 |
+| 8c16bd8 | 13 | `scatter` | 150 | 30,502 | 29 | 649 | 0 |
+| 8c16bd8 | 14 | `ownership` | 200 | 40,595 | 35 | 931 | 2 |
+| 3d62466 | 15 | `ownership` | 200 | 26,436 | 21 | 654 | 0 |
+| 3d62466 | 16 | `scatter` | 200 | 26,427 | 24 | 180 | 0 |
+
+The runs had 137 deployments and 137 backups, of which 33 were restored. The slowest answer to a Java client took 8.05 s.
+In the long runs a fifth to two fifths of the answers were refusals, since most rounds take a majority from some shard.
+
+Seeds 1 to 5 had faults of at most 5 s, and gave few unknown outcomes to resolve. The later ones add faults of up to 12 s, a failure timeout
+of 6 s, and damaged files. `PromisesIT` took 34 s. Its settings also passed on 2 cores that other work shared, in 86 s.
+
+## Findings
+
+The numbers continue those of the earlier checks.
+
+11. **An HTTP look-up fails under load shedding.** `GET /v1/outcomes/ID` fetches the outcome, and then confirms the application's
+    version with an ordinary event. If the shard refuses that as `overloaded`, the answer is 502, although the node has the outcome.
+    All 18 violations are this, with no node faulty; many more such answers overlapped a fault. No outcome was wrong.
+    The check first reported it as a missed deadline, which was the wrong name for an answer after 77 ms. It is as strict under the new name.
+    Fixed: the confirmation has a queue of its own, and the client's throttle exempts it (`SimulatedDeploymentTest`). Reading the version on arrival was
+    rejected, because a shard can store an outcome of the next version while its own part of the deployment is only prepared.
+12. **`move context` failed once with `unknown command 'move-context'`,** while a node was starting with an empty disk (seed 3). It breaks no promise.
+    Fixed: a node registers most commands once it has a map, and until then answers that it does not lead, so the command goes to the leader (`AdminProtocolTest`).
+13. **Shards refuse as `overloaded` at 300 requests/s** for up to 3 s after `status --check` succeeds, and for up to 5 s after a cold start:
+    from 1 to 1,019 of about 14,000 requests outside the faults, in seeds 2 to 7. The machine was busy, and the JVMs were new. It breaks no promise.
+
+## The check can fail
+
+`HistoryCheckerTest` has 23 tests that plant violations of every promise but `RECOVERY` in small histories. `PromisesIT` plants one in its real record.
+Three bugs were planted in the product, with one run each:
+
+| planted bug | result |
+| --- | --- |
+| A replica with an empty or old disk counts as verified | 2 lost writes, a node that exited, a shard that never recovered, and 521 unresolved requests |
+| Reads of the application's fields are not validated | A stale read, as a cycle with a real-time edge, and 271 impossible rejections |
+| The same for the runtime's own contexts too | The cluster never became ready, which the check reported. That bug was too coarse to test the checker |
+
+## Not checked
+
+Partitions, clock faults, the loss of unsynced writes, five replicas, TLS, `recover`, `drain`, incompatible deployments, credentials, the expiry
+of outcomes, HTTP writes without a key, and overload. Logs stay below the size that triggers a snapshot, so snapshots arise only from moves and repairs.
+A rejected ownership change is not checked for a cycle that would justify it. An `unknown` is excused by a fault of any node, also one outside its shards.
+
+## The checks that were not kept
+
+Two earlier checks, also by models that had written none of the product, had their own application, recorder and checker.
+This is the record of the second, whose last run, at 611a83c, had 984,000 requests and broke no promise. It covered partitions, and higher rates.
+
+### Promises and how each was checked
 
 | promise | check |
 | --- | --- |
@@ -31,7 +107,7 @@ on timing (finding 10). A model that had written neither the product nor the che
 | A backup is one cut, with timers and outcomes, and restores onto another node count | The state restored on three nodes is a read in the graph, during the command. It has all effects of an event or none. A corrupt file is refused |
 | Every connection is authenticated, by role | Missing, wrong and foreign tokens fail, and so does the client's token for `deploy` and `/status` |
 
-## Method
+### Method
 
 Five node processes with eight shards serve three Java clients and HTTP, open loop. Every write stores its
 request's unique token and returns the previous one, so each key has one chain of versions. A rejection
@@ -54,9 +130,9 @@ Each run injects 17 scenarios in a random order, while contexts move throughout:
 - 12,000 more requests/s on the hot units for 4.5 s, with a pause;
 - a drain to a new node while another is killed; a deployment and a backup, each during partitions.
 
-## Counts
+### Counts
 
-### At 611a83c
+#### At 611a83c
 
 Each mix ran both clusters and their clients on one 8-core machine, over loopback, for 234 and 282 s. The mean sync of the contended mix was 0.7 ms.
 
@@ -75,7 +151,7 @@ The 253,744 requests that ran passed the other checks. The product's author repe
 
 The check asserts 10 s, and not the client's 6 and 8 s. It has no traffic for submission backpressure, large snapshot chunks, or standing access to a deleted context.
 
-### At 1ea92bc
+#### At 1ea92bc
 
 The contended mix ran once, with both clusters and their clients on 8 cores while the test suite used the other 24. It
 ran over loopback, with a mean sync of 0.7 ms, for 236 s. Since e002f3a only the pacing of snapshots and `move leader` had changed.
@@ -88,7 +164,7 @@ ran over loopback, with a mean sync of 0.7 ms, for 236 s. Since e002f3a only the
 The other 156 requests were HTTP reads without a key that lost their connection. The slowest answer to a Java client
 took 9.19 s. Every other check passed, and both histories had all 32 corruptions detected. The run was not repeated.
 
-### At e002f3a
+#### At e002f3a
 
 The four clusters ran at once on 32 otherwise almost idle cores, over loopback, with a mean sync of 0.7 ms,
 for 204 s. Commit e002f3a has the code of 22382c0.
@@ -107,7 +183,7 @@ Together they had 55,355 HTTP exchanges, 60,364 repetitions of a key and 2,155 m
 counted at least 536 elections, 205,000 hand-downs, 22 deleted replicas, 93 installed snapshots, and 921
 staged plans that a new leader recovered, 409 of them as commits.
 
-### Before that
+#### Before that
 
 Runs of earlier commits shared their cores with other work:
 
@@ -120,7 +196,7 @@ Runs of earlier commits shared their cores with other work:
 So the deadline needs CPU. The late answers that were inspected were a node's first HTTP requests (finding 9),
 but Java clients were also late, by up to 0.7 s, at 31e4b34.
 
-## The checks can fail
+### The checks can fail
 
 Each run corrupts its own history in 32 ways (31 until e002f3a), one at a time, and the matching check must fail.
 All did. One bug was also planted in the product:
@@ -133,7 +209,7 @@ Two parts of the check changed after a failure:
   client, and shared its timeout after 1.4 s. The check now accepts that if the earlier call overlaps a fault.
   The four histories of e002f3a also pass the original rule.
 
-## Findings
+### Findings
 
 7. **A restore that was no prefix of the history, fixed.** A staged plan whose grants were durable at the cut
    committed in the restored cluster, while the original withdrew it and ordered it later. A review of the code
@@ -159,14 +235,14 @@ Two parts of the check changed after a failure:
 Reading parallel commit for a schedule that breaks a promise found nothing further. The three tests that
 changed with it fail, with and without staging, when the rule that each protects is removed.
 
-## Not checked
+### Not checked
 
 Loss of unsynced writes, since the page cache survives a kill; snapshots of large shards; five replicas; TLS;
 `recover`; `--spread-load`; the import; and the expiry of outcomes on real processes. Timers near a clock fault
 are checked for their count, not their time. Safety was checked at up to 1,500 requests/s and in bursts of 13,500,
 not at the registration load.
 
-## The earlier check
+### The first check
 
 It covered the same promises with a similar method, at 450 requests/s. At commit 9b29537, its 65,760 requests
 had no violation. Five runs before that, with 207,000 requests, had no wrong answer either. Two of those shared
@@ -209,3 +285,8 @@ promise. The first three were reproduced before their fix.
 6. **Limits of HTTP, now documented.** A paused node cannot answer its own connections within 10 s.
    A look-up of a request without a key, after its outcome was delivered, can answer `refused` for a
    read and `unknown` for a write.
+
+## A late HTTP answer
+Seed 101 at 790f180, with 45,639 requests, found one violation: an HTTP request got its `unknown` after 11.03 s. A deployment made the gateway convert and submit it again after 3 s,
+with its original start time. The client expired its requests in the order of submission, so this one waited for the younger ones ahead of it. The client now tracks requests that are out of order.
+`ClientProtocolTest.requestThatIsSubmittedBehindYoungerOnesKeepsItsDeadline` pins it, since a seed does not repeat real timing. The same seed then had no violation at 39e1683, in 120 s and 36,609 requests.

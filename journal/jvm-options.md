@@ -102,7 +102,7 @@ miss branches: 45 deoptimizations in the first second sent those methods back to
 linking of call sites that the cache cannot hold (type switches, method handles), and the application's own code.
 
 Not built: returning shards one at a time does not help the hot shard, whose node leads no other. A private
-warm-up cluster inside each node would need a built-in application and a second disk and network.
+warm-up cluster inside each node would need a built-in application and a second disk and network. It was built later, and also trains the cache: see [warm-up.md](warm-up.md).
 
 ## A resident heap
 Young pauses took 12 to 45 ms although only 3 MB survived. Each collection promotes into old regions that were never touched, and a

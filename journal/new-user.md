@@ -35,7 +35,7 @@ reference interfaces and to every call that takes one.
 
 ## Feature costs
 
-[The table](../docs/feature-costs.md) was meant to expose a feature that is superlinear, or much slower
+[The table](feature-costs.md) was meant to expose a feature that is superlinear, or much slower
 through HTTP. It shows neither at the sizes tried, so no code was optimized.
 
 - **Wrong guess: HTTP doubles the latency.** The first pass gave 7.2 ms against 4.0 ms for a write. With

@@ -1,5 +1,29 @@
 # The roofline of the main job, and the distance to it
 
+## Correction
+The analysis below, which rules out 200,000/s on 40 processes, is wrong. Two prototypes (`journal/prototypes` at 61bcef0) show why.
+
+| claim below | prototyped |
+| --- | --- |
+| Messages and syncs cost 122 µs an event | 20 to 30 µs at 200,000/s. The 37 µs is the price of waking a sleeping peer; in a paced loop a write and its read cost 9.5 µs. With 50 µs of work the skeleton sustains 190,000/s |
+| A run and its commit cost about 150 µs | 10 to 25 µs on three replicas, with rows and a plan that is encoded once; 21 to 39 µs where nothing batches. That prototype has no I/O, failover or undo |
+| Collections and cores set the p99 at 20,000/s | The shared disk does: [on a tmpfs](pacing.md#the-tail-is-the-disk) every second's p99 is 6 to 9 ms |
+
+The last row was corrected again: [the wait was for cores](log-io.md), between the operations of a sync. [An event's cost](event-cost.md) has the current profile.
+
+The budget of one request at 20,000/s on 40 nodes, from profiling runs whose histories were not checked:
+
+| stage | skeleton | measured | why |
+| --- | --- | --- | --- |
+| the load generator and its client | | 0.7 ms, estimated | It sends every 0.3 ms, and its one thread is 62% busy |
+| everything but the disk, that included | | p50 3.4 ms, p99 7.4 | Six hops. An iteration takes about 0.2 ms and waits about 0.06 ms for a core |
+| one sync on a majority of 2.2 shards | 0.6 ms a sync | 1.0 ms a sync; adds 2.6 ms to p50 and 11 to p99 | 40 logs share about 4,000 flushes a second |
+| total | p50 3.3 ms, p99 5.4 | p50 6.0 ms, p99 19 | |
+| the loops' CPU | 411 µs | 830 µs, of which 240 in the kernel | Each iteration handles two or three messages on a core whose caches another process has just used |
+
+So 8 ms in the worst second needs a disk for each node or far fewer syncs, and, for any margin, a cheaper event.
+
+## The first analysis
 40 nodes on 32 virtual cores with one disk. The unit costs are measured, here or in [CPU per event](cpu-per-event.md) and [log syncs](log-syncs.md).
 The counts follow from the protocol, and the products are estimates.
 

@@ -1,6 +1,6 @@
 # Separate machines
 
-The first runs off loopback, on virtual machines with TLS. The figures are in docs/separate-machines.md.
+The first runs off loopback, on virtual machines with TLS. The current figures are in docs/separate-machines.md.
 Nearly every configuration ran once, and up to four clusters ran at the same time, probably on shared hosts. One run at
 10,000/s had a p99 of 72 ms on machines that had given 37 ms at 20,000/s, so a factor of two means nothing here.
 
@@ -94,9 +94,172 @@ No batching delay and no `--spread-load` was tried.
   connection to the destroyed machine was still in TCP's retransmission backoff.
 - The rate steps lasted 15 s, and not the 30 s that define the sustained rate, to save machine time.
 
+## After direct I/O, one pacing rule and the warm-up
+The log's I/O, format and recovery had changed, so power loss was repeated. The latency target on 40 machines was a worst second of at most
+30 ms, as the median of three runs, and a p99 of at most 25 ms. **Both were missed:** f293151 has medians of 51 and 38 ms.
+7e05279 alternated with it on the same machines, and had 92 and 46 ms. Its 32 to 60 ms came from other machines, so only the alternating runs compare.
+
+| run, in order | worst second, ms | p99, ms | syncs | socket writes | fetches | hot leader's mean sync, ms | hot leader's syncs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f293151 | 47 | 38 | 591,000 | 4.69 million | 0 | 1.3 | 7,694 |
+| 7e05279 | 62 | 46 | 1,177,000 | 5.34 million | 15,086 | 1.6 | 12,561 |
+| f293151 | 51 | 35 | 628,000 | 4.77 million | 0 | 1.4 | 7,318 |
+| 7e05279 | 141 | 78 | 1,197,000 | 5.12 million | 16,012 | 2.9 | 6,285 |
+| f293151 | 83 | 57 | 628,000 | 4.47 million | 0 | 2.9 | 3,539 |
+| 7e05279 | 92 | 46 | 1,184,000 | 5.18 million | 18,820 | 1.9 | 10,002 |
+
+The counts cover the 700,532 requests of a trace, with its warm-up. Syncs halved and fetches are gone, but the median did not move: 15 to 21 ms against 16 to 20 ms.
+A request still costs 11 messages and more than 6 socket writes.
+
+- **The hosts were oversubscribed.** Only the third run of f293151 was sampled with `top`. Ten of the 40 machines had over 10% of steal time, and the worst 25 to 30%.
+  The hot shard was led by the same machine in all six runs. It had 16 to 19% of steal time, its event loop used 0.65 cores, and the tunnel about 0.85.
+  The load generator had 14 to 17%, and the p99 of its send delay, which counts as latency, was 2.7 to 2.8 ms. No node was avoided as degraded.
+- **Wrong guess: that one machine explains the miss.** Two more runs moved the hot shard's leader to a replica that had shown 0.4% of steal time. They had worst seconds of
+  43 and 65 ms, and p99s of 34 and 45 ms. That machine then had 4 to 10% of steal time. By the end of the second run, the first machine led the shard again.
+  Both histories passed. No run used dedicated hosts, so the share of the environment in the miss is unknown.
+- **Leaders move during a run.** `placement.leaders_balanced` was 11, 2 and 17 after the runs of f293151, and 17, 13 and 25 after those of 7e05279. The effect on latency was not isolated.
+- **Not explained:** the hot leader of f293151 synced only about every 5 to 10 ms, although a sync took 1.3 to 2.9 ms. Whether the pacing rule or its busy loop sets that interval was not measured.
+- The round trip before the last two runs of 7e05279 was 4 ms, and 2.0 to 2.4 ms before the others. That version has no warm-up to wait for, so it was measured seconds after the nodes' start.
+- **One of 120 warm-ups reported a failure:** the `DirectoryMonitor` of a private node found its heartbeat file missing, at the time when warm-ups end.
+  The likely cause is a check that was in progress at `stop()`, while `PrivateCluster` deleted its directory.
+
+No power loss caused a violation or needed a command. On the five small machines, which had no AOT cache, a JVM took 3 to 7 s to log its first line, and the slowest
+node was ready 2 to 3 s after that. The last refusal after the first loss of all five, 12.5 s after the restart, was in a burst of 2,566 `overloaded` refusals; commits had resumed 3 s earlier.
+On 40 machines, the first line came 4 to 7 s after the start, with the cache, and the last node was ready after 9.5 s.
+After an outage a fifth of the trace's requests are rejected, because they drop or swap enrollments that were refused.
+
+The test has two limits. A simulated power loss keeps completed direct writes and tears no 4 KiB block, so it exercises buffered files and recovery more than the log's own syncs.
+It also keeps `/dev/shm`, so the boot marker was deleted before each restart.
+
+## Figures of 2de1e1b
+These were the published figures of 7e05279. Of them, only the latency under `ownership` and the power losses have been measured again.
+
+| At 20,000 requests/s | Result |
+| --- | --- |
+| p99 on 40 machines | 26 and 41 ms under `ownership`; 39 and 55 ms under `scatter` |
+| One machine pauses, is cut off, loses power or is replaced | Nothing is refused, and the slowest request takes 0.73 s |
+| All machines lose power | Nothing acknowledged is lost, and service is back 10 s after they restart |
+| Growing, restarting every node and draining | Nothing is refused, and p99 is 39 ms |
+| 30 minutes | Memory, logs and records level off |
+
+**More machines do not raise the sustained rate of this workload:** 40 sustain 20,000/s, as 10 do.
+
+### Method
+
+Unless a section says otherwise:
+
+- The commit is 2de1e1b. Each node ran as in the [runbook](../docs/runbook.md), with TLS and default options, on its own virtual
+  machine with 4 AMD EPYC cores.
+- `bin/registration replay` sent `opening` from one more machine with 8 cores, after an import and 5 s of warm-up. For other rates
+  the same trace was retimed. Every history passed `check_history.py`, with every unknown outcome resolved.
+- The idle round trip was about 3 ms, and the mean sync took 0.7 to 0.8 ms. With a warm cache, a write takes three round trips and
+  one sync in sequence: the request, the prepares, and their replication.
+- Traffic passed through a user-space tunnel on the machines' own cores. Speeds vary by up to a factor of two between machines
+  and between runs, and every run is listed.
+
+### Latency and rate
+
+The first 30 s of two runs in each placement, on 40 machines at 20,000/s. Nothing was refused.
+
+| Placement | p50, ms | p99, ms | p99 in the worst second, ms |
+| --- | --- | --- | --- |
+| `ownership` | 15.3, 10.4 | 40.9, 25.7 | 60, 32 |
+| `scatter` | 18.9, 18.9 | 38.6, 55.3 | 102, 91 |
+
+One run of each cluster then stepped through higher rates, for 15 s each (12 s under `scatter`). Cells give p50 / p99 in ms.
+
+| Rate | 10 machines | 20 machines | 40 machines | 40 machines, `scatter` |
+| --- | --- | --- | --- | --- |
+| 20,000 | 15 / 36 | 15 / 34 | 15 / 41 | 19 / 39 |
+| 30,000 | 17 / 55 | 17 / 39 | 18 / 69 | 24 / 51 |
+| 40,000 | 31 / 125 | 20 / 64 | 19 / 142 | 30 / 62 |
+| 50,000 | 81 / 644, 7.5% refused | 25 / 138 | 22 / 282, 0.2% refused | not run |
+
+The highest steps with a p99 within 50 ms are 20,000, 30,000 and 20,000/s on 10, 20 and 40 machines. Under `ownership` a third of all
+events need the hot department's shard, whose leader is one thread however large the cluster is.
+
+### Faults
+
+Each fault ran once in each placement, on 40 machines at 20,000/s. Faults of one machine hit the leader of the hot quota. A pause or a
+partition lasted 5 s, and a node was started 5 s after a power loss, which discards unsynced writes.
+
+Cells give refused / unknown / slowest request in s.
+
+| Fault | `ownership` | `scatter` |
+| --- | --- | --- |
+| Pause | 0 / 0 / 0.73 | 0 / 0 / 0.48 |
+| Partition | 0 / 0 / 0.47 | 0 / 0 / 0.53 |
+| Power loss of one machine | 0 / 0 / 0.54 | 0 / 0 / 0.43 |
+| A machine is destroyed, and an empty one takes its address 39 s later | 0 / 0 / 0.57 | 0 / 0 / 0.60 |
+| Power loss of all | 147,279 / 8,120 / 9.1 | 130,882 / 11,023 / 9.1 |
+
+- After the power loss of all, the last request that failed or took over 500 ms ended about 10 s after the nodes were started.
+- The empty node was ready after 5 s under `ownership`. Under `scatter` it took 16 s, of which the last 3 s were without load,
+  and p99 was 99 ms from the loss to the end of the run.
+
+### Growing, restarting and draining
+
+One run under `ownership` with 80 shards sent 8.3 million requests at 20,000/s. None was refused or unknown. Only two of
+its 415 seconds had a p99 above 100 ms.
+
+| Phase | Seconds | p50, ms | p99, ms | p99 in the worst second, ms | Slowest, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20 nodes | 10 | 16 | 40 | 61 | 106 |
+| 20 more join, and 120 replicas move | 48 | 14 | 41 | 81 | 217 |
+| Each of the 40 [restarts](../docs/runbook.md#restart-every-node) as soon as the last is ready | 313 | 14 | 39 | 195 | 758 |
+| 10 nodes drain | 14 | 15 | 53 | 81 | 200 |
+| 30 nodes | 30 | 14 | 34 | 43 | 99 |
+| The whole run | 415 | 14 | 39 | 195 | 758 |
+
+### 30 minutes
+
+40 nodes ran on seven 8-core machines at commit 8df9e57, under `ownership` with `--batching-delay-us 4000`. The trace alternated 60 s
+of `opening` with its inverse, so that the data stays bounded. Nine faults of 5 s restarted no node: one process paused, and a whole
+machine paused or was cut off four times each.
+
+Of 37 million requests at 20,000/s, none was refused or unknown. The p99 was 53 ms, and the slowest took 0.76 s.
+The table gives each period's highest sample; samples were about 15 s apart.
+
+| Minutes | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resident MiB, mean of the nodes | 449.5 | 450.5 | 451.5 | 451.9 | 452.5 | 452.5 |
+| Resident MiB, largest node | 518 | 519 | 520 | 521 | 521 | 522 |
+| Used heap MiB, mean | 208 | 188 | 186 | 189 | 185 | 184 |
+| Live log MiB, mean | 54 | 45 | 47 | 49 | 48 | 49 |
+| Data directory MiB, mean | 108 | 108 | 108 | 108 | 108 | 109 |
+| Grants in the cluster | 633 | 583 | 744 | 631 | 664 | 715 |
+| Decision records, all replicas | 2,534 | 2,492 | 2,758 | 2,510 | 2,665 | 2,687 |
+| Outcome records, all replicas | 31,295 | 30,845 | 8,197 | 7,259 | 7,602 | 7,723 |
+
+That commit predates parallel commit. Nodes now also touch their whole [heap](../docs/commands.md#memory-and-jvm-options) at start, so
+their resident memory is higher from the beginning.
+
+At 611a83c, 40 `compact` nodes ran a tenth of the catalog at 2,000 requests/s for 30 minutes on one 8-core machine, under 51 such faults. Nothing was refused, and
+the history passed the checks of `chaos`; the external checker was not run. Grants and decision and outcome records did not grow, and logs leveled off at 68 MiB. The mean used heap, which includes garbage, rose steadily from 33 to 69 MiB.
+
+### 400 nodes
+
+This run predates parallel commit and the batched import, and has not been repeated.
+
+400 nodes ran on 160 machines, one node per core, with 4 million students (`--scale 10`), `ownership` and
+`--batching-delay-us 2500`. The commit was 8720442 plus the connection change of e423a91. Two machines were lost during the import, and the hot
+shard's leader was moved to a 4-core machine with `bin/tenure move`.
+
+The nodes were ready in 41 s. The import took 376 s, against 20 to 40 s for a tenth of the data. Of 156 nodes sampled, the peak resident memory
+was 471 to 517 MiB, except for 823 MiB on the hot shard's leader and 720 MiB on one other. One trace stepped through these rates:
+
+| Rate | Seconds | Committed/s | Median second's p99 ms | Refused | Unknown |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 30 | 9,985 | 140 | 468 | 0 |
+| 20,000 | 30 | 18,959 | 1,058 | 27,098 | 0 |
+| 40,000 | 30 | 29,456 | 8,114 | 304,652 | 2,637 |
+| 100,000 | 12 | 58,496 | 8,692 | 472,574 | 10,842 |
+
+Every answer was right, but **no rate was sustained**.
+
 ## Superseded figures
 These come from before parallel commit, when a write took four round trips and two syncs in sequence. The method was that of
-docs/separate-machines.md. The tunnel used about 0.7 cores of each loaded machine, so the 2-core figures mostly measure the cost of packets.
+[2de1e1b](#figures-of-2de1e1b). The tunnel used about 0.7 cores of each loaded machine, so the 2-core figures mostly measure the cost of packets.
 
 ### 40 machines
 

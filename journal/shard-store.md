@@ -26,4 +26,4 @@ emptied context stays until that write commits. `ReplicatedStoreTest` covers it.
 ## Options for memory
 A `TreeMap<byte[], byte[]>` costs three objects, about 100 bytes, for a 20-byte entry, and each insert
 adds references from old objects to young ones, which lengthens young collections. Packed pages of 512
-bytes (chosen) hold a student in one array and are updated in place. Reads copy the value out.
+bytes (chosen) hold a student in one array and are updated in place. Reads copy the value out. [Rows in slabs](rows-in-slabs.md) later replaced them, except in the cache.

@@ -25,7 +25,7 @@ is written again if it changed. `CollectionAssignmentTest` compares both with th
 
 **Orders that cannot be stored are refused.** A `LinkedHashMap` in a field declared `Map` would iterate
 differently in the next event, with no error. A second index for insertion order would make every
-`put` conflict on a sequence number.
+`put` conflict on a sequence number. [Shapes](collection-shapes.md) later replaced the refusal.
 
 **Mutable values are compared, not intercepted.** Write barriers would miss changes that JDK code makes,
 as in `Arrays.sort`. Encoding every mutable value that a run has read once more at its end finds all

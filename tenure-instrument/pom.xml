@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>
-      <artifactId>tenure-core</artifactId>
+      <artifactId>tenure-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.ow2.asm</groupId>
@@ -45,7 +45,10 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
-                <include>dev.tenure:tenure-core</include>
+                <include>dev.tenure:tenure-wire</include>
+                <include>dev.tenure:tenure-raft</include>
+                <include>dev.tenure:tenure-storage</include>
+                <include>dev.tenure:tenure-runtime</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>
-      <artifactId>tenure-core</artifactId>
+      <artifactId>tenure-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tenure</groupId>
@@ -51,7 +51,12 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
-                <include>dev.tenure:tenure-core</include>
+                <include>dev.tenure:tenure-wire</include>
+                <include>dev.tenure:tenure-raft</include>
+                <include>dev.tenure:tenure-storage</include>
+                <include>dev.tenure:tenure-runtime</include>
+                <include>dev.tenure:tenure-shard</include>
+                <include>dev.tenure:tenure-cluster</include>
                 <include>io.netty</include>
                 <include>dev.tenure:tenure-transport</include>
                 <include>dev.tenure:tenure-client</include>

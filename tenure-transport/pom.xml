@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>
-      <artifactId>tenure-core</artifactId>
+      <artifactId>tenure-wire</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -58,7 +58,7 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
-                <include>dev.tenure:tenure-core</include>
+                <include>dev.tenure:tenure-wire</include>
                 <include>io.netty</include>
               </includes>
             </bannedDependencies>

@@ -21,7 +21,8 @@ public final class Tenure {
    * OwnershipException} unless the event's target owns it, directly or indirectly.
    */
   public static <T> Optional<T> findContext(Class<T> type, String id) {
-    return findContext(Ref.<Object>of(type, id)).filter(type::isInstance).map(type::cast);
+    Optional<T> found = findContext(Ref.of(type, id));
+    return found.isPresent() && type.isInstance(found.get()) ? found : Optional.empty();
   }
 
   /** Returns the context that {@code ref} names, if it exists. */
@@ -34,12 +35,19 @@ public final class Tenure {
     return CurrentEvent.getRuntime().getRef(context);
   }
 
-  /** Deletes {@code context} and its state. Its members lose an owner and continue to exist. */
+  /**
+   * Deletes {@code context} and its state, and ends the timers addressed to it. Its members lose an
+   * owner and continue to exist.
+   */
   public static void deleteContext(Object context) {
     CurrentEvent.getRuntime().deleteContext(context);
   }
 
-  /** Returns the wall-clock time of the current event, which is constant while its code runs. */
+  /**
+   * Returns the wall-clock time of the current event, in whole microseconds. It is constant while
+   * the code runs, and increases from event to event among those that assign a common field or
+   * collection entry.
+   */
   public static Instant getTime() {
     return CurrentEvent.getRuntime().getTime();
   }
@@ -51,28 +59,29 @@ public final class Tenure {
 
   /**
    * Sends a follow-up event that calls {@code method} on {@code target}, which need not be owned.
-   * It is saved with the current event and takes effect exactly once, after that event commits.
+   * It is saved with the current event and takes effect exactly once, after that event commits. The
+   * follow-ups from one event to one target take effect in the order sent.
    */
   public static <T> void sendEvent(Ref<T> target, MethodReference.Procedure0<T> method) {
-    scheduleEvent(Duration.ZERO, target, method);
+    CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {});
   }
 
   /** Sends a follow-up event to a method with one parameter. */
   public static <T, A> void sendEvent(
       Ref<T> target, MethodReference.Procedure1<T, A> method, A first) {
-    scheduleEvent(Duration.ZERO, target, method, first);
+    CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {first});
   }
 
   /** Sends a follow-up event to a method with two parameters. */
   public static <T, A, B> void sendEvent(
       Ref<T> target, MethodReference.Procedure2<T, A, B> method, A first, B second) {
-    scheduleEvent(Duration.ZERO, target, method, first, second);
+    CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {first, second});
   }
 
   /** Sends a follow-up event to a method with three parameters. */
   public static <T, A, B, C> void sendEvent(
       Ref<T> target, MethodReference.Procedure3<T, A, B, C> method, A first, B second, C third) {
-    scheduleEvent(Duration.ZERO, target, method, first, second, third);
+    CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {first, second, third});
   }
 
   /** Sends a follow-up event to a method with four parameters. */
@@ -83,7 +92,8 @@ public final class Tenure {
       B second,
       C third,
       D fourth) {
-    scheduleEvent(Duration.ZERO, target, method, first, second, third, fourth);
+    CurrentEvent.getRuntime()
+        .sendEvent(target, method, new Object[] {first, second, third, fourth});
   }
 
   /** Sends a follow-up event to a method with five parameters. */
@@ -95,11 +105,13 @@ public final class Tenure {
       C third,
       D fourth,
       E fifth) {
-    scheduleEvent(Duration.ZERO, target, method, first, second, third, fourth, fifth);
+    CurrentEvent.getRuntime()
+        .sendEvent(target, method, new Object[] {first, second, third, fourth, fifth});
   }
 
   /**
-   * Sends a follow-up event that starts no earlier than {@code delay} after {@link #getTime}.
+   * Sends a follow-up event that starts no earlier than {@code delay} after {@link #getTime}. It is
+   * due at once if {@code delay} is negative. Deleting {@code target} ends the timer.
    *
    * @return a handle for {@link #cancelTimer}, which can be stored in a field
    */

@@ -40,20 +40,23 @@ final class FeaturesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (system.postgresVariant != null) {
-      throw new IllegalArgumentException("--postgres does not apply to the features of Tenure");
+    if (!system.isTenure()) {
+      throw new IllegalArgumentException("a peer does not apply to the features of Tenure");
     }
     if (!(scale > 0)) {
       throw new IllegalArgumentException("--scale (" + scale + ") must be positive");
     }
     List<Feature> selected = features.isEmpty() ? List.of(Feature.values()) : features;
     Duration duration = Duration.ofMillis(durationMs);
-    try (TenureCluster cluster = TenureCluster.start(system, SystemOptions.getOwnJar());
-        FeatureBenchmark benchmark = new FeatureBenchmark(cluster.getDescriptorFile(), scale)) {
+    try (TenureCluster cluster = TenureCluster.start(system, SystemOptions.getOwnJar())) {
       System.err.println("Warming up");
-      benchmark.measureFeatures(selected, duration);
-      System.err.println("Measuring");
-      benchmark.measureFeatures(selected, duration).forEach(System.out::println);
+      cluster.awaitWarmUp();
+      // Connects only here, since a node closes an HTTP connection that is idle for its warm-up.
+      try (FeatureBenchmark benchmark = new FeatureBenchmark(cluster.getDescriptorFile(), scale)) {
+        benchmark.measureFeatures(selected, duration);
+        System.err.println("Measuring");
+        benchmark.measureFeatures(selected, duration).forEach(System.out::println);
+      }
     }
     return ExitCode.OK;
   }

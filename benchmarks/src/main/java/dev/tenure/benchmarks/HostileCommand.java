@@ -36,7 +36,7 @@ final class HostileCommand implements Callable<Integer> {
     List<HostileCase> selectedCases =
         cases.isEmpty()
             ? Stream.of(HostileCase.values())
-                .filter(candidate -> system.postgresVariant == null || !candidate.pausesNode())
+                .filter(candidate -> system.isTenure() || !candidate.pausesNode())
                 .toList()
             : cases;
     for (Result result :

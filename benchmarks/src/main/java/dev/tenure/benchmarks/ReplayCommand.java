@@ -1,7 +1,11 @@
 package dev.tenure.benchmarks;
 
+import dev.tenure.benchmarks.fault.FaultKind;
+import dev.tenure.benchmarks.fault.PacketFilter;
 import dev.tenure.benchmarks.harness.ResultLog;
 import dev.tenure.benchmarks.harness.SystemOptions;
+import dev.tenure.benchmarks.registration.Disruption;
+import dev.tenure.benchmarks.registration.HotLeaderFault;
 import dev.tenure.benchmarks.registration.Pause;
 import dev.tenure.benchmarks.registration.RegistrationBenchmark;
 import dev.tenure.benchmarks.registration.ReplayOptions;
@@ -36,11 +40,36 @@ final class ReplayCommand implements Callable<Integer> {
   @Option(names = "--pause-at", paramLabel = "SECOND", description = "When the pause begins.")
   int pauseSecond = 10;
 
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description =
+          "Degrade the node that leads the hot department: ${COMPLETION-CANDIDATES}. A network fault needs root and nft.")
+  @Nullable FaultKind faultKind;
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "SECOND",
+      description = "When the fault begins. It lasts until the trace ends.")
+  int faultSecond = 10;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    Pause pause = pausedNodeIndex == null ? null : new Pause(pausedNodeIndex, pauseSecond);
+    Disruption disruption =
+        pausedNodeIndex == null ? null : new Pause(pausedNodeIndex, pauseSecond);
+    if (faultKind != null) {
+      if (disruption != null) {
+        throw new IllegalArgumentException("give either --fault or --pause-node");
+      }
+      disruption = new HotLeaderFault(faultKind, faultSecond);
+      if (faultKind.dropsPackets()) {
+        PacketFilter.requireIsolation();
+        system.separatesNodeGroups = true;
+      }
+    }
     results.appendResult(
-        system, new RegistrationBenchmark(system, replay).runWorkload(workloadDirectory, pause));
+        system,
+        new RegistrationBenchmark(system, replay).runWorkload(workloadDirectory, disruption));
     return results.getExitStatus();
   }
 }

@@ -10,6 +10,7 @@ import dev.tenure.benchmarks.contention.TwoHotUnitsScenario;
 import dev.tenure.benchmarks.harness.LoadOptions;
 import dev.tenure.benchmarks.harness.ResultLog;
 import dev.tenure.benchmarks.harness.SystemOptions;
+import dev.tenure.benchmarks.invoice.InvoiceScenario;
 import dev.tenure.benchmarks.scenario.Scenario;
 import dev.tenure.benchmarks.scenario.ScenarioRunner;
 import dev.tenure.benchmarks.scenario.SqlScenario;
@@ -71,6 +72,8 @@ final class ScenarioCommand implements Callable<Integer> {
       case CPU -> new CpuScenario(load);
       case SMALL_COLLECTION -> new CollectionScenario(load, 100);
       case LARGE_COLLECTION -> new CollectionScenario(load, load.scaleCount(1_000_000, 1_000));
+      case PRIMITIVE_INVOICES -> new InvoiceScenario(load, /* usesLibrary= */ false);
+      case LIBRARY_INVOICES -> new InvoiceScenario(load, /* usesLibrary= */ true);
       case BANK -> new BankScenario(load);
       case TPCC -> new TpccScenario(load, warehouseCount);
     };

@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,9 +39,8 @@ final class SustainedCommand implements Callable<Integer> {
   @Option(
       names = "--generator",
       paramLabel = "FILE",
-      description =
-          "The path of generate_workload.py. By default, 'registration generate' is used.")
-  @Nullable Path generator;
+      description = "The generator of the opening workload.")
+  Path generator = SystemOptions.resolveTool("generate_workload.py");
 
   @Option(
       names = {"-G", "--generator-option"},
@@ -72,7 +70,9 @@ final class SustainedCommand implements Callable<Integer> {
         if (!result.isSustained()) {
           break;
         }
-        conclusion = "Sustained %,.0f requests/s.".formatted(result.measurement().getOfferedRate());
+        conclusion =
+            "Sustained %,.0f requests/s."
+                .formatted(result.measurement().summary().offeredPerSecond());
       }
     }
     System.out.println(conclusion);
@@ -80,11 +80,7 @@ final class SustainedCommand implements Callable<Integer> {
   }
 
   private Path generateWorkload(int rate, Path directory) throws IOException {
-    Subprocess command =
-        generator == null
-            ? Subprocess.of(system.resolveInHome("bin/registration"), "generate")
-            : Subprocess.of("python3", generator, "opening");
-    command
+    Subprocess.of("python3", generator, "opening")
         .withArguments(directory, "--rate", rate)
         .withArguments(generatorOptions.toArray())
         .run(System.err::println);

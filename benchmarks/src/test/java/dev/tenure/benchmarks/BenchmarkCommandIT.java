@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class BenchmarkCommandIT {
-  private static final Subprocess BENCHMARK =
+  static final Subprocess BENCHMARK =
       Subprocess.of(SystemOptions.getOwnHome().resolve("scripts/benchmark"));
 
   @Test
@@ -25,70 +25,26 @@ class BenchmarkCommandIT {
     Path plot = directory.resolve("plot.svg");
     Path data = directory.resolve("data");
 
-    BENCHMARK
-        .withArguments("hostile", "binding-limits", "--nodes=3", "--scale=0.001", "--rate=100")
-        .withArguments("--seconds=1", "--warmup-seconds=0", "--label=<a&b>")
-        .withArguments("--results", results, "--data", data)
-        .run();
+    String output =
+        BENCHMARK
+            .withArguments("hostile", "binding-limits", "--nodes=3", "--scale=0.001", "--rate=100")
+            .withArguments("--seconds=1", "--warmup-seconds=0", "--label=<a&b>", "--attribute")
+            .withArguments("--results", results, "--data", data)
+            .run();
     BENCHMARK.withArguments("plot", "time", results, plot).run();
 
     JsonNode result = JsonMapper.shared().readTree(Files.readString(results));
     assertThat(result.requiredAt("/check/passed").asBoolean()).isTrue();
     assertThat(result.requiredAt("/summary/request_count").asInt()).isBetween(50, 150);
+    assertThat(result.requiredAt("/check/report").asString()).startsWith("PASS violations=0");
+    assertThat(output)
+        .containsPattern(
+            "p99 by second, in ms: [0-9.]+\\n.* worst=[0-9.]+ms@0s .* refused=0\\+0 .* sync=[0-9.]+ms .* check=passed$");
+    assertThat(output).containsPattern("node CPU by thread, us/request: [1-9].* tenure-loop [1-9]");
+    assertThat(output).containsPattern("fetches per 100 requests: [0-9.]+;");
     assertThat(data).isEmptyDirectory();
     Document svg = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plot.toFile());
     assertThat(svg.getDocumentElement().getTextContent()).contains("binding-limits", "<a&b>");
-  }
-
-  @Test
-  void rejectsAnElasticityRunThatOutlastsItsTrace(@TempDir Path directory) throws Exception {
-    Path workload = directory.resolve("workload");
-    Subprocess.of(SystemOptions.getOwnHome().resolve("bin/registration"), "generate", workload)
-        .withArguments("--students=400", "--rate=50", "--seconds=6", "--warmup-seconds=0")
-        .run();
-    List<String> output = new ArrayList<>();
-
-    int exitStatus =
-        BENCHMARK
-            .withArguments("elasticity", workload, "--nodes=3", "--add=1", "--drain=1")
-            .withArguments("--data", directory.resolve("data"))
-            .runForStatus(output::add);
-
-    assertThat(output).filteredOn(line -> line.startsWith("Restarted ")).hasSize(4);
-    assertThat(output).anyMatch(line -> line.startsWith("Drained "));
-    assertThat(output.getLast()).startsWith("error: the trace ended before the end of");
-    assertThat(exitStatus).isEqualTo(2);
-  }
-
-  @Test
-  void surgeMultipliesTheRateForItsDuration(@TempDir Path directory) throws Exception {
-    Path workload = directory.resolve("workload");
-    Path results = directory.resolve("results.jsonl");
-    Subprocess.of(SystemOptions.getOwnHome().resolve("bin/registration"), "generate", workload)
-        .withArguments("--students=400", "--rate=50", "--seconds=10", "--warmup-seconds=0")
-        .run();
-    Subprocess overload =
-        BENCHMARK
-            .withArguments("overload", workload, "--nodes=1", "--surge-at=1", "--surge-seconds=1")
-            .withArguments("--recovery-seconds=1", "-R=--retries=3", "--results", results)
-            .withArguments("--data", directory.resolve("data"));
-    List<String> output = new ArrayList<>();
-
-    assertThat(overload.withArguments("--factor=9").runForStatus(output::add)).isEqualTo(2);
-    assertThat(output.getLast()).endsWith("must last longer than 11 s for this surge");
-    overload.withArguments("--factor=6").run();
-
-    JsonNode seconds =
-        JsonMapper.shared().readTree(Files.readString(results)).requiredAt("/summary/seconds");
-    assertThat(
-            seconds
-                .valueStream()
-                .map(
-                    second -> second.get("outcomes").valueStream().mapToInt(JsonNode::asInt).sum()))
-        .satisfiesExactly(
-            count -> assertThat(count).isBetween(25, 75),
-            count -> assertThat(count).isBetween(240, 360),
-            count -> assertThat(count).isBetween(25, 75));
   }
 
   @Test

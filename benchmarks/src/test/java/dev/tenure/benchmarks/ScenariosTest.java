@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.benchmarks.bank.Bank;
 import dev.tenure.benchmarks.collection.Tally;
 import dev.tenure.benchmarks.contention.Group;
+import dev.tenure.benchmarks.invoice.Seller;
 import dev.tenure.benchmarks.scenario.History;
 import dev.tenure.benchmarks.scenario.Scenario;
 import dev.tenure.benchmarks.scenario.ViolationException;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
-@TenureTest({Group.class, Tally.class, Bank.class, Company.class})
+@TenureTest({Group.class, Tally.class, Seller.class, Bank.class, Company.class})
 class ScenariosTest {
   private static final int REQUEST_COUNT = 200;
 

@@ -28,6 +28,9 @@ public interface EventRuntime {
   RandomGenerator getRandom();
 
   /** Saves a follow-up event with this one. Elements of {@code arguments} may be null. */
+  void sendEvent(Ref<?> target, MethodReference method, Object[] arguments);
+
+  /** Like {@link #sendEvent}, but the follow-up has a delay and can be cancelled. */
   Timer scheduleEvent(Duration delay, Ref<?> target, MethodReference method, Object[] arguments);
 
   /** Cancels {@code timer}, and returns whether it was pending. */

@@ -1,6 +1,6 @@
 package dev.tenure.chaos;
 
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.cli.TenureCommand;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.testkit.history.Violation;

@@ -85,7 +85,7 @@ final class DataCopy {
   }
 
   private List<Path> listFiles() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
+    try (Stream<Path> files = Files.walk(directory)) {
       return files.filter(Files::isRegularFile).toList();
     }
   }

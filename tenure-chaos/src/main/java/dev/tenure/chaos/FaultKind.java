@@ -1,6 +1,6 @@
 package dev.tenure.chaos;
 
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +62,7 @@ public enum FaultKind {
 
   /** Returns whether the cluster has enough nodes to recover from this fault. */
   boolean isApplicable(ClusterMap map) {
-    return this != NODE_LOSS || map.members().size() > map.replicationFactor();
+    return this != NODE_LOSS || map.getProcesses().size() > map.replicationFactor();
   }
 
   /** Returns the name on the command line. */

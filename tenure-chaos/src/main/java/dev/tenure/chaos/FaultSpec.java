@@ -1,6 +1,6 @@
 package dev.tenure.chaos;
 
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;

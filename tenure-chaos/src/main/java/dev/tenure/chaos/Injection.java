@@ -2,7 +2,7 @@ package dev.tenure.chaos;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.topology.ClusterStatus;
@@ -120,7 +120,8 @@ final class Injection {
 
   /** Returns the data shards of which {@code node} had a replica before the fault. */
   List<Integer> getDataShards(LocalNode node) {
-    return getMap().getHostedShards(node.getAddress()).stream()
+    return getMap().getLoops(node.getAddress()).stream()
+        .flatMap(loop -> getMap().getHostedShards(loop.address()).stream())
         .filter(hosted -> hosted != ClusterMap.METADATA_SHARD)
         .toList();
   }

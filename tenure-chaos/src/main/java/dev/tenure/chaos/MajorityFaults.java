@@ -1,7 +1,7 @@
 package dev.tenure.chaos;
 
 import dev.tenure.client.Outcome;
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
 import java.time.Duration;

@@ -81,7 +81,7 @@ final class ResourceSampler implements AutoCloseable {
 
   /** Returns an empty field if a fault has deleted the data directory. */
   private static String sumFileBytes(LocalNode node, String prefix) {
-    try (Stream<Path> files = Files.list(node.getDataDirectory())) {
+    try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
       return String.valueOf(
           files
               .filter(file -> file.getFileName().toString().startsWith(prefix))

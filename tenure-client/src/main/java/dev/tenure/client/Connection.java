@@ -3,12 +3,15 @@ package dev.tenure.client;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.transport.Credentials;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Carries a {@link TenureClient}'s encoded requests to a cluster, over sockets or in a simulation.
@@ -20,7 +23,11 @@ public interface Connection {
    */
   static Connection open(Address seed, Credentials credentials) throws IOException {
     return SocketConnection.open(
-        List.of(seed), credentials, seed.toString(), /* probesShards= */ false);
+        List.of(seed),
+        ClusterMap.NO_CLUSTER,
+        credentials,
+        seed.toString(),
+        /* probesShards= */ false);
   }
 
   /** Submits an event, and calls {@code callback} exactly once. */
@@ -28,8 +35,7 @@ public interface Connection {
 
   /**
    * Submits an event whose timeouts run from {@code startNs}, a value of {@link System#nanoTime},
-   * if this connection uses real time. A request times out no sooner than those submitted before
-   * it.
+   * if this connection uses real time.
    */
   default void submit(Submission submission, long startNs, Consumer<Completion> callback) {
     submit(submission, callback);
@@ -48,6 +54,20 @@ public interface Connection {
   /** Returns the number of shards of the cluster. */
   default int getShardCount() {
     return 1;
+  }
+
+  /** Returns the executor on which futures complete, so that their dependent stages may block. */
+  default Executor getCallbackExecutor() {
+    return Runnable::run;
+  }
+
+  /**
+   * Runs {@code task} without delaying other requests, and then passes its completed future to
+   * {@code callback}. It is called, and calls back, on the thread that calls the callbacks of
+   * {@link #submit}.
+   */
+  default <T> void runInBackground(Supplier<T> task, Consumer<CompletableFuture<T>> callback) {
+    callback.accept(CompletableFuture.supplyAsync(task, Runnable::run));
   }
 
   /** Throws {@link IllegalStateException} if the current thread must not call {@link #await}. */

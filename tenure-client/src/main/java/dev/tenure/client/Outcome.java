@@ -12,6 +12,8 @@ public sealed interface Outcome<R extends @Nullable Object> {
    * Returns the result of a committed event, or throws the exception that rejected it, checked or
    * not.
    *
+   * @throws UnreadableResultException if the event committed with a result that the client cannot
+   *     decode
    * @throws RefusedException if the event was refused
    * @throws UnknownOutcomeException if the outcome is unknown
    */
@@ -23,9 +25,22 @@ public sealed interface Outcome<R extends @Nullable Object> {
    * @param shardCount how many shards the event touched, or 0 if the outcome was read from the log
    */
   record Committed<R extends @Nullable Object>(R result, int shardCount) implements Outcome<R> {
+    /**
+     * Returns the method's result.
+     *
+     * @throws UnreadableResultException if the client's classes cannot decode it
+     */
+    @Override
+    public R result() {
+      if (result instanceof UnreadableResult unreadable) {
+        throw new UnreadableResultException(unreadable.cause());
+      }
+      return result;
+    }
+
     @Override
     public R getOrThrow() {
-      return result;
+      return result();
     }
   }
 
@@ -64,9 +79,11 @@ public sealed interface Outcome<R extends @Nullable Object> {
   final class Unknown<R extends @Nullable Object> implements Outcome<R> {
     private final String requestId;
     private final String reason;
+    private final boolean isExpired;
     final OutcomeDecoder<R> decoder;
 
-    Unknown(String requestId, String reason, OutcomeDecoder<R> decoder) {
+    Unknown(String requestId, String reason, boolean isExpired, OutcomeDecoder<R> decoder) {
+      this.isExpired = isExpired;
       this.requestId = requestId;
       this.reason = reason;
       this.decoder = decoder;
@@ -79,6 +96,11 @@ public sealed interface Outcome<R extends @Nullable Object> {
 
     public String reason() {
       return reason;
+    }
+
+    /** Returns whether the outcome is past its retention, so that no look-up will resolve it. */
+    public boolean isExpired() {
+      return isExpired;
     }
 
     @Override

@@ -2,57 +2,122 @@ package dev.tenure.client;
 
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.Instances;
 import dev.tenure.core.value.StoredNames;
-import java.lang.classfile.ClassFile;
-import java.lang.constant.ClassDesc;
-import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that stand for contexts in a client. A placeholder is an instance of a context class
- * whose constructor never ran, and in which only the {@link Id} field is set. Thread-safe.
+ * whose constructor never ran, and in which only the {@link Id} field is set. Where the class can
+ * be extended, {@link PlaceholderClasses} makes its methods throw. Thread-safe.
  */
 final class Placeholders implements ContextResolver {
   static final Placeholders RESOLVER = new Placeholders();
 
-  private record Layout(Class<?> instantiableClass, Field idField) {}
+  /**
+   * How the placeholders of one context class are made.
+   *
+   * @param unguardedMember how a caller could read an unset field without an exception, if at all
+   */
+  private record Layout(
+      Class<?> instantiableClass,
+      Field idField,
+      @Nullable Field identityField,
+      @Nullable String unguardedMember) {}
+
+  /** Gives a placeholder the equality and text of its reference. */
+  private record Identity(Ref<?> ref) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other != null && isContext(other) && ref.equals(getRef(other));
+    }
+
+    @Override
+    public int hashCode() {
+      return ref.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return ref.toString();
+    }
+  }
+
+  private static final ClassValue<Field> ID_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Field computeValue(Class<?> type) {
+          return findIdField(type);
+        }
+      };
 
   private static final ClassValue<Layout> LAYOUTS =
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
-          Field idField = findIdField(type);
-          return new Layout(findInstantiableClass(type), idField);
+          return createLayout(type);
         }
       };
 
   private Placeholders() {}
 
-  static Object createPlaceholder(Class<?> type, String id) {
-    Layout layout = LAYOUTS.get(type);
+  static Object createPlaceholder(Ref<?> ref) {
+    Layout layout = LAYOUTS.get(ref.getType());
     Object placeholder = Instances.allocate(layout.instantiableClass());
     try {
-      layout.idField().set(placeholder, id);
+      layout.idField().set(placeholder, ref.getId());
+      Field identityField = layout.identityField();
+      if (identityField != null) {
+        identityField.set(placeholder, new Identity(ref));
+      }
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("cannot set " + layout.idField(), e);
     }
     return placeholder;
   }
 
+  /** Throws if the result of {@code method} can hold a context whose getters would not throw. */
+  static void requireGuardedResult(MethodModel method) {
+    for (Class<?> type : method.getResultContextClasses()) {
+      String unguardedMember = LAYOUTS.get(type).unguardedMember();
+      if (unguardedMember != null) {
+        throw new IllegalArgumentException(
+            "%s returns a %s, which a client receives without state, and reading it could not throw because %s; return a Ref or a record instead"
+                .formatted(method, type.getSimpleName(), unguardedMember));
+      }
+    }
+  }
+
   @Override
   public Object resolveContext(ContextKey key, Class<?> declaredType) {
-    return createPlaceholder(declaredType, key.getId());
+    if (!StoredNames.isContextClass(declaredType)) {
+      throw new IllegalArgumentException(
+          declaredType.getName()
+              + " cannot stand for a context in a client; declare the result as a Ref or a @Context class");
+    }
+    return createPlaceholder(Ref.of(declaredType, key.getId()));
   }
 
   @Override
   public ContextKey getContextKey(Object context) {
-    Field idField = LAYOUTS.get(context.getClass()).idField();
+    return StoredNames.getContextKey(getRef(context));
+  }
+
+  private static boolean isContext(Object object) {
+    return StoredNames.isContextClass(object.getClass());
+  }
+
+  private static Ref<?> getRef(Object context) {
+    Field idField = ID_FIELDS.get(context.getClass());
     try {
-      return StoredNames.getContextKey(Ref.of(context.getClass(), (String) idField.get(context)));
+      return Ref.of(context.getClass(), (String) idField.get(context));
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("cannot read " + idField, e);
     }
@@ -67,33 +132,29 @@ final class Placeholders implements ContextResolver {
         }
       }
     }
-    throw new IllegalArgumentException(
-        type.getName()
-            + " has no @Id field, so it cannot stand for a context in a client; declare the result as a Ref or a @Context class");
+    throw new IllegalArgumentException(type.getName() + " has no @Id field");
   }
 
-  /** Any concrete subclass serves, since all classes of a hierarchy share one id space. */
-  private static Class<?> findInstantiableClass(Class<?> type) {
-    if (!Modifier.isAbstract(type.getModifiers())) {
-      return type;
+  private static Layout createLayout(Class<?> type) {
+    Field idField = ID_FIELDS.get(type);
+    if (type.isSealed()) {
+      // Any subclass serves, since all classes of a hierarchy share one id space.
+      return Arrays.stream(type.getPermittedSubclasses())
+          .map(LAYOUTS::get)
+          .min(Comparator.comparing(layout -> layout.unguardedMember() != null))
+          .orElseThrow();
     }
-    return type.isSealed()
-        ? LAYOUTS.get(type.getPermittedSubclasses()[0]).instantiableClass()
-        : defineEmptySubclass(type);
-  }
-
-  private static Class<?> defineEmptySubclass(Class<?> type) {
-    // Racing threads may each define one, so the name is unique.
-    String name = type.getName() + "$Placeholder" + Thread.currentThread().threadId();
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                ClassDesc.of(name),
-                builder -> builder.withSuperclass(ClassDesc.of(type.getName())));
+    String unguardedMember = PlaceholderClasses.findUnguardedMember(type, idField);
+    if (Modifier.isFinal(type.getModifiers())) {
+      return new Layout(type, idField, null, unguardedMember);
+    }
+    Class<?> subclass = PlaceholderClasses.defineSubclass(type, idField);
     try {
-      return MethodHandles.privateLookupIn(type, MethodHandles.lookup()).defineClass(classFile);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot define a subclass of " + type.getName(), e);
+      Field identityField = subclass.getDeclaredField(PlaceholderClasses.IDENTITY_FIELD);
+      identityField.setAccessible(true);
+      return new Layout(subclass, idField, identityField, unguardedMember);
+    } catch (NoSuchFieldException e) {
+      throw new IllegalStateException(subclass.getName() + " lacks its identity field", e);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.ClusterDialer;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
 import dev.tenure.transport.Role;
@@ -20,18 +21,40 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link ClientProtocol} on its own event loop, over TCP. Thread-safe. */
 final class SocketConnection implements Connection {
-  private static final int CONNECT_TIMEOUT_SECONDS = 10;
+  /** A wait in a callback throws once it would leave none of this many threads free. */
+  private static final int MAX_CALLBACK_THREADS = 256;
 
   private final EventLoop loop = new EventLoop("tenure-client", this::handleLoopFailure);
 
   private final SubmissionQueue submissions = new SubmissionQueue(loop);
+  private final BackgroundTasks backgroundTasks = new BackgroundTasks(loop::execute);
+
+  /**
+   * Runs callbacks in order on one thread. The pool adds a thread while a callback waits for a
+   * future, which that thread can then complete. Its threads end when they are idle.
+   */
+  private final ForkJoinPool callbackPool =
+      new ForkJoinPool(
+          /* parallelism= */ 1,
+          ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+          /* handler= */ null,
+          /* asyncMode= */ true,
+          /* corePoolSize= */ 1,
+          MAX_CALLBACK_THREADS,
+          /* minimumRunnable= */ 1,
+          /* saturate= */ null,
+          /* keepAliveTime= */ 10,
+          TimeUnit.SECONDS);
 
   /** Complete by the time that {@link #open} returns. */
   private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
@@ -52,16 +75,22 @@ final class SocketConnection implements Connection {
     }
     return open(
         descriptor.getAddresses(),
+        descriptor.clusterId(),
         credentials,
         descriptorFile.toString(),
         /* probesShards= */ true);
   }
 
   static SocketConnection open(
-      List<Address> seeds, Credentials credentials, String origin, boolean probesShards)
+      List<Address> seeds,
+      long clusterId,
+      Credentials credentials,
+      String origin,
+      boolean probesShards)
       throws IOException {
     SocketConnection connection = new SocketConnection();
-    connection.loop.execute(() -> connection.connectToSeeds(seeds, credentials, probesShards));
+    connection.loop.execute(
+        () -> connection.connectToSeeds(seeds, clusterId, credentials, probesShards));
     try {
       connection.protocol.join();
       return connection;
@@ -102,10 +131,20 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public Executor getCallbackExecutor() {
+    return callbackPool;
+  }
+
+  @Override
+  public <T> void runInBackground(Supplier<T> task, Consumer<CompletableFuture<T>> callback) {
+    backgroundTasks.startTask(task, callback);
+  }
+
+  @Override
   public void requireBlockingAllowed() {
     if (loop.isCurrentThread()) {
       throw new IllegalStateException(
-          "a blocking call on the client's own thread would deadlock; use submit, or an ...Async stage of the future");
+          "a blocking call on the client's network thread would deadlock; use submit, or an ...Async stage of the future");
     }
   }
 
@@ -123,30 +162,31 @@ final class SocketConnection implements Connection {
                 loop::execute)
             // A second task, so that the refusals which the protocol has queued are delivered
             // first.
-            .thenRunAsync(loop::close, loop::execute);
+            .thenComposeAsync(
+                _ -> {
+                  backgroundTasks.close();
+                  loop.close();
+                  return CompletableFuture.runAsync(() -> {}, callbackPool);
+                },
+                loop::execute);
     if (!loop.isCurrentThread()) {
       closed.join();
     }
   }
 
-  private void connectToSeeds(List<Address> seeds, Credentials credentials, boolean probesShards) {
+  private void connectToSeeds(
+      List<Address> seeds, long clusterId, Credentials credentials, boolean probesShards) {
     // Session ids must not collide among all clients that ever connect.
     RandomGenerator random = new SecureRandom();
     Counters counters = new Counters();
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, counters);
-    network.setRejectionListener(
-        (node, reason) -> failToConnect("the handshake with " + node + " failed: " + reason));
+    ClusterDialer dialer =
+        new ClusterDialer(network, random, seeds, clusterId, this::failToConnect);
     var timeout =
         loop.schedule(
-            TimeUnit.SECONDS.toNanos(CONNECT_TIMEOUT_SECONDS),
-            () ->
-                failToConnect(
-                    "none of its "
-                        + seeds.size()
-                        + " nodes answered within "
-                        + CONNECT_TIMEOUT_SECONDS
-                        + " s"));
-    ClusterRouter router = ClusterRouter.connectToSeeds(loop, network, random, seeds);
+            TimeUnit.SECONDS.toNanos(ClusterDialer.TIMEOUT_SECONDS),
+            () -> failToConnect(dialer.describeFailure()));
+    ClusterRouter router = dialer.getRouter();
     router.runWhenReady(() -> {
       timeout.cancel();
       ClientProtocol created =
@@ -184,6 +224,7 @@ final class SocketConnection implements Connection {
     markClosed(failure);
     protocol.completeExceptionally(failure);
     var _ = protocol.thenAccept(ClientProtocol::close);
+    backgroundTasks.close();
     loop.close();
   }
 }

@@ -1,20 +1,27 @@
 package dev.tenure.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes tasks from any thread to the client's loop, in order and in bounded batches. The loop
  * reads replies and runs timers between two batches, so a backlog delays no timeout of a sent
  * request and does not make leaders look silent. It takes no lock, for which many submitting
  * threads could make the loop, or each other, wait beyond the deadline's margin.
+ *
+ * <p>Submitters push onto a stack, which the loop takes whole. So the two sides share one cache
+ * line once per batch, and only the submitter that finds the loop idle wakes it.
  */
+@SuppressWarnings("ReferenceEquality")
 final class SubmissionQueue {
-  static final int MAX_BATCH_SIZE = 1024;
+  static final int MAX_BATCH_SIZE = 4096;
 
   /** The length from which submitters are slowed, so that no task waits for seconds. */
   static final int MAX_TASK_COUNT = 1 << 16;
@@ -22,11 +29,20 @@ final class SubmissionQueue {
   /** One pause, and no wait for room, since a callback on the loop may need a submitter's lock. */
   static final long BACKPRESSURE_PAUSE_NS = 500_000;
 
+  /** {@code depth} counts this node and those below it. */
+  private record Node(Runnable task, @Nullable Node previous, int depth) {}
+
+  // The three empty stacks, which are compared by identity.
+  private static final Node IDLE = new Node(() -> {}, null, 0);
+  private static final Node RUNNING = new Node(() -> {}, null, 0);
+  private static final Node CLOSED = new Node(() -> {}, null, 0);
+
   private final EventLoop loop;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger taskCount = new AtomicInteger();
-  private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
-  private volatile boolean isClosed;
+  private final AtomicReference<Node> top = new AtomicReference<>(IDLE);
+
+  // The loop's own: the tasks that it has taken from the stack, oldest first.
+  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private volatile int backlogSize;
 
   SubmissionQueue(EventLoop loop) {
     this.loop = loop;
@@ -34,46 +50,55 @@ final class SubmissionQueue {
 
   /** Returns false, and never runs {@code task}, if the queue is closed. */
   boolean tryAddTask(Runnable task) {
-    if (taskCount.incrementAndGet() > MAX_TASK_COUNT && !loop.isCurrentThread()) {
+    Node previous = requireNonNull(top.get());
+    if (previous.depth + backlogSize >= MAX_TASK_COUNT && !loop.isCurrentThread()) {
       LockSupport.parkNanos(BACKPRESSURE_PAUSE_NS);
     }
-    tasks.add(task);
-    if (isClosed) {
-      // Closing runs whatever it takes from the queue.
-      return !tasks.remove(task);
+    while (previous != CLOSED
+        && !top.compareAndSet(previous, new Node(task, previous, previous.depth + 1))) {
+      previous = requireNonNull(top.get());
     }
-    if (isBatchScheduled.compareAndSet(false, true)) {
+    if (previous == IDLE) {
       loop.execute(this::runBatch);
     }
-    return true;
+    return previous != CLOSED;
   }
 
   /** Runs every queued task now, and accepts no more. Call it on the loop. */
   void close() {
-    isClosed = true;
+    takeTasks(CLOSED);
     runTasks(Integer.MAX_VALUE);
   }
 
   private void runBatch() {
-    if (isClosed) {
-      return;
+    if (top.get() != CLOSED) {
+      takeTasks(RUNNING);
+      runTasks(MAX_BATCH_SIZE);
+      loop.runAfterFlush(this::finishBatch);
     }
-    runTasks(MAX_BATCH_SIZE);
-    isBatchScheduled.set(false);
-    if (!tasks.isEmpty() && isBatchScheduled.compareAndSet(false, true)) {
+  }
+
+  private void finishBatch() {
+    if (!backlog.isEmpty() || !top.compareAndSet(RUNNING, IDLE)) {
       // Unlike a task, a timer waits for the loop's next iteration.
       loop.schedule(0, this::runBatch);
     }
   }
 
-  private void runTasks(int maxCount) {
-    for (int count = 0; count < maxCount; count++) {
-      Runnable task = tasks.poll();
-      if (task == null) {
-        return;
-      }
-      taskCount.decrementAndGet();
-      task.run();
+  private void takeTasks(Node replacement) {
+    Node node = top.getAndSet(replacement);
+    Runnable[] tasks = new Runnable[node.depth];
+    for (; node.previous != null; node = node.previous) {
+      tasks[node.depth - 1] = node.task;
     }
+    Collections.addAll(backlog, tasks);
+    backlogSize = backlog.size();
+  }
+
+  private void runTasks(int maxCount) {
+    for (int count = 0; count < maxCount && !backlog.isEmpty(); count++) {
+      backlog.remove().run();
+    }
+    backlogSize = backlog.size();
   }
 }

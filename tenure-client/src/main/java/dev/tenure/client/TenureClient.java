@@ -2,7 +2,6 @@ package dev.tenure.client;
 
 import dev.tenure.MethodReference;
 import dev.tenure.Ref;
-import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
@@ -13,7 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +33,24 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   private final boolean isExclusive;
   private final @Nullable String idempotencyKey;
   private final @Nullable Integer shard;
+  private final Executor callbackExecutor;
 
   /** Creates a client on any {@code connection}. Applications call {@link #connect} instead. */
   public TenureClient(Connection connection) {
-    this(connection, false, null, null);
+    this(connection, false, null, null, connection.getCallbackExecutor());
   }
 
   private TenureClient(
       Connection connection,
       boolean isExclusive,
       @Nullable String idempotencyKey,
-      @Nullable Integer shard) {
+      @Nullable Integer shard,
+      Executor callbackExecutor) {
     this.connection = connection;
     this.isExclusive = isExclusive;
     this.idempotencyKey = idempotencyKey;
     this.shard = shard;
+    this.callbackExecutor = callbackExecutor;
   }
 
   /**
@@ -66,12 +69,12 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    */
   @SuppressWarnings("unchecked")
   public static <T> T asContext(Ref<T> ref) {
-    return (T) Placeholders.createPlaceholder(ref.getType(), ref.getId());
+    return (T) Placeholders.createPlaceholder(ref);
   }
 
   /** Returns a view of this client whose events queue at their dominator and run one at a time. */
   public TenureClient withExclusiveAdmission() {
-    return new TenureClient(connection, true, idempotencyKey, shard);
+    return new TenureClient(connection, true, idempotencyKey, shard, callbackExecutor);
   }
 
   /**
@@ -83,7 +86,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     if (key.isEmpty()) {
       throw new IllegalArgumentException("the idempotency key must not be empty");
     }
-    return new TenureClient(connection, isExclusive, key, shard);
+    return new TenureClient(connection, isExclusive, key, shard, callbackExecutor);
   }
 
   public int getShardCount() {
@@ -105,7 +108,16 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    */
   public TenureClient withShard(int coordinatorShard) {
     Objects.checkIndex(coordinatorShard, getShardCount());
-    return new TenureClient(connection, isExclusive, idempotencyKey, coordinatorShard);
+    return new TenureClient(
+        connection, isExclusive, idempotencyKey, coordinatorShard, callbackExecutor);
+  }
+
+  /**
+   * Returns a view of this client whose futures complete on its network thread, which saves a
+   * thread switch. Their dependent stages must not block, or every request of the client stalls.
+   */
+  public TenureClient withDirectCallbacks() {
+    return new TenureClient(connection, isExclusive, idempotencyKey, shard, Runnable::run);
   }
 
   /**
@@ -135,6 +147,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   <R> CompletableFuture<Outcome<R>> submitCall(
       Ref<?> target, MethodReference method, Object[] arguments) {
     MethodModel model = MethodReferences.resolve(method);
+    Placeholders.requireGuardedResult(model);
     return submitInvocation(
         Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER), model);
   }
@@ -147,14 +160,16 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   }
 
   @Override
-  <R> R awaitResult(Supplier<CompletableFuture<Outcome<R>>> request) {
+  <R> R awaitResult(Function<TypedCalls, CompletableFuture<Outcome<R>>> request) {
     connection.requireBlockingAllowed();
-    return connection.await(request.get()).getOrThrow();
+    // A direct completion, so that a blocking call never waits behind another request's callback.
+    return connection.await(request.apply(withDirectCallbacks())).getOrThrow();
   }
 
   private <R> CompletableFuture<Outcome<R>> submitInvocation(
       Invocation invocation, MethodModel model) {
-    CompletableFuture<Completion> completion = new CompletableFuture<>();
+    RequestFuture<R> outcome =
+        new RequestFuture<>(connection, callbackExecutor, OutcomeDecoder.forMethod(model));
     connection.submit(
         new Submission(
             invocation.findRoutingContext(),
@@ -162,14 +177,14 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
             isExclusive,
             idempotencyKey,
             shard),
-        completion::complete);
-    return completion.thenApply(OutcomeDecoder.<R>forMethod(model)::decode);
+        outcome);
+    return outcome;
   }
 
   private <R> CompletableFuture<Outcome<R>> lookUpAndDecode(
       String requestId, OutcomeDecoder<R> decoder) {
-    CompletableFuture<Completion> completion = new CompletableFuture<>();
-    connection.lookUpOutcome(RequestId.parse(requestId), completion::complete);
-    return completion.thenApply(decoder::decode);
+    RequestFuture<R> outcome = new RequestFuture<>(connection, callbackExecutor, decoder);
+    connection.lookUpOutcome(RequestId.parse(requestId), outcome);
+    return outcome;
   }
 }

@@ -21,7 +21,7 @@ import dev.tenure.MethodReference.Procedure4;
 import dev.tenure.MethodReference.Procedure5;
 import dev.tenure.Ref;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * The overloads of {@link TenureClient} for up to five arguments, which let the compiler check each
@@ -38,25 +38,25 @@ public abstract sealed class TypedCalls permits TenureClient {
    * @throws UnknownOutcomeException if contact was lost while the event was in flight
    */
   public <T, R> R call(Ref<T> target, Function0<T, R> method) {
-    return awaitResult(() -> submit(target, method));
+    return awaitResult(calls -> calls.submit(target, method));
   }
 
   public <T, A, R> R call(Ref<T> target, Function1<T, A, R> method, A first) {
-    return awaitResult(() -> submit(target, method, first));
+    return awaitResult(calls -> calls.submit(target, method, first));
   }
 
   public <T, A, B, R> R call(Ref<T> target, Function2<T, A, B, R> method, A first, B second) {
-    return awaitResult(() -> submit(target, method, first, second));
+    return awaitResult(calls -> calls.submit(target, method, first, second));
   }
 
   public <T, A, B, C, R> R call(
       Ref<T> target, Function3<T, A, B, C, R> method, A first, B second, C third) {
-    return awaitResult(() -> submit(target, method, first, second, third));
+    return awaitResult(calls -> calls.submit(target, method, first, second, third));
   }
 
   public <T, A, B, C, D, R> R call(
       Ref<T> target, Function4<T, A, B, C, D, R> method, A first, B second, C third, D fourth) {
-    return awaitResult(() -> submit(target, method, first, second, third, fourth));
+    return awaitResult(calls -> calls.submit(target, method, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E, R> R call(
@@ -67,30 +67,30 @@ public abstract sealed class TypedCalls permits TenureClient {
       C third,
       D fourth,
       E fifth) {
-    return awaitResult(() -> submit(target, method, first, second, third, fourth, fifth));
+    return awaitResult(calls -> calls.submit(target, method, first, second, third, fourth, fifth));
   }
 
   /** Like {@link #call(Ref, Function0)}, for a method without a result. */
   public <T> void call(Ref<T> target, Procedure0<T> method) {
-    awaitResult(() -> submit(target, method));
+    awaitResult(calls -> calls.submit(target, method));
   }
 
   public <T, A> void call(Ref<T> target, Procedure1<T, A> method, A first) {
-    awaitResult(() -> submit(target, method, first));
+    awaitResult(calls -> calls.submit(target, method, first));
   }
 
   public <T, A, B> void call(Ref<T> target, Procedure2<T, A, B> method, A first, B second) {
-    awaitResult(() -> submit(target, method, first, second));
+    awaitResult(calls -> calls.submit(target, method, first, second));
   }
 
   public <T, A, B, C> void call(
       Ref<T> target, Procedure3<T, A, B, C> method, A first, B second, C third) {
-    awaitResult(() -> submit(target, method, first, second, third));
+    awaitResult(calls -> calls.submit(target, method, first, second, third));
   }
 
   public <T, A, B, C, D> void call(
       Ref<T> target, Procedure4<T, A, B, C, D> method, A first, B second, C third, D fourth) {
-    awaitResult(() -> submit(target, method, first, second, third, fourth));
+    awaitResult(calls -> calls.submit(target, method, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E> void call(
@@ -101,41 +101,42 @@ public abstract sealed class TypedCalls permits TenureClient {
       C third,
       D fourth,
       E fifth) {
-    awaitResult(() -> submit(target, method, first, second, third, fourth, fifth));
+    awaitResult(calls -> calls.submit(target, method, first, second, third, fourth, fifth));
   }
 
   /** Creates a context without an owner. Waits and throws like {@link #call(Ref, Function0)}. */
   public <T> Ref<T> create(Constructor0<T> constructor) {
-    return awaitResult(() -> submitCreate(constructor));
+    return awaitResult(calls -> calls.submitCreate(constructor));
   }
 
   public <T, A> Ref<T> create(Constructor1<T, A> constructor, A first) {
-    return awaitResult(() -> submitCreate(constructor, first));
+    return awaitResult(calls -> calls.submitCreate(constructor, first));
   }
 
   public <T, A, B> Ref<T> create(Constructor2<T, A, B> constructor, A first, B second) {
-    return awaitResult(() -> submitCreate(constructor, first, second));
+    return awaitResult(calls -> calls.submitCreate(constructor, first, second));
   }
 
   public <T, A, B, C> Ref<T> create(
       Constructor3<T, A, B, C> constructor, A first, B second, C third) {
-    return awaitResult(() -> submitCreate(constructor, first, second, third));
+    return awaitResult(calls -> calls.submitCreate(constructor, first, second, third));
   }
 
   public <T, A, B, C, D> Ref<T> create(
       Constructor4<T, A, B, C, D> constructor, A first, B second, C third, D fourth) {
-    return awaitResult(() -> submitCreate(constructor, first, second, third, fourth));
+    return awaitResult(calls -> calls.submitCreate(constructor, first, second, third, fourth));
   }
 
   public <T, A, B, C, D, E> Ref<T> create(
       Constructor5<T, A, B, C, D, E> constructor, A first, B second, C third, D fourth, E fifth) {
-    return awaitResult(() -> submitCreate(constructor, first, second, third, fourth, fifth));
+    return awaitResult(
+        calls -> calls.submitCreate(constructor, first, second, third, fourth, fifth));
   }
 
   /**
    * Starts {@code method} on {@code target} as one event, and returns without waiting. The future
-   * completes within 10 seconds, on the client's thread, so its dependent stages must not block.
-   * Events that are pending together may take effect in any order.
+   * completes within 10 seconds, on the client's callback thread, and cannot be cancelled. Events
+   * that are pending together may take effect in any order.
    */
   public <T, R> CompletableFuture<Outcome<R>> submit(Ref<T> target, Function0<T, R> method) {
     return submitCall(target, method, new Object[] {});
@@ -244,5 +245,5 @@ public abstract sealed class TypedCalls permits TenureClient {
   abstract <R> CompletableFuture<Outcome<R>> submitCreation(
       MethodReference constructor, Object[] arguments);
 
-  abstract <R> R awaitResult(Supplier<CompletableFuture<Outcome<R>>> request);
+  abstract <R> R awaitResult(Function<TypedCalls, CompletableFuture<Outcome<R>>> request);
 }

@@ -1,6 +1,9 @@
 package dev.tenure.instrument;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Defines an application's rewritten classes, in preference to any originals on the class path. */
 final class ApplicationClassLoader extends ClassLoader {
@@ -21,5 +24,13 @@ final class ApplicationClassLoader extends ClassLoader {
       Class<?> loadedClass = findLoadedClass(name);
       return loadedClass != null ? loadedClass : defineClass(name, classFile, 0, classFile.length);
     }
+  }
+
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    byte[] classFile = classFiles.get(Bytecode.getClassName(name.replaceFirst("[.]class$", "")));
+    return classFile == null
+        ? super.getResourceAsStream(name)
+        : new ByteArrayInputStream(classFile);
   }
 }

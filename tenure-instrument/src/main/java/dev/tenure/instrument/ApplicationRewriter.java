@@ -18,16 +18,28 @@ final class ApplicationRewriter {
 
   /** Returns the class files by binary class name. */
   NavigableMap<String, byte[]> rewriteClasses() {
+    IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
+    hierarchy.getClasses().forEach(new ValueClassRewriter(identityAnalysis)::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
     hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy, layout)::rewriteClass);
+    CollectionRewriter collectionRewriter =
+        new CollectionRewriter(hierarchy, layout, identityAnalysis);
+    hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);
     for (ClassNode node : hierarchy.getClasses()) {
-      node.methods.forEach(method -> new StepRewriter(hierarchy, method).rewriteMethod());
+      node.methods.forEach(method ->
+          new StepRewriter(hierarchy, method)
+              .rewriteMethod(ContextAccessRewriter.loadScope(layout, node, method)));
     }
+    hierarchy.getClasses().forEach(collectionRewriter::rewriteClass);
+    hierarchy.getClasses().forEach(new ZoneCallRewriter(hierarchy)::rewriteClass);
+    hierarchy.getClasses().forEach(CurrencyCallRewriter::rewriteClass);
+    hierarchy.getClasses().forEach(LibraryCallRewriter::rewriteClass);
     hierarchy.getClasses().forEach(new DeterminismRewriter(hierarchy)::rewriteClass);
-    hierarchy.getClasses().forEach(new ContextAccessRewriter(layout)::rewriteClass);
+    hierarchy.getClasses().forEach(new ContextAccessRewriter(hierarchy, layout)::rewriteClass);
     new MemberGenerator(hierarchy, layout).addMembers();
+    hierarchy.getClasses().forEach(ValueClassRewriter::addRecordMembers);
     TagAnalysis tagAnalysis = new TagAnalysis(hierarchy, layout);
     tagAnalysis.analyzeApplication();
     NavigableMap<String, byte[]> classFiles = new TreeMap<>();

@@ -83,6 +83,20 @@ final class ClassHierarchy {
             .allMatch(name -> findLibraryOwner(name, call.name, call.desc) == null);
   }
 
+  /** Returns whether the application class {@code name} is or extends {@code supertype}. */
+  boolean isSubtype(String name, String supertype) {
+    Optional<Class<?>> libraryClass =
+        isApplicationClass(supertype) ? Optional.empty() : findLibraryClass(supertype);
+    return getSupertypes(name).stream()
+        .anyMatch(candidate ->
+            candidate.equals(supertype)
+                || (libraryClass.isPresent()
+                    && !isApplicationClass(candidate)
+                    && findLibraryClass(candidate)
+                        .filter(libraryClass.get()::isAssignableFrom)
+                        .isPresent()));
+  }
+
   /** Returns the nearest common superclass, as stack map frames need it. */
   String findCommonSuperclass(String first, String second) {
     List<String> secondSuperclasses = getAllSuperclasses(second);

@@ -2,6 +2,7 @@ package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.Hooks;
+import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.value.UnorderedMap;
 import dev.tenure.core.value.UnorderedSet;
 import java.util.Set;
@@ -24,10 +25,27 @@ final class ContextAccessRewriter {
   private static final Set<String> REPLACEMENT_CLASSES =
       Set.of(Type.getInternalName(UnorderedMap.class), Type.getInternalName(UnorderedSet.class));
 
+  private final ClassHierarchy hierarchy;
   private final ContextLayout layout;
 
-  ContextAccessRewriter(ContextLayout layout) {
+  ContextAccessRewriter(ClassHierarchy hierarchy, ContextLayout layout) {
+    this.hierarchy = hierarchy;
     this.layout = layout;
+  }
+
+  /** Pushes the run's {@link RunScope}, at the start of {@code method}. */
+  static CodeBuilder loadScope(ContextLayout layout, ClassNode owner, MethodNode method) {
+    return isContextMethod(layout, owner, method)
+        ? MemberGenerator.loadState(owner).call(ContextState.class, "getScope")
+        : new CodeBuilder().call(RunScope.class, "getCurrent");
+  }
+
+  /** Returns whether {@code method} is written in the source, and runs on a constructed context. */
+  private static boolean isContextMethod(ContextLayout layout, ClassNode owner, MethodNode method) {
+    return layout.isManaged(owner.name)
+        && !method.name.equals(Bytecode.CONSTRUCTOR)
+        && !Bytecode.hasFlag(
+            method.access, Opcodes.ACC_STATIC | Opcodes.ACC_ABSTRACT | Opcodes.ACC_SYNTHETIC);
   }
 
   void rewriteClass(ClassNode node) {
@@ -40,15 +58,21 @@ final class ContextAccessRewriter {
         } else if (instruction instanceof MethodInsnNode call
             && call.name.equals(Bytecode.CONSTRUCTOR)) {
           rewriteConstructorCall(node, method, call, call.equals(delegatingCall));
+        } else if (instruction instanceof MethodInsnNode call && isObjectClone(call)) {
+          method.instructions.insertBefore(
+              call, new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "checkClone").build());
         }
       }
-      if (layout.isManaged(node.name)
-          && delegatingCall == null
-          && !Bytecode.hasFlag(
-              method.access, Opcodes.ACC_STATIC | Opcodes.ACC_ABSTRACT | Opcodes.ACC_SYNTHETIC)) {
+      if (isContextMethod(layout, node, method)) {
         reportEntryAndExit(node, method);
       }
     }
+  }
+
+  private boolean isObjectClone(MethodInsnNode call) {
+    return call.name.equals("clone")
+        && ClassHierarchy.OBJECT.equals(
+            hierarchy.findLibraryOwner(call.owner, call.name, call.desc));
   }
 
   private void rewriteFieldAccess(MethodNode method, FieldInsnNode access) {

@@ -20,6 +20,10 @@ final class LibraryPolicy {
     CONSTANT,
     /** Takes steps in proportion to the size of its operands. */
     LINEAR,
+    /** Stays on the event loop if its operands, with all that they contain, are small. */
+    METERED,
+    /** Is metered, but its time does not depend on the content of its receiver. */
+    APPENDING,
     /** May take any time, so it never runs on the event loop. */
     UNBOUNDED,
     FORBIDDEN

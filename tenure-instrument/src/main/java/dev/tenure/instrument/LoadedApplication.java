@@ -1,20 +1,16 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ApplicationCode;
-import dev.tenure.core.hook.ContextObject;
-import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.SchemaException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Defines and initializes rewritten classes, and applies the rules that need loaded classes. */
 final class LoadedApplication implements ApplicationCode {
@@ -23,6 +19,7 @@ final class LoadedApplication implements ApplicationCode {
   private final ClassLoader classLoader;
   private final List<Class<?>> classes;
   private final Schema schema;
+  private final Set<String> initializerRuleIds = new TreeSet<>();
 
   LoadedApplication(NavigableMap<String, byte[]> classFiles) {
     classLoader = new ApplicationClassLoader(classFiles);
@@ -58,31 +55,12 @@ final class LoadedApplication implements ApplicationCode {
   }
 
   @Override
-  public Function<ContextState, ContextObject> createInstantiator(Class<?> contextClass) {
-    MethodHandle constructor;
-    try {
-      Constructor<?> stateConstructor = contextClass.getDeclaredConstructor(ContextState.class);
-      stateConstructor.setAccessible(true);
-      constructor =
-          MethodHandles.lookup()
-              .unreflectConstructor(stateConstructor)
-              .asType(MethodType.methodType(ContextObject.class, ContextState.class));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(contextClass + " is not a rewritten context class", e);
-    }
-    return state -> {
-      try {
-        return (ContextObject) constructor.invokeExact(state);
-      } catch (RuntimeException | Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IllegalStateException("cannot instantiate " + contextClass, e);
-      }
-    };
+  public Set<String> getInitializerRuleIds() {
+    return Collections.unmodifiableSet(initializerRuleIds);
   }
 
-  private static Class<?> initializeClass(String name, ClassLoader classLoader) {
-    RunScope scope = RunScope.openWithoutEvent(INITIALIZER_STEP_BUDGET);
+  private Class<?> initializeClass(String name, ClassLoader classLoader) {
+    RunScope scope = RunScope.openWithoutEvent(INITIALIZER_STEP_BUDGET, initializerRuleIds::add);
     try (scope) {
       Class<?> type = Class.forName(name, true, classLoader);
       // Resolving the signatures reports a missing class now, and not during an event.

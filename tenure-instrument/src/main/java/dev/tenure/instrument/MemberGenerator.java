@@ -8,6 +8,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Adds the members that rewritten code and the runtime rely on: the link from a context object to
@@ -45,6 +46,10 @@ final class MemberGenerator {
       if (layout.isContextOrSuperclass(node.name)) {
         addStateConstructor(node);
       }
+      if (layout.isContext(node.name) && !Bytecode.hasFlag(node.access, Opcodes.ACC_ABSTRACT)) {
+        addFactoryMethod(node);
+      }
+      omitStackTrace(node);
       layout.getDeclaredFields(node.name).forEach(field -> addAccessors(node, field));
       if (!Bytecode.hasFlag(node.access, Opcodes.ACC_INTERFACE)
           && node.superName.equals(ClassHierarchy.OBJECT)
@@ -56,6 +61,22 @@ final class MemberGenerator {
             .add(Opcodes.ARETURN)
             .defineMethod(node, Opcodes.ACC_PUBLIC, "toString", TO_STRING_DESCRIPTOR);
       }
+    }
+  }
+
+  /**
+   * Neither the code nor the client can read an exception's stack trace, and recording it takes
+   * several times as long as the rest of a run.
+   */
+  private void omitStackTrace(ClassNode node) {
+    String name = "fillInStackTrace";
+    String descriptor = Type.getMethodDescriptor(Type.getType(Throwable.class));
+    if (hierarchy.isSubtype(node.name, Type.getInternalName(Throwable.class))
+        && hierarchy.findLibraryOwner(node.name, name, descriptor) != null) {
+      new CodeBuilder()
+          .loadReference(0)
+          .add(Opcodes.ARETURN)
+          .defineMethod(node, Opcodes.ACC_PUBLIC, name, descriptor);
     }
   }
 
@@ -110,6 +131,25 @@ final class MemberGenerator {
     code.add(Opcodes.RETURN)
         .defineMethod(
             node, Opcodes.ACC_PROTECTED, Bytecode.CONSTRUCTOR, STATE_CONSTRUCTOR_DESCRIPTOR);
+  }
+
+  private static void addFactoryMethod(ClassNode node) {
+    new CodeBuilder()
+        .add(new TypeInsnNode(Opcodes.NEW, node.name))
+        .add(Opcodes.DUP)
+        .loadReference(1)
+        .add(
+            new MethodInsnNode(
+                Opcodes.INVOKESPECIAL,
+                node.name,
+                Bytecode.CONSTRUCTOR,
+                STATE_CONSTRUCTOR_DESCRIPTOR))
+        .add(Opcodes.ARETURN)
+        .defineMethod(
+            node,
+            Opcodes.ACC_PUBLIC,
+            Bytecode.GENERATED_PREFIX + "createObject",
+            "(" + STATE_DESCRIPTOR + ")" + Type.getDescriptor(ContextObject.class));
   }
 
   private static void addAccessors(ClassNode owner, ContextLayout.ManagedField field) {

@@ -5,6 +5,7 @@ import dev.tenure.core.escrow.Tag;
 import dev.tenure.core.escrow.TagArithmetic;
 import dev.tenure.core.escrow.TagChannel;
 import dev.tenure.core.hook.Hooks;
+import dev.tenure.core.hook.RunScope;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
@@ -227,8 +228,8 @@ final class TagRewriter {
     method.instructions.insert(code.build());
     if (channelVariable >= 0) {
       method.instructions.insert(
-          new CodeBuilder()
-              .call(Hooks.class, "getTagChannel")
+          ContextAccessRewriter.loadScope(layout, owner, method)
+              .call(RunScope.class, "getTagChannel")
               .storeReference(channelVariable)
               .build());
     }

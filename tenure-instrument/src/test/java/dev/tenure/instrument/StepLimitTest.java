@@ -19,14 +19,16 @@ class StepLimitTest {
           public int recurse() { return descend(); }
           public int catchStackOverflow() { try { return recurse(); } catch (StackOverflowError e) { return 0; } }
           public long generateForever() { return Stream.generate(Object::new).filter(Objects::isNull).count(); }
+          public long iterateForever() { return Stream.iterate(1, UnaryOperator.identity()).count(); }
+          public long listAllDates() { return LocalDate.MIN.datesUntil(LocalDate.MAX).distinct().count(); }
           public int drawForever() { return Tenure.getRandom().ints(0, 2).distinct().limit(3).sum(); }
           public int allocateHugeArray() { return new long[Integer.MAX_VALUE - 8].length; }
           public void doubleString() { for (String text = "x"; ; text += text) {} }
           public void doubleList() { for (List<Integer> list = new ArrayList<>(List.of(1)); ; list.addAll(list)) {} }
 
-          public int sumRange() { return IntStream.range(0, 10).sum(); }
-          public boolean matchPattern() { try { return id.matches("s.*"); } catch (Throwable e) { return false; } }
-          public String repeatByReference() { IntFunction<String> repeater = id::repeat; return repeater.apply(2); }
+          public int sumRange() { return IntStream.range(0, 10_000).sum(); }
+          public boolean matchPattern() { try { return id.matches("(s|){999}.*"); } catch (Throwable e) { return false; } }
+          public String repeatByReference() { IntFunction<String> repeater = id::repeat; return repeater.apply(20_000); }
 
           public List<String> useCheapCalls() {
             counts.merge(id + Math.max(1, counts.size()), 1, Integer::sum);
@@ -45,6 +47,8 @@ class StepLimitTest {
         "recurse",
         "catchStackOverflow",
         "generateForever",
+        "iterateForever",
+        "listAllDates",
         "drawForever",
         "allocateHugeArray",
         "doubleString",
@@ -57,7 +61,7 @@ class StepLimitTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"sumRange", "matchPattern", "repeatByReference"})
-  void unboundedLibraryCallLeavesTheEventLoop(String methodName) {
+  void longLibraryCallLeavesTheEventLoop(String methodName) {
     assertThat(DRIVER.runMethod(true, methodName)).isEqualTo(RunResult.Incomplete.NEEDS_WORKER);
     assertThat(DRIVER.planCall(methodName).outcome())
         .isEqualTo(DRIVER.callOriginal(DRIVER.createOriginal(), methodName));

@@ -20,6 +20,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Runs the methods of one {@code app.Subject}, as events on the rewritten class or as plain calls
@@ -29,18 +30,24 @@ import java.util.Optional;
 final class SubjectDriver {
   private static final String CLASS_NAME = "app.Subject";
   private static final long STEP_BUDGET = 1_000_000;
+  private static final long EVENT_LOOP_STEP_BUDGET = 2_000;
 
   /** A completed run. */
   record Plan(String outcome, Footprint footprint) {}
 
   private final ClassLoader originalLoader;
   private final ClassModel model;
-  private final ApplicationRunner runner;
+  private ApplicationRunner runner;
   private final Ref<?> subject;
   private ShardSnapshot state = new ShardSnapshot();
 
   /** Loads {@code source} and creates the subject. */
   SubjectDriver(String source) {
+    this(source, ApplicationRunner::new);
+  }
+
+  /** Runs the events after the subject's creation with a runner from {@code runnerFactory}. */
+  SubjectDriver(String source, Function<ApplicationCode, ApplicationRunner> runnerFactory) {
     Map<String, byte[]> classFiles = SourceCompiler.compileSource(source);
     ApplicationCode code = ApplicationLoader.loadClassFiles(classFiles);
     originalLoader = new ApplicationClassLoader(classFiles);
@@ -59,6 +66,7 @@ final class SubjectDriver {
         .withFailMessage(() -> ExceptionCodec.readSummary(created.result()).toString())
         .isFalse();
     state = state.applyEffects(created.footprint());
+    runner = runnerFactory.apply(code);
   }
 
   static SubjectDriver ofMembers(String members) {
@@ -71,12 +79,21 @@ final class SubjectDriver {
   }
 
   Plan planCall(String methodName, Object... arguments) {
-    RunResult.Planned planned = (RunResult.Planned) runMethod(false, methodName, arguments);
+    return toPlan(methodName, (RunResult.Planned) runMethod(false, methodName, arguments));
+  }
+
+  Plan toPlan(String methodName, RunResult.Planned planned) {
     String outcome =
         planned.isRejected()
             ? "threw " + ExceptionCodec.readSummary(planned.result()).classNames().getFirst()
             : String.valueOf(findMethod(methodName).decodeResult(planned.result(), null));
     return new Plan(outcome, planned.footprint());
+  }
+
+  /** Returns the exception with which a call would be rejected, as text, or "" if there is none. */
+  String describeRejection(String methodName, Object... arguments) {
+    RunResult.Planned planned = (RunResult.Planned) runMethod(false, methodName, arguments);
+    return planned.isRejected() ? ExceptionCodec.readSummary(planned.result()).toString() : "";
   }
 
   /** Applies {@code footprint} and returns true if its guards hold on the current state. */
@@ -153,7 +170,12 @@ final class SubjectDriver {
   private RunResult runInvocation(Invocation invocation, boolean isOnEventLoop) {
     return runner.runEvent(
         new EventInput(
-            EventInput.Origin.CLIENT, invocation.encode(), 0, 0, STEP_BUDGET, isOnEventLoop),
+            EventInput.Origin.CLIENT,
+            invocation.encode(),
+            0,
+            0,
+            isOnEventLoop ? EVENT_LOOP_STEP_BUDGET : STEP_BUDGET,
+            isOnEventLoop),
         state);
   }
 }

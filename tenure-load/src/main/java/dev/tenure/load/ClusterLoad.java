@@ -4,6 +4,7 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ public final class ClusterLoad implements AutoCloseable {
     ClusterLoad load = new ClusterLoad(List.of(), RESOLVE_INTERVAL);
     try {
       while (load.clients.size() < clientCount) {
-        load.clients.add(TenureClient.connect(descriptorFile));
+        load.clients.add(TenureClient.connect(descriptorFile).withDirectCallbacks());
       }
       return load;
     } catch (IOException e) {
@@ -64,11 +65,9 @@ public final class ClusterLoad implements AutoCloseable {
       Duration resolveTimeout,
       PrintWriter progressOutput)
       throws InterruptedException {
-    DryRun.warmUp(workload, submitter);
+    runDry(workload, submitter);
     List<RequestSender> senders =
-        clients.stream()
-            .<RequestSender>map(client -> index -> submitter.submitEvent(client, index))
-            .toList();
+        clients.stream().map(client -> createSender(client, submitter)).toList();
     Recording recording = new Recording(workload);
     Thread resolver =
         Thread.ofPlatform().name("load-resolver").start(() -> resolvePeriodically(recording));
@@ -88,6 +87,20 @@ public final class ClusterLoad implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(TenureClient::close);
+  }
+
+  private static void runDry(Workload workload, EventSubmitter submitter)
+      throws InterruptedException {
+    try (DryRunCluster cluster = new DryRunCluster();
+        TenureClient client = cluster.connectClient().withDirectCallbacks()) {
+      OpenLoopDriver.runDry(workload, createSender(client, submitter));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start the load generator's dry run: " + e, e);
+    }
+  }
+
+  private static RequestSender createSender(TenureClient client, EventSubmitter submitter) {
+    return index -> submitter.submitEvent(client, index);
   }
 
   private void resolvePeriodically(Recording recording) {

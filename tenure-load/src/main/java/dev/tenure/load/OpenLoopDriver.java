@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tenure.client.Outcome;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -21,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenLoopDriver {
   static final long SECOND_US = 1_000_000;
+  static final long DEADLINE_US = 10 * SECOND_US;
 
-  private static final long DEADLINE_US = 10 * SECOND_US;
   private static final long START_DELAY_US = 200_000;
   private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
   private static final long MAX_SEND_INTERVAL_US = 2_000;
 
   /**
-   * The rate at which the send interval, which is proportional to the rate, reaches its maximum.
+   * The rate at which the send interval reaches its maximum. It grows with the square of the rate,
+   * because an interval saves little until it holds several requests for one node.
    */
   private static final double FULL_BATCHING_REQUESTS_PER_SECOND = 125_000;
 
@@ -47,10 +49,9 @@ public final class OpenLoopDriver {
     this.recording = recording;
     this.retryCount = retryCount;
     this.pendingRequests = new CountDownLatch(workload.getRequestCount());
-    this.sendIntervalUs =
-        (long)
-            (MAX_SEND_INTERVAL_US
-                * Math.min(1, computeMeanRate(workload) / FULL_BATCHING_REQUESTS_PER_SECOND));
+    double batchingShare =
+        Math.min(1, computeMeanRate(workload) / FULL_BATCHING_REQUESTS_PER_SECOND);
+    this.sendIntervalUs = (long) (MAX_SEND_INTERVAL_US * batchingShare * batchingShare);
     // Collect what loading the workload left behind now, and not during the run.
     System.gc();
     long startUs = workload.getRequestCount() == 0 ? 0 : Math.min(0, workload.getScheduledUs(0));
@@ -76,6 +77,18 @@ public final class OpenLoopDriver {
     Recording recording = new Recording(workload);
     recordRun(recording, senders, 0, progressOutput);
     return recording;
+  }
+
+  /**
+   * Passes the first requests of {@code workload} to {@code sender} within a second, so that the
+   * load generator's code is compiled before a run. The sender must not have them executed.
+   */
+  public static void runDry(Workload workload, RequestSender sender) throws InterruptedException {
+    recordRun(
+        new Recording(new DryRunSchedule(workload)),
+        List.of(sender),
+        0,
+        new PrintWriter(Writer.nullWriter()));
   }
 
   /**
@@ -124,10 +137,9 @@ public final class OpenLoopDriver {
 
   private void sendRequests(RequestSender sender, int firstIndex, int stride) {
     long wakeUs = getNowUs();
-    for (int index = firstIndex;
-        index < workload.getRequestCount() && failure == null;
-        index += stride) {
-      long scheduledUs = workload.getScheduledUs(index);
+    int requestCount = workload.getRequestCount();
+    for (int index = firstIndex; index < requestCount && failure == null; index += stride) {
+      long scheduledUs = recording.getScheduledUs(index);
       if (scheduledUs > wakeUs) {
         wakeUs = sleepUntil(Math.max(scheduledUs, wakeUs + sendIntervalUs));
       }
@@ -140,28 +152,31 @@ public final class OpenLoopDriver {
     var _ =
         sender
             .sendRequest(index)
-            .thenAccept(outcome -> {
-              // An attempt that missed the deadline is not repeated, so that the recording shows
-              // it.
-              if (outcome instanceof Outcome.Refused
-                  && remainingRetryCount > 0
-                  && getNowUs() - recording.getSentUs(index) <= DEADLINE_US) {
-                sendRequest(sender, index, remainingRetryCount - 1);
-              } else {
-                handleOutcome(index, outcome);
+            .whenComplete((outcome, exception) -> {
+              try {
+                if (exception == null) {
+                  handleOutcome(sender, index, remainingRetryCount, outcome);
+                } else {
+                  failure = exception;
+                }
+              } catch (RuntimeException | Error e) {
+                failure = e;
               }
-            })
-            .exceptionally(exception -> {
-              failure = exception;
-              return null;
             });
   }
 
-  private void handleOutcome(int index, Outcome<?> outcome) {
+  private void handleOutcome(
+      RequestSender sender, int index, int remainingRetryCount, Outcome<?> outcome) {
     long nowUs = getNowUs();
+    // An attempt that missed the deadline is not repeated, so that the recording shows it.
+    if (outcome instanceof Outcome.Refused
+        && remainingRetryCount > 0
+        && nowUs - recording.getSentUs(index) <= DEADLINE_US) {
+      sendRequest(sender, index, remainingRetryCount - 1);
+      return;
+    }
     recording.recordCompletion(index, nowUs, outcome);
-    progress.recordCompletion(
-        recording.getReportedKind(index), nowUs - workload.getScheduledUs(index));
+    progress.recordCompletion(recording.getReportedKind(index), recording.getLatencyUs(index));
     pendingRequests.countDown();
   }
 

@@ -21,6 +21,11 @@ public enum OutcomeKind {
     };
   }
 
+  /** Returns whether the application decided the outcome. */
+  public boolean isAnswer() {
+    return this == COMMITTED || this == REJECTED;
+  }
+
   @Override
   public String toString() {
     return label;

@@ -4,27 +4,35 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.client.UnreadableResultException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The times and outcome of every request of a run, on the workload's clock.
+ * The {@link RunRecord} that a load generator fills, with the results of the requests.
  *
  * <p>The arrays are allocated before the run, and equal reasons share one string, so that recording
  * creates almost nothing that survives a garbage collection. Each index is written by one thread at
  * a time, and is read only after the run.
  */
-public final class Recording {
+public final class Recording implements RunRecord {
   private static final OutcomeKind[] KINDS = OutcomeKind.values();
   private static final int MAX_CONCURRENT_LOOK_UPS = 2048;
   private static final Duration LOOK_UP_INTERVAL = Duration.ofMillis(200);
 
   private final Workload workload;
+
+  /**
+   * A copy, so that the code which a dry run has compiled does not depend on the workload's class.
+   */
+  private final long[] scheduledUs;
+
   private final long[] sentUs;
   private final long[] completedUs;
   private final byte[] reportedKinds;
@@ -37,6 +45,8 @@ public final class Recording {
   Recording(Workload workload) {
     int requestCount = workload.getRequestCount();
     this.workload = workload;
+    this.scheduledUs =
+        IntStream.range(0, requestCount).mapToLong(workload::getScheduledUs).toArray();
     this.sentUs = new long[requestCount];
     this.completedUs = new long[requestCount];
     this.reportedKinds = new byte[requestCount];
@@ -45,20 +55,27 @@ public final class Recording {
     this.resultsOrReasons = new Object[requestCount];
   }
 
+  @Override
+  public long getScheduledUs(int index) {
+    return scheduledUs[index];
+  }
+
+  @Override
   public long getSentUs(int index) {
     return sentUs[index];
   }
 
+  @Override
   public long getCompletedUs(int index) {
     return completedUs[index];
   }
 
-  /** Returns the outcome that the client reported at {@link #getCompletedUs}. */
+  @Override
   public OutcomeKind getReportedKind(int index) {
     return KINDS[reportedKinds[index]];
   }
 
-  /** Returns the outcome after look-ups. The result and the reason belong to this one. */
+  @Override
   public OutcomeKind getResolvedKind(int index) {
     return KINDS[resolvedKinds[index]];
   }
@@ -68,7 +85,7 @@ public final class Recording {
     return resultsOrReasons[index];
   }
 
-  /** Returns the reason of a request that did not commit. */
+  @Override
   public String getReason(int index) {
     return (String) requireNonNull(resultsOrReasons[index]);
   }
@@ -90,11 +107,13 @@ public final class Recording {
     }
   }
 
-  Workload getWorkload() {
+  @Override
+  public Workload getWorkload() {
     return workload;
   }
 
-  int getShardCount(int index) {
+  @Override
+  public int getShardCount(int index) {
     return shardCounts[index];
   }
 
@@ -128,7 +147,7 @@ public final class Recording {
     switch (outcome) {
       case Outcome.Committed<?> committed -> {
         shardCounts[index] = committed.shardCount();
-        resultsOrReasons[index] = committed.result();
+        resultsOrReasons[index] = readResult(committed);
       }
       case Outcome.Rejected<?> rejected -> {
         shardCounts[index] = rejected.shardCount();
@@ -139,6 +158,18 @@ public final class Recording {
         recordReason(index, unknown.reason());
         unresolved.put(index, unknown);
       }
+    }
+  }
+
+  private @Nullable Object readResult(Outcome.Committed<?> committed) {
+    try {
+      return committed.result();
+    } catch (UnreadableResultException e) {
+      // The answers of a dry run are not of the method's result type.
+      if (workload instanceof DryRunSchedule) {
+        return null;
+      }
+      throw e;
     }
   }
 

@@ -31,7 +31,9 @@ public final class Retrier {
   }
 
   private <R> CompletableFuture<Outcome<R>> resolveOutcome(Outcome<R> outcome, long deadlineNs) {
-    if (outcome instanceof Outcome.Unknown<R> unknown && System.nanoTime() - deadlineNs < 0) {
+    if (outcome instanceof Outcome.Unknown<R> unknown
+        && !unknown.isExpired()
+        && System.nanoTime() - deadlineNs < 0) {
       return client
           .lookUpOutcome(unknown)
           .thenComposeAsync(next -> resolveOutcome(next, deadlineNs), retryExecutor);

@@ -1,6 +1,7 @@
 package dev.tenure.load;
 
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -9,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The figures of a run, without its warm-up. A request belongs to the second in which it was
- * scheduled, and its latency runs from then to its outcome, whichever that is.
+ * scheduled, and its latency is that of {@link RunRecord#getLatencyUs}.
  *
  * @param offeredPerSecond requests divided by the time to the last scheduled one
  * @param answeredPerSecond committed and rejected requests divided by the time to the last
@@ -18,6 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
  *     latency
  * @param reasons the number of requests that did not commit, by reason up to its first colon or
  *     comma
+ * @param worstSecond the first second with the highest p99
+ * @param warmUpSeconds the seconds before 0, which no other component includes
  */
 public record Summary(
     long requestCount,
@@ -26,10 +29,12 @@ public record Summary(
     Map<String, Long> outcomes,
     Latency latency,
     double worstSecondP99Ms,
+    long worstSecond,
     Latency sendDelay,
     Map<String, Long> reasons,
     Map<String, OperationFigures> operations,
-    List<SecondFigures> seconds) {
+    List<SecondFigures> seconds,
+    List<SecondFigures> warmUpSeconds) {
   /** Percentiles of a duration, to three significant digits. */
   public record Latency(double p50Ms, double p99Ms, double maxMs) {}
 
@@ -40,8 +45,20 @@ public record Summary(
   /** The requests that were scheduled in one second, counted from 0. */
   public record SecondFigures(long second, Map<String, Long> outcomes, Latency latency) {}
 
-  public static Summary of(Recording recording) {
-    return new SummaryBuilder(recording).buildSummary();
+  public static Summary of(RunRecord run) {
+    return new SummaryBuilder(run).buildSummary();
+  }
+
+  /** Returns the number of requests of the warm-up, by outcome. */
+  public Map<String, Long> countWarmUpOutcomes() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (OutcomeKind kind : OutcomeKind.values()) {
+      counts.put(kind.toString(), 0L);
+    }
+    for (SecondFigures second : warmUpSeconds) {
+      second.outcomes().forEach((outcome, count) -> counts.merge(outcome, count, Long::sum));
+    }
+    return counts;
   }
 
   /** Returns every figure as JSON, with the component names in snake case. */
@@ -58,6 +75,9 @@ public record Summary(
         "requests    %,d (%,.0f/s offered, %,.0f/s answered)%n",
         requestCount, offeredPerSecond, answeredPerSecond);
     output.printf("outcomes    %s%n", formatCounts(outcomes));
+    if (!warmUpSeconds.isEmpty()) {
+      output.printf("warm-up     %s%n", formatCounts(countWarmUpOutcomes()));
+    }
     if (!reasons.isEmpty()) {
       output.printf("reasons     %s%n", formatCounts(reasons));
     }

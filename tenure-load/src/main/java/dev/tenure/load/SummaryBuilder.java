@@ -5,10 +5,13 @@ import static dev.tenure.load.OpenLoopDriver.SECOND_US;
 import dev.tenure.load.Summary.Latency;
 import dev.tenure.load.Summary.OperationFigures;
 import dev.tenure.load.Summary.SecondFigures;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
@@ -21,7 +24,7 @@ final class SummaryBuilder {
     final long[] outcomeCounts = new long[OutcomeKind.values().length];
 
     void addRequest(int index) {
-      latenciesUs.recordValue(recording.getCompletedUs(index) - workload.getScheduledUs(index));
+      latenciesUs.recordValue(recording.getLatencyUs(index));
       outcomeCounts[recording.getReportedKind(index).ordinal()]++;
       if (recording.getShardCount(index) > 0) {
         shardCounts.accept(recording.getShardCount(index));
@@ -53,34 +56,37 @@ final class SummaryBuilder {
     }
   }
 
-  private final Recording recording;
+  private final RunRecord recording;
   private final Workload workload;
   private final RequestGroup total = new RequestGroup();
   private final Map<String, RequestGroup> groupsByOperation = new TreeMap<>();
-  private final Map<Long, RequestGroup> groupsBySecond = new TreeMap<>();
+  private final NavigableMap<Long, RequestGroup> groupsBySecond = new TreeMap<>();
   private final Map<String, Long> reasonCounts = new TreeMap<>();
   private final Histogram sendDelaysUs = new Histogram(3);
 
   private long lastScheduledUs = 1;
   private long lastCompletedUs = 1;
 
-  SummaryBuilder(Recording recording) {
+  SummaryBuilder(RunRecord recording) {
     this.recording = recording;
     this.workload = recording.getWorkload();
   }
 
   Summary buildSummary() {
     for (int index = 0; index < workload.getRequestCount(); index++) {
+      groupsBySecond
+          .computeIfAbsent(
+              Math.floorDiv(workload.getScheduledUs(index), SECOND_US), _ -> new RequestGroup())
+          .addRequest(index);
       if (workload.getScheduledUs(index) >= 0) {
         addRequest(index);
       }
     }
     Map<String, OperationFigures> operations = new TreeMap<>();
     groupsByOperation.forEach((name, group) -> operations.put(name, group.toOperationFigures()));
-    List<SecondFigures> seconds =
-        groupsBySecond.entrySet().stream()
-            .map(entry -> entry.getValue().toSecondFigures(entry.getKey()))
-            .toList();
+    List<SecondFigures> seconds = toSecondFigures(groupsBySecond.tailMap(0L));
+    Optional<SecondFigures> worstSecond =
+        seconds.stream().max(Comparator.comparingDouble(second -> second.latency().p99Ms()));
     long requestCount = total.latenciesUs.getTotalCount();
     long answeredCount =
         total.getOutcomeCount(OutcomeKind.COMMITTED) + total.getOutcomeCount(OutcomeKind.REJECTED);
@@ -90,11 +96,19 @@ final class SummaryBuilder {
         (double) answeredCount * SECOND_US / lastCompletedUs,
         total.getOutcomeCounts(),
         toLatency(total.latenciesUs),
-        seconds.stream().mapToDouble(second -> second.latency().p99Ms()).max().orElse(0),
+        worstSecond.map(second -> second.latency().p99Ms()).orElse(0.0),
+        worstSecond.map(SecondFigures::second).orElse(0L),
         toLatency(sendDelaysUs),
         reasonCounts,
         operations,
-        seconds);
+        seconds,
+        toSecondFigures(groupsBySecond.headMap(0L)));
+  }
+
+  private static List<SecondFigures> toSecondFigures(Map<Long, RequestGroup> groups) {
+    return groups.entrySet().stream()
+        .map(entry -> entry.getValue().toSecondFigures(entry.getKey()))
+        .toList();
   }
 
   private void addRequest(int index) {
@@ -102,9 +116,6 @@ final class SummaryBuilder {
     total.addRequest(index);
     groupsByOperation
         .computeIfAbsent(workload.getOperationName(index), _ -> new RequestGroup())
-        .addRequest(index);
-    groupsBySecond
-        .computeIfAbsent(scheduledUs / SECOND_US, _ -> new RequestGroup())
         .addRequest(index);
     sendDelaysUs.recordValue(recording.getSentUs(index) - scheduledUs);
     lastScheduledUs = Math.max(lastScheduledUs, scheduledUs);

@@ -122,7 +122,14 @@ class OpenLoopDriverTest {
 
     assertThat(summary.outcomes()).contains(entry("committed", 990L), entry("refused", 10L));
     assertThat(summary.reasons()).containsOnly(entry("overloaded", 10L));
-    assertThat(summary.latency().p99Ms()).isEqualTo(1);
+    assertThat(summary.countWarmUpOutcomes())
+        .contains(entry("committed", 99L), entry("refused", 1L));
+    assertThat(summary.latency().p50Ms()).isEqualTo(1);
+    // The 10 refusals are the slowest 1%, although each was reported within 80 ms.
+    assertThat(summary.latency().maxMs()).isCloseTo(10_000, withinPercentage(0.2));
+    assertThat(summary.latency().p99Ms()).isCloseTo(80, withinPercentage(0.2));
+    assertThat(summary.seconds().getFirst().latency().p99Ms()).isEqualTo(1);
+    assertThat(summary.worstSecond()).isEqualTo(4);
     assertThat(summary.worstSecondP99Ms()).isCloseTo(80, withinPercentage(0.2));
     assertThat(summary.operations().get("write").meanShardCount()).isEqualTo(3);
     assertThat(summary.toJson()).contains("\"worst_second_p99_ms\"");

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.client.Connection;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
+import dev.tenure.core.request.RequestId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RetrierTest {
@@ -45,8 +49,23 @@ class RetrierTest {
     return CompletableFuture.completedFuture(outcomes.remove());
   }
 
-  /** No outcome is unknown, so the client needs no connection. */
   private static Retrier createRetrier(Duration timeout) {
-    return new Retrier(new TenureClient((Connection) null), Duration.ofMillis(1), timeout);
+    return new Retrier(new TenureClient(new UnusedConnection()), Duration.ofMillis(1), timeout);
+  }
+
+  /** No outcome is unknown, so the retrier looks nothing up. */
+  private static final class UnusedConnection implements Connection {
+    @Override
+    public void submit(Submission submission, Consumer<Completion> callback) {
+      throw new AssertionError("expected no submission, got " + submission);
+    }
+
+    @Override
+    public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+      throw new AssertionError("expected no look-up, got " + id);
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -2,59 +2,58 @@ package dev.tenure.server;
 
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
-import dev.tenure.core.admission.RequestAdmission;
-import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Counters;
-import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.Tracer;
-import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
-import dev.tenure.core.placement.Member;
-import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.node.NodeStatus;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
-import dev.tenure.server.monitor.InspectionCommands;
+import dev.tenure.server.loop.NodeLoops;
 import dev.tenure.server.monitor.MetricRoutes;
 import dev.tenure.server.monitor.OtlpTracer;
 import dev.tenure.server.monitor.StatusPageRoutes;
 import dev.tenure.server.monitor.TracingSettings;
-import dev.tenure.server.storage.FileDisk;
+import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.Credentials;
-import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.LoopMesh;
 import dev.tenure.transport.Role;
-import dev.tenure.transport.TcpNetwork;
+import java.io.Closeable;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Node} with real sockets, files and threads. It runs until its process ends: a node must
- * survive a crash at any moment, so it has no other way to stop.
+ * A node process: its event loops, and what they share. A node must survive a crash at any moment,
+ * so it has no shutdown protocol.
  */
-public final class NodeServer {
+public final class NodeServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDOVER_TIMEOUT_SECONDS = 3;
 
   private final NodeSettings settings;
   private final Credentials credentials;
   private final VersionedRunner runner;
-  private final EventLoop loop;
-  private final TcpNetwork network;
-  private final Node node;
+  private final WorkerPool workers;
+  private final List<LoopServer> servers = new ArrayList<>();
+  private final NodeLoops loops;
+  private volatile @Nullable HttpEndpoint httpEndpoint;
 
   /**
    * Loads the credentials and the application, and locks the data directory.
@@ -64,81 +63,146 @@ public final class NodeServer {
   public NodeServer(NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
     this.settings = settings;
     credentials = Credentials.load(settings.credentialsDirectory(), Role.NODE);
-    runner =
-        new VersionedRunner(
-            CodeBundle.of(ApplicationLoader.selectClassFiles(settings.applicationJar())),
-            ApplicationLoader::loadClassFiles);
-    Counters counters = new Counters();
-    loop =
-        new EventLoop(
-            "tenure-loop",
-            settings.batchingDelay().toNanos(),
-            counters.getCounter(RequestAdmission.STARTED_COUNTER_NAME)::getValue,
-            failureHandler);
-    MetricRoutes.registerHeapGauges(counters);
-    FileDisk disk = new FileDisk(settings.dataDirectory(), settings.address(), loop, counters);
-    network = TcpNetwork.createForNode(loop, settings.address(), credentials, counters);
-    Environment environment =
-        new Environment(
-            loop,
-            network,
-            new WorkerPool(loop, Runtime.getRuntime().availableProcessors()),
-            new SplittableRandom(new SecureRandom().nextLong()),
-            counters,
-            createTracer());
-    node = loop.callAndWait(() -> createNode(environment, disk));
-    loop.execute(() -> InspectionCommands.registerCommands(loop, node, runner));
-    loop.execute(() -> DeploymentService.start(environment, node, runner));
-    loop.execute(() ->
-        node.getAdminRegistry()
-            .registerCommand(ContextMoveRequest.PARSE_COMMAND, this::parseContextName));
+    credentials.verifyOwnCertificate(settings.address());
+    CodeBundle bundle =
+        CodeBundle.of(ApplicationLoader.selectClassFiles(settings.applicationJar()));
+    runner = new VersionedRunner(bundle, ApplicationLoader::loadClassFiles);
+    List<LoopStorage> storages = openStorages(settings, failureHandler);
+    MetricRoutes.registerHeapGauges(storages.getFirst().counters());
+    workers =
+        new WorkerPool(storages.getFirst().loop(), Runtime.getRuntime().availableProcessors());
+    LoopServer.SharedParts shared =
+        new LoopServer.SharedParts(
+            settings.config().withApplicationDigest(bundle.getDigest()),
+            credentials,
+            runner,
+            new LoopMesh(storages.size()),
+            workers,
+            createTracer(),
+            new ProcessResources(storages.size()),
+            settings.isFaultInjectionEnabled());
+    for (LoopStorage storage : storages) {
+      servers.add(new LoopServer(storage, shared, failureHandler));
+    }
+    loops = new NodeLoops(servers.stream().map(LoopServer::toNodeLoop).toList());
+    registerCommands();
   }
 
   /** Binds the node's ports and recovers its data. The node becomes ready later. */
   public void start() throws IOException {
-    network.listen(settings.listenAddress());
+    servers.getFirst().getNetwork().listen(settings.listenAddress());
     Address httpAddress = settings.httpAddress();
     if (httpAddress != null) {
       startHttpEndpoint(httpAddress);
     }
-    LOG.info("Node {} is starting from {}", settings.address(), settings.dataDirectory());
-    loop.execute(() -> {
-      node.start();
-      node.runWhenReady(this::handleReadiness);
-    });
+    LOG.info(
+        "Node {} is starting from {}, with {} {}",
+        settings.address(),
+        settings.dataDirectory(),
+        servers.size(),
+        servers.size() == 1 ? "loop" : "loops");
+    servers.forEach(LoopServer::start);
+    runWhenReady(() -> LOG.info("Node {} is ready", settings.address()));
   }
 
-  /** Hands this node's leadership to other replicas, and waits briefly for that to finish. */
-  public void handOverLeadership() {
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    loop.execute(() -> node.handOverLeadership(() -> completion.complete(true)));
-    completion.completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  /**
+   * Makes the end of the process harmless to clients: the node reports that it is not ready, hands
+   * over its leadership, and answers the HTTP requests that it has started.
+   */
+  public void prepareToExit() {
     LOG.info("Node {} is stopping", settings.address());
-  }
-
-  private void handleReadiness() {
-    LOG.info("Node {} is ready", settings.address());
-    if (credentials.usesTls()) {
-      List<Member> members = Objects.requireNonNull(node.getMap()).members();
-      network.preconnectToNodes(members.stream().map(Member::address).toList());
+    HttpEndpoint endpoint = httpEndpoint;
+    if (endpoint == null) {
+      handOverLeadership();
+    } else {
+      endpoint.drainRequests(this::handOverLeadership);
     }
   }
 
-  private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {
-    ContextKey context = runner.getApplication().runner().parseContextKey(arguments.readString());
-    callback.accept(AdminResult.ofSuccess(context::writeTo));
+  /** Stops a node without an HTTP endpoint as a crash would, and releases its threads and files. */
+  @Override
+  public void close() throws IOException {
+    loops.loops().forEach(loop -> loop.loop().close());
+    workers.close();
+    for (LoopServer server : servers) {
+      server.getStorage().disk().close();
+    }
   }
 
-  private Node createNode(Environment environment, FileDisk disk) {
-    if (!settings.isFaultInjectionEnabled()) {
-      return new Node(environment, disk, settings.config(), runner);
+  public boolean isReady() {
+    return loops.loops().stream().allMatch(loop -> loop.loop().callAndWait(loop.node()::isReady));
+  }
+
+  /** Runs {@code callback} once on a loop, when every loop has been ready. */
+  public void runWhenReady(Runnable callback) {
+    var _ = runOnNodes(Node::runWhenReady).thenRun(callback);
+  }
+
+  public int getLoopCount() {
+    return servers.size();
+  }
+
+  public boolean usesTls() {
+    return credentials.usesTls();
+  }
+
+  public Application getApplication() {
+    return runner.getApplication();
+  }
+
+  /** Adds a gauge to the node's status and metrics. Loop 0 reads it. */
+  public void registerGauge(String name, LongSupplier gauge) {
+    LoopStorage first = servers.getFirst().getStorage();
+    first.loop().execute(() -> first.counters().registerGauge(name, gauge));
+  }
+
+  /** Returns a clock of the mean CPU time of the event loops, in nanoseconds, for any thread. */
+  public LongSupplier createLoopCpuClock() {
+    List<Long> threadIds = loops.callOnLoops(_ -> Thread.currentThread().threadId()).join();
+    return () ->
+        threadIds.stream().mapToLong(ManagementFactory.getThreadMXBean()::getThreadCpuTime).sum()
+            / threadIds.size();
+  }
+
+  private static List<LoopStorage> openStorages(
+      NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
+    LoopStorage first = LoopStorage.open(settings, 0, failureHandler);
+    int loopCount =
+        LoopCount.chooseCount(
+            settings.loopCount(),
+            LoopDirectories.countStoredLoops(settings.dataDirectory(), first.identity()));
+    List<LoopStorage> storages = new ArrayList<>(List.of(first));
+    while (storages.size() < loopCount) {
+      storages.add(LoopStorage.open(settings, storages.size(), failureHandler));
     }
-    LOG.warn("Node {} accepts commands that inject faults", settings.address());
-    FaultInjection faults = new FaultInjection(environment, disk);
-    Node faultyNode =
-        new Node(faults.getEnvironment(), faults.getDisk(), settings.config(), runner);
-    faults.registerCommands(faultyNode);
-    return faultyNode;
+    return storages;
+  }
+
+  private void registerCommands() {
+    loops.registerCommand(
+        NodeStatus.COMMAND, _ -> loops.collectStatus().thenApply(AdminResult::ofSuccess));
+    if (settings.isFaultInjectionEnabled()) {
+      LOG.warn("Node {} accepts commands that inject faults", settings.address());
+      FaultInjection.registerCommands(
+          loops,
+          servers.stream().map(server -> Objects.requireNonNull(server.getFaults())).toList());
+    }
+  }
+
+  private void handOverLeadership() {
+    runOnNodes(Node::handOverLeadership)
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  /** Starts {@code operation} on each loop, and completes once each has run its callback. */
+  private CompletableFuture<?> runOnNodes(BiConsumer<Node, Runnable> operation) {
+    return loops.collectResults(loop -> {
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      loop.loop().execute(() -> operation.accept(loop.node(), () -> completion.complete(true)));
+      return completion;
+    });
   }
 
   private void startHttpEndpoint(Address httpAddress) throws IOException {
@@ -146,11 +210,12 @@ public final class NodeServer {
     Credentials clientCredentials = Credentials.load(settings.credentialsDirectory(), Role.CLIENT);
     EventRoutes.addRoutes(
         endpoint,
-        () -> runner.getApplication().code().getSchema(),
+        new NodeSchemas(runner, this::openAdminSession).createCache(),
         () -> Connection.open(settings.address(), clientCredentials));
-    MetricRoutes.addRoutes(endpoint, loop, node);
+    MetricRoutes.addRoutes(endpoint, loops);
     StatusPageRoutes.addRoutes(endpoint, runner, this::openAdminSession);
     endpoint.start();
+    httpEndpoint = endpoint;
   }
 
   private AdminSession openAdminSession() {

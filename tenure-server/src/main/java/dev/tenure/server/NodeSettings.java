@@ -4,7 +4,6 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.server.monitor.TracingSettings;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param address the node's identity, at which others reach it
  * @param listenAddress the address to bind, which differs from {@code address} behind a proxy
  * @param httpAddress null for no HTTP endpoint
- * @param batchingDelay the minimum duration of a loop iteration under load
+ * @param loopCount 0 for the stored count, or in a new data directory the default
  * @param tracing null for no tracing
  */
 public record NodeSettings(
@@ -21,9 +20,9 @@ public record NodeSettings(
     Address listenAddress,
     @Nullable Address httpAddress,
     Path dataDirectory,
+    int loopCount,
     Path applicationJar,
     Path credentialsDirectory,
-    Duration batchingDelay,
     @Nullable TracingSettings tracing,
     boolean isFaultInjectionEnabled,
     NodeConfig config) {}

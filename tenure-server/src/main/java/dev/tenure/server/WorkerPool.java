@@ -15,7 +15,8 @@ import java.util.function.Supplier;
  *
  * <p>A task that has run for {@link #SLOW_TASK_NS} stops counting against the parallelism: the pool
  * grows by one thread for as long as it runs, so stuck application code cannot starve other events.
- * The queue is bounded by its callers, since admission limits the events in flight.
+ * Urgent tasks have their own threads. The queue is bounded by its callers, since admission limits
+ * the events in flight.
  */
 final class WorkerPool implements Workers, AutoCloseable {
   private static final long SLOW_TASK_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -25,22 +26,26 @@ final class WorkerPool implements Workers, AutoCloseable {
   private final Scheduler scheduler;
   private final int parallelism;
   private final ThreadPoolExecutor executor;
-  private final Map<Thread, Long> taskStartTimesNs = new ConcurrentHashMap<>();
+  private final ThreadPoolExecutor urgentExecutor;
+  private final Map<Thread, Long> taskStartTimesNs;
   private int pendingTaskCount;
   private boolean isResizeScheduled;
 
   WorkerPool(Scheduler scheduler, int parallelism) {
     this.scheduler = scheduler;
     this.parallelism = parallelism;
-    executor =
-        new ThreadPoolExecutor(
-            parallelism,
-            parallelism + MAX_SLOW_TASKS,
-            IDLE_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("tenure-worker-", 0).daemon().factory());
-    executor.allowCoreThreadTimeOut(true);
+    executor = createExecutor("tenure-worker-");
+    urgentExecutor = createExecutor("tenure-urgent-worker-");
+    taskStartTimesNs = new ConcurrentHashMap<>();
+  }
+
+  /** Creates the pool of another loop, which shares the threads of {@code sibling}. */
+  WorkerPool(Scheduler scheduler, WorkerPool sibling) {
+    this.scheduler = scheduler;
+    parallelism = sibling.parallelism;
+    executor = sibling.executor;
+    urgentExecutor = sibling.urgentExecutor;
+    taskStartTimesNs = sibling.taskStartTimesNs;
   }
 
   /** {@inheritDoc} Call it on the loop, where an exception of {@code task} is rethrown. */
@@ -52,8 +57,28 @@ final class WorkerPool implements Workers, AutoCloseable {
   }
 
   @Override
+  public <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
+    pendingTaskCount++;
+    urgentExecutor.execute(() -> runTask(task, callback));
+  }
+
+  @Override
   public void close() {
     executor.shutdownNow();
+    urgentExecutor.shutdownNow();
+  }
+
+  private ThreadPoolExecutor createExecutor(String namePrefix) {
+    ThreadPoolExecutor created =
+        new ThreadPoolExecutor(
+            parallelism,
+            parallelism + MAX_SLOW_TASKS,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    created.allowCoreThreadTimeOut(true);
+    return created;
   }
 
   private <T> void runTask(Supplier<T> task, Consumer<T> callback) {

@@ -6,8 +6,11 @@ import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
+import dev.tenure.server.http.SchemaCache;
+import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.topology.AdminSession;
@@ -64,7 +67,7 @@ class GatewayConnectionIT {
       Executor slowOpener = CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS);
       EventRoutes.addRoutes(
           endpoint,
-          () -> schema,
+          new SchemaCache(() -> new PinnedSchema(new VersionPin(1), schema), null),
           () -> CompletableFuture.supplyAsync(() -> connection, slowOpener).join());
       endpoint.start();
       Path tokenFile =

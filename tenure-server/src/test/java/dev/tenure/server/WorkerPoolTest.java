@@ -30,6 +30,20 @@ class WorkerPoolTest {
   }
 
   @Test
+  void runsUrgentTaskBehindMoreStuckTasksThanThreads() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CompletableFuture<String> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      for (int index = 0; index < 1_000; index++) {
+        pool.submit(release::join, _ -> {});
+      }
+      pool.submitUrgent(() -> "deployed", result::complete);
+    });
+    assertThat(result.get(30, TimeUnit.SECONDS)).isEqualTo("deployed");
+    release.complete(true);
+  }
+
+  @Test
   void stopsLoopWhenTaskThrows() throws Exception {
     loop.execute(() ->
         pool.submit(

@@ -6,6 +6,8 @@ package dev.tenure.testkit;
  */
 public enum Fault {
   PAUSE,
+  /** A node runs for only a part of every 100 ms. */
+  THROTTLE,
   CRASH,
   POWER_LOSS,
   /** Every node loses power, and they return at different times. */
@@ -13,6 +15,10 @@ public enum Fault {
   /** A node, or a random set of nodes and clients, is cut off from the others. */
   PARTITION,
   ONE_WAY_PARTITION,
+  /** The link between two nodes is cut, in one direction or both. */
+  LINK_CUT,
+  /** A node loses packets, and each loss holds up its link until the retransmission. */
+  PACKET_LOSS,
   /** A node is deposed during a pause, and then keeps acting as leader until it times out. */
   STALE_LEADER,
   /** Messages are lost, duplicated and delayed. */

@@ -8,6 +8,7 @@ import dev.tenure.testkit.simulation.SimulatedDisk.Health;
 import dev.tenure.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -32,9 +33,11 @@ public final class FaultInjector {
   private static final Duration MIN_FAULT_DURATION = Duration.ofMillis(5);
   private static final long MAX_FAULT_GAP_NS = 50_000_000;
 
+  private static final Duration THROTTLE_PERIOD = Duration.ofMillis(100);
   private static final long MAX_LAG_NS = 30_000_000;
   private static final long ELECTION_NS = 500_000_000;
   private static final int MAX_DISK_LATENCY_FACTOR = 60;
+  private static final int MAX_LOOP_COUNT = 4;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -43,7 +46,7 @@ public final class FaultInjector {
   private final RandomOperator operator;
   private final Duration maxFaultDuration;
   private final SimulatedNode dataLossNode;
-  private final List<SimulatedDisk.Image> oldImages = new ArrayList<>();
+  private final List<Map<SimulatedDisk, SimulatedDisk.Image>> oldImages = new ArrayList<>();
   private final Set<SimulatedNode> faultyNodes = new HashSet<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
 
@@ -59,7 +62,7 @@ public final class FaultInjector {
     network = new NetworkFaults(cluster, random);
     operator = new RandomOperator(cluster, random);
     dataLossNode = operator.pickNode();
-    oldImages.add(dataLossNode.getDisk().copyImage());
+    saveImages();
   }
 
   /** Injects one of {@code faults} after another, without overlap, until {@link #healFaults}. */
@@ -120,28 +123,31 @@ public final class FaultInjector {
     SimulatedNode node = operator.pickNode();
     return switch (fault) {
       case PAUSE -> failNode(node, node::pause, node::resume);
+      case THROTTLE -> throttleNode(node);
       case CRASH -> failNode(node, node::crash, node::restart);
       case POWER_LOSS -> failNode(node, node::losePower, node::restart);
       case CLUSTER_POWER_LOSS -> applyPermanently(() -> cutAllPower(durationNs));
       case PARTITION -> network.partitionNetwork(node, /* isOneWay= */ false);
       case ONE_WAY_PARTITION -> network.partitionNetwork(node, /* isOneWay= */ true);
+      case LINK_CUT -> network.cutLink(node, operator.pickNode());
+      case PACKET_LOSS ->
+          cluster.getNetwork().loseSegments(node.getAddress(), random.nextDouble(0.3));
       case STALE_LEADER -> hideDeposition(node, durationNs);
       case UNRELIABLE_NETWORK -> network.degradeAllMessages();
       case REORDERING -> network.reorderSelectedMessages(node);
       case DELAYED_REQUESTS -> network.holdFirstCopies();
       case CLOCK_JUMP -> skewClock(node);
-      case SLOW_DISK -> slowDisk(node.getDisk());
+      case SLOW_DISK -> slowDisk(node);
       case DISK_STALL -> failDisk(node, Health.STALLED, _ -> {});
       case DISK_FULL -> failDisk(node, Health.FULL, SimulatedNode::restart);
       case SYNC_FAILURE -> failDisk(node, Health.FAILING_SYNCS, FaultInjector::cyclePower);
-      case EMPTY_DISK -> damageData(SimulatedDisk::eraseFiles, durationNs);
-      case OLD_DISK ->
-          damageData(
-              disk -> disk.restoreImage(oldImages.get(random.nextInt(oldImages.size()))),
-              durationNs);
-      case CORRUPT_DISK -> damageData(SimulatedDisk::corruptFiles, durationNs);
+      case EMPTY_DISK ->
+          damageData(() -> dataLossNode.forEachDisk(SimulatedDisk::eraseFiles), durationNs);
+      case OLD_DISK -> damageData(this::restoreOldImages, durationNs);
+      case CORRUPT_DISK ->
+          damageData(() -> dataLossNode.forEachDisk(SimulatedDisk::corruptFiles), durationNs);
       case NODE_LOSS -> applyPermanently(this::loseNode);
-      case NODE_JOIN -> applyPermanently(operator::addNode);
+      case NODE_JOIN -> addNodeOrLoop(node);
       case LEADER_CHANGE -> applyPermanently(operator::transferLeadership);
       case REBALANCE -> applyPermanently(operator::editMap);
       case CONTEXT_MOVE -> applyPermanently(operator::moveContext);
@@ -181,13 +187,22 @@ public final class FaultInjector {
     };
   }
 
+  private Runnable throttleNode(SimulatedNode node) {
+    Duration running = Duration.ofMillis(random.nextInt(5, 50));
+    List<Runnable> repairs = new ArrayList<>();
+    return failNode(
+        node,
+        () -> repairs.add(node.throttle(running, THROTTLE_PERIOD.minus(running))),
+        () -> repairs.forEach(Runnable::run));
+  }
+
   private Runnable failDisk(
       SimulatedNode node, Health health, Consumer<SimulatedNode> afterRepair) {
     return failNode(
         node,
-        () -> node.getDisk().setHealth(health),
+        () -> node.forEachDisk(disk -> disk.setHealth(health)),
         () -> {
-          node.getDisk().setHealth(Health.WORKING);
+          node.forEachDisk(disk -> disk.setHealth(Health.WORKING));
           afterRepair.accept(node);
         });
   }
@@ -201,9 +216,37 @@ public final class FaultInjector {
     return () -> {};
   }
 
-  private Runnable slowDisk(SimulatedDisk disk) {
-    disk.setLatencyFactor(random.nextInt(2, MAX_DISK_LATENCY_FACTOR));
-    return () -> disk.setLatencyFactor(1);
+  private Runnable slowDisk(SimulatedNode node) {
+    int latencyFactor = random.nextInt(2, MAX_DISK_LATENCY_FACTOR);
+    node.forEachDisk(disk -> disk.setLatencyFactor(latencyFactor));
+    return () -> node.forEachDisk(disk -> disk.setLatencyFactor(1));
+  }
+
+  /** A node with several loops is restarted with one more, half of the time. */
+  private Runnable addNodeOrLoop(SimulatedNode node) {
+    int loopCount = node.getLoops().size();
+    return loopCount > 1 && loopCount < MAX_LOOP_COUNT && random.nextBoolean()
+        ? failNode(node, node::crash, () -> node.restartWithLoops(loopCount + 1))
+        : applyPermanently(operator::addNode);
+  }
+
+  private void saveImages() {
+    Map<SimulatedDisk, SimulatedDisk.Image> images = new HashMap<>();
+    dataLossNode.forEachDisk(disk -> images.put(disk, disk.copyImage()));
+    oldImages.add(images);
+  }
+
+  private void restoreOldImages() {
+    Map<SimulatedDisk, SimulatedDisk.Image> images =
+        oldImages.get(random.nextInt(oldImages.size()));
+    dataLossNode.forEachDisk(disk -> {
+      SimulatedDisk.Image image = images.get(disk);
+      if (image == null) {
+        disk.eraseFiles();
+      } else {
+        disk.restoreImage(image);
+      }
+    });
   }
 
   /**
@@ -211,13 +254,13 @@ public final class FaultInjector {
    * and cuts off a third, which may leave the lagging and the damaged replica as a majority. Half
    * of the time the boot marker survives, and contradicts the damaged directory.
    */
-  private Runnable damageData(Consumer<SimulatedDisk> damage, long durationNs) {
-    oldImages.add(dataLossNode.getDisk().copyImage());
+  private Runnable damageData(Runnable damage, long durationNs) {
+    saveImages();
     Runnable stop = random.nextBoolean() ? dataLossNode::crash : dataLossNode::losePower;
     Runnable failure =
         () -> {
           stop.run();
-          damage.accept(dataLossNode.getDisk());
+          damage.run();
         };
     Runnable endLag = network.cutReplication(operator.pickNode());
     scheduleRepair(

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +67,21 @@ final class NetworkFaults {
         TOTAL_LOSS);
   }
 
+  /** Drops what {@code sender} sends to {@code destination}, and half of the time the reverse. */
+  Runnable cutLink(SimulatedNode sender, SimulatedNode destination) {
+    List<Address> from = List.of(sender.getAddress());
+    List<Address> to = List.of(destination.getAddress());
+    boolean isOneWay = random.nextBoolean();
+    LOG.info(
+        "The link from {} to {} is cut {}",
+        sender,
+        destination,
+        isOneWay ? "one way" : "both ways");
+    return network.addConditions(
+        isOneWay ? matchRoute(from, to) : matchRoute(from, to).or(matchRoute(to, from)),
+        TOTAL_LOSS);
+  }
+
   /** Drops the replication messages from and to {@code node}, and no others. */
   Runnable cutReplication(SimulatedNode node) {
     LOG.info("Replication is cut at {}", node);
@@ -80,16 +94,24 @@ final class NetworkFaults {
    * now.
    */
   Runnable freezeLeaderHints(SimulatedNode node) {
-    List<Integer> shards =
-        IntStream.range(0, cluster.getShardCount())
-            .filter(shard -> cluster.findLeader(shard).equals(Optional.of(node)))
-            .boxed()
-            .toList();
+    Map<Integer, SimulatedLoop> leaders = new HashMap<>();
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      Optional<SimulatedLoop> leader = cluster.findLeaderLoop(shard);
+      if (leader.isPresent()) {
+        leaders.put(shard, leader.get());
+      }
+    }
     // One write that cannot commit blocks all later reads, and so would hide a stale one.
     Predicate<Packet> isMisrouted =
         random.nextBoolean() ? NetworkFaults::isRead : _ -> random.nextBoolean();
-    return network.redirectPackets(
-        isMisrouted.and(packet -> shards.contains(findRoutedShard(packet))), node.getAddress());
+    List<Runnable> repairs = new ArrayList<>();
+    for (SimulatedLoop loop : node.getLoops()) {
+      repairs.add(
+          network.redirectPackets(
+              isMisrouted.and(packet -> loop.equals(leaders.get(findRoutedShard(packet)))),
+              loop.getAddress()));
+    }
+    return () -> repairs.forEach(Runnable::run);
   }
 
   Runnable degradeAllMessages() {
@@ -189,11 +211,13 @@ final class NetworkFaults {
 
   private static Predicate<Packet> matchEndpoint(SimulatedNode node) {
     return packet ->
-        packet.sender().equals(node.getAddress()) || packet.destination().equals(node.getAddress());
+        packet.sender().sharesProcessWith(node.getAddress())
+            || packet.destination().sharesProcessWith(node.getAddress());
   }
 
   private static Predicate<Packet> matchRoute(List<Address> senders, List<Address> destinations) {
     return packet ->
-        senders.contains(packet.sender()) && destinations.contains(packet.destination());
+        senders.contains(packet.sender().getProcess())
+            && destinations.contains(packet.destination().getProcess());
   }
 }

@@ -2,7 +2,7 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
@@ -40,22 +40,22 @@ final class Quiescence {
   }
 
   /** Returns the running voters of {@code shard}, which has a leader. */
-  static List<SimulatedNode> getRunningVoters(SimulatedCluster cluster, int shard) {
+  static List<SimulatedLoop> getRunningVoters(SimulatedCluster cluster, int shard) {
     List<Address> voters = getLeaderStatus(cluster, shard).voters();
-    return cluster.getNodes().stream()
-        .filter(node -> node.isRunning() && voters.contains(node.getAddress()))
+    return cluster.getLoops().stream()
+        .filter(loop -> loop.isRunning() && voters.contains(loop.getAddress()))
         .toList();
   }
 
   private static @Nullable String findReplicationWork(SimulatedCluster cluster, int shard) {
-    if (cluster.findLeader(shard).isEmpty()) {
+    if (cluster.findLeaderLoop(shard).isEmpty()) {
       return "no leader: "
-          + cluster.getNodes().stream()
-              .map(node -> "\n  " + node + " " + node.getReplicaStatus(shard))
+          + cluster.getLoops().stream()
+              .map(loop -> "\n  " + loop + " " + loop.getReplicaStatus(shard))
               .collect(Collectors.joining());
     }
     GroupStatus leader = getLeaderStatus(cluster, shard);
-    for (SimulatedNode voter : getRunningVoters(cluster, shard)) {
+    for (SimulatedLoop voter : getRunningVoters(cluster, shard)) {
       GroupStatus status = voter.getReplicaStatus(shard);
       if (status == null
           || status.isRecovering()
@@ -73,7 +73,7 @@ final class Quiescence {
   }
 
   private static @Nullable String findEventWork(SimulatedCluster cluster, int shard) {
-    ShardHost host = cluster.findLeader(shard).orElseThrow().getShardHost();
+    ShardHost host = cluster.findLeaderLoop(shard).orElseThrow().getShardHost();
     UnitStore store = Objects.requireNonNull(host.getStore(shard));
     byte[] firstFutureKey =
         new ByteWriter().writeLong(cluster.getTime().toEpochMilli() + 1).toByteArray();
@@ -92,6 +92,7 @@ final class Quiescence {
   }
 
   private static GroupStatus getLeaderStatus(SimulatedCluster cluster, int shard) {
-    return Objects.requireNonNull(cluster.findLeader(shard).orElseThrow().getReplicaStatus(shard));
+    return Objects.requireNonNull(
+        cluster.findLeaderLoop(shard).orElseThrow().getReplicaStatus(shard));
   }
 }

@@ -2,8 +2,8 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
-import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.Locale;
@@ -39,14 +39,17 @@ final class RandomOperator {
 
   void editMap() {
     int shard = random.nextInt(ClusterMap.METADATA_SHARD, cluster.getShardCount());
-    Address node = pickNode().getAddress();
+    SimulatedNode destination = pickNode();
+    Address node = destination.getAddress();
     MapEditRequest edit =
         switch (random.nextInt(6)) {
           case 0 -> new MapEditRequest.SetDraining(List.of(node), true);
           case 1 -> new MapEditRequest.MoveLeader(shard, node);
           default ->
               new MapEditRequest.MoveReplica(
-                  shard, cluster.findLeader(shard).orElseGet(this::pickNode).getAddress(), node);
+                  shard,
+                  cluster.findLeader(shard).orElseGet(this::pickNode).getAddress(),
+                  pickLoop(destination));
         };
     cluster
         .getClients()
@@ -63,10 +66,15 @@ final class RandomOperator {
                     result.isSuccess() ? "" : result.getText()));
   }
 
+  private Address pickLoop(SimulatedNode node) {
+    int loopCount = node.getLoops().size();
+    return node.getAddress().withLoop(loopCount == 1 ? 0 : random.nextInt(loopCount));
+  }
+
   void transferLeadership() {
     int shard = random.nextInt(cluster.getShardCount());
     cluster
-        .findLeader(shard)
+        .findLeaderLoop(shard)
         .ifPresent(leader -> {
           List<Address> voters = Objects.requireNonNull(leader.getReplicaStatus(shard)).voters();
           Objects.requireNonNull(leader.getNode().getReplicationHost())
@@ -77,7 +85,7 @@ final class RandomOperator {
   void moveContext() {
     int shard = random.nextInt(cluster.getShardCount());
     cluster
-        .findLeader(shard)
+        .findLeaderLoop(shard)
         .ifPresent(leader -> {
           List<ContextKey> contexts =
               Objects.requireNonNull(leader.getShardHost().getStore(shard)).getContexts().stream()

@@ -8,6 +8,8 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.replication.ReplicationOptions;
@@ -59,19 +61,22 @@ public final class SimulatedCluster {
   private final Supplier<EventRunner> runnerFactory;
   private final NodeConfig.Builder nodeConfig;
   private final List<Address> seeds;
-  private final int shardCount;
+  private final int loopCount;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Counters clientCounters = new Counters();
   private Duration clockOffset = Duration.ZERO;
+  private int shardCount;
 
   /**
-   * The settings of a cluster. The defaults are seed 1 and three nodes with the server's defaults.
+   * The settings of a cluster. The defaults are seed 1 and three nodes with one loop each and the
+   * server's defaults.
    */
   public static final class Builder {
     private final Supplier<EventRunner> runnerFactory;
     private long seed = 1;
     private int nodeCount = 3;
+    private int loopCount = 1;
     private Consumer<NodeConfig.Builder> configuration = _ -> {};
 
     private Builder(Supplier<EventRunner> runnerFactory) {
@@ -91,6 +96,16 @@ public final class SimulatedCluster {
       return this;
     }
 
+    /** Sets the number of event loops of each node. */
+    public Builder setLoopCount(int loopCount) {
+      if (loopCount < 1 || loopCount > Address.MAX_LOOP_COUNT) {
+        throw new IllegalArgumentException(
+            "loopCount must be from 1 to " + Address.MAX_LOOP_COUNT + ", got " + loopCount);
+      }
+      this.loopCount = loopCount;
+      return this;
+    }
+
     /** Changes the settings of every node, such as the shard count and the placement. */
     public Builder configureNodes(Consumer<NodeConfig.Builder> change) {
       configuration = configuration.andThen(change);
@@ -104,8 +119,13 @@ public final class SimulatedCluster {
         cluster.addNode();
       }
       cluster.nodeConfig.setInitialNodeCount(0).setShardCount(0);
+      Node founder = cluster.nodes.getFirst().getNode();
       cluster.runUntil(
-          () -> cluster.nodes.stream().allMatch(node -> node.getNode().isReady()),
+          () -> founder.tryFoundCluster().clusterId() != ClusterMap.NO_CLUSTER,
+          "the cluster is founded");
+      cluster.shardCount = Objects.requireNonNull(founder.getMap()).getShardCount();
+      cluster.runUntil(
+          () -> cluster.getLoops().stream().allMatch(loop -> loop.getNode().isReady()),
           "every node is ready");
       cluster.runUntilSettled();
       cluster.addClient();
@@ -126,7 +146,7 @@ public final class SimulatedCluster {
             .setInitialNodeCount(builder.nodeCount)
             .setReplicationOptions(ReplicationOptions.SMALL);
     builder.configuration.accept(nodeConfig);
-    shardCount = nodeConfig.build().foundingPlan().shardCount();
+    loopCount = builder.loopCount;
   }
 
   /** Starts the settings of a cluster that runs {@code application}, which clusters may share. */
@@ -155,6 +175,13 @@ public final class SimulatedCluster {
     return Collections.unmodifiableList(nodes);
   }
 
+  /** Returns the loops of all nodes. */
+  public List<SimulatedLoop> getLoops() {
+    List<SimulatedLoop> loops = new ArrayList<>();
+    nodes.forEach(node -> loops.addAll(node.getLoops()));
+    return loops;
+  }
+
   public Simulation getSimulation() {
     return simulation;
   }
@@ -179,18 +206,24 @@ public final class SimulatedCluster {
 
   /** Starts a node with an empty disk, which joins the cluster as time passes. */
   public SimulatedNode addNode() {
-    nodes.add(new SimulatedNode(this, getNodeAddress(nodes.size()), nodeConfig.build()));
+    nodes.add(new SimulatedNode(this, getNodeAddress(nodes.size()), nodeConfig.build(), loopCount));
     return nodes.getLast();
   }
 
   /** Returns the running node that leads {@code shard} in the highest term, if there is one. */
   public Optional<SimulatedNode> findLeader(int shard) {
-    SimulatedNode leader = null;
+    return findLeaderLoop(shard)
+        .flatMap(loop -> nodes.stream().filter(node -> node.getLoops().contains(loop)).findAny());
+  }
+
+  /** Like {@link #findLeader}, but returns the loop. */
+  public Optional<SimulatedLoop> findLeaderLoop(int shard) {
+    SimulatedLoop leader = null;
     long leaderTerm = -1;
-    for (SimulatedNode node : nodes) {
-      GroupStatus status = node.getReplicaStatus(shard);
+    for (SimulatedLoop loop : getLoops()) {
+      GroupStatus status = loop.getReplicaStatus(shard);
       if (status != null && status.isLeader() && status.term() > leaderTerm) {
-        leader = node;
+        leader = loop;
         leaderTerm = status.term();
       }
     }
@@ -305,10 +338,11 @@ public final class SimulatedCluster {
       runFor(LAZY_WRITE_GRACE);
       runUntilSettled();
     } while (Quiescence.countLogEntries(this) != entryCount);
+    getLoops().forEach(SimulatedLoop::checkVoters);
     List<ShardImage> shards = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       Map<Address, ShardImage> replicas = new TreeMap<>();
-      for (SimulatedNode voter : Quiescence.getRunningVoters(this, shard)) {
+      for (SimulatedLoop voter : Quiescence.getRunningVoters(this, shard)) {
         replicas.put(
             voter.getAddress(),
             ShardImage.copyOf(Objects.requireNonNull(voter.getShardHost().getStore(shard))));
@@ -346,7 +380,9 @@ public final class SimulatedCluster {
   }
 
   private UnitStore awaitLeaderStore(int shard) {
-    return Objects.requireNonNull(awaitLeader(shard).getShardHost().getStore(shard));
+    awaitLeader(shard);
+    return Objects.requireNonNull(
+        findLeaderLoop(shard).orElseThrow().getShardHost().getStore(shard));
   }
 
   private static Address getNodeAddress(int index) {

@@ -1,57 +1,56 @@
 package dev.tenure.testkit;
 
-import dev.tenure.core.deployment.DeploymentService;
-import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
-import dev.tenure.core.environment.Environment;
-import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.replication.GroupStatus;
-import dev.tenure.core.replication.ReplicationHost;
-import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One machine of a {@link SimulatedCluster}: a disk, and the process that runs the real {@link
- * Node}.
+ * Node} on each of its loops. Faults affect all loops together. Methods that return or use a single
+ * loop mean loop 0.
  */
 public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final Address address;
-  private final NodeConfig config;
-  private final SimulatedDisk disk;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
   private final Counters counters = new Counters();
+  private NodeConfig config;
   private Duration clockSkew = Duration.ZERO;
-  private SimulatedProcess process;
-  private Node node;
 
-  SimulatedNode(SimulatedCluster cluster, Address address, NodeConfig config) {
+  SimulatedNode(SimulatedCluster cluster, Address address, NodeConfig config, int loopCount) {
     this.cluster = cluster;
     this.address = address;
     this.config = config;
-    this.disk = new SimulatedDisk(cluster.getSimulation());
-    startProcess();
+    startProcess(loopCount);
   }
 
   public Address getAddress() {
     return address;
   }
 
+  public List<SimulatedLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
   public SimulatedDisk getDisk() {
-    return disk;
+    return loops.getFirst().getDisk();
   }
 
   /** Returns the protocol state of the latest process, for inspection. */
   public Node getNode() {
-    return node;
+    return loops.getFirst().getNode();
   }
 
   /** Returns the counts of all of this machine's processes together. */
@@ -61,33 +60,53 @@ public final class SimulatedNode {
 
   /** Returns whether the process is neither crashed nor paused. */
   public boolean isRunning() {
-    return !process.isCrashed() && !process.isPaused();
+    return loops.getFirst().isRunning();
   }
 
   /** Stops the process until {@link #resume}, as SIGSTOP or a long garbage collection does. */
   public void pause() {
-    process.pause();
+    forEachThread(SimulatedProcess::pause);
   }
 
   public void resume() {
-    process.resume();
+    forEachThread(SimulatedProcess::resume);
+  }
+
+  /**
+   * Pauses the current process for {@code paused} after each {@code running}, as a CPU quota does,
+   * until the result is run.
+   */
+  public Runnable throttle(Duration running, Duration paused) {
+    List<Runnable> repairs = new ArrayList<>();
+    forEachThread(thread -> repairs.add(thread.throttle(running.toNanos(), paused.toNanos())));
+    return () -> repairs.forEach(Runnable::run);
   }
 
   /** Kills the process. The machine stays up, so everything that was written survives. */
   public void crash() {
-    process.crash();
+    forEachThread(SimulatedProcess::crash);
   }
 
   /** Kills the process, and loses the boot marker and a random part of the unsynced writes. */
   public void losePower() {
-    process.crash();
-    disk.losePower();
+    crash();
+    forEachDisk(SimulatedDisk::losePower);
   }
 
   /** Starts a new process on the same disk, after killing the current one if it is alive. */
   public void restart() {
-    process.crash();
-    startProcess();
+    restartWithLoops(loops.size());
+  }
+
+  /** Like {@link #restart}, but with {@code loopCount} loops. The data of any others is lost. */
+  public void restartWithLoops(int loopCount) {
+    crash();
+    startProcess(loopCount);
+  }
+
+  /** Applies {@code action} to the directory of each loop. */
+  public void forEachDisk(Consumer<SimulatedDisk> action) {
+    loops.forEach(loop -> action.accept(loop.getDisk()));
   }
 
   /**
@@ -101,9 +120,22 @@ public final class SimulatedNode {
             List.of(address), cluster.getNodes().stream().map(SimulatedNode::getAddress).toList());
   }
 
+  /** Sets the heap from which this node's later processes derive their limits. */
+  public void setHeapBytes(long heapBytes) {
+    config =
+        new NodeConfig(
+            config.foundingPlan(),
+            config.zone(),
+            config.machine(),
+            config.ipAddress(),
+            config.protocolOptions().withHeapBytes(heapBytes),
+            config.controllerOptions(),
+            config.replicationOptions());
+  }
+
   /** Sets the CPU time that the current process spends on each message that it receives. */
   public void setMessageCost(Duration cost) {
-    process.setMessageCost(cost);
+    forEachThread(thread -> thread.setMessageCost(cost));
   }
 
   /** Sets how far this machine's wall clock is ahead of the cluster's. */
@@ -114,19 +146,23 @@ public final class SimulatedNode {
 
   /** Returns this node's view of {@code shard}, or null if it is not running or has no replica. */
   public @Nullable GroupStatus getReplicaStatus(int shard) {
-    ReplicationHost replication = node.getReplicationHost();
-    return replication == null || !isRunning() ? null : replication.getStatus(shard);
+    for (SimulatedLoop loop : loops) {
+      GroupStatus status = loop.getReplicaStatus(shard);
+      if (status != null) {
+        return status;
+      }
+    }
+    return null;
   }
 
   /** Returns the shards of a node that has joined the cluster. */
   public ShardHost getShardHost() {
-    return Objects.requireNonNull(
-        node.getShardHost(), () -> address + " has not joined the cluster");
+    return loops.getFirst().getShardHost();
   }
 
   /** Runs {@code task} on the node's event loop, unless the process crashes first. */
   public void execute(Runnable task) {
-    process.execute(task);
+    loops.getFirst().execute(task);
   }
 
   @Override
@@ -135,21 +171,23 @@ public final class SimulatedNode {
   }
 
   void updateWallClock() {
-    process.setWallClockOffset(cluster.getClockOffset().plus(clockSkew));
+    forEachThread(thread -> thread.setWallClockOffset(getWallClockOffset()));
   }
 
-  private void startProcess() {
-    process = new SimulatedProcess(cluster.getSimulation());
-    updateWallClock();
-    Network endpoint = cluster.getNetwork().attachProcess(process, address).network();
-    Environment environment =
-        new Environment(
-            process, endpoint, process, cluster.getSimulation().splitRandom(), counters);
-    EventRunner runner = cluster.createRunner();
-    node = new Node(environment, disk.attachProcess(process), config, runner);
-    if (runner instanceof VersionedRunner versionedRunner) {
-      DeploymentService.start(environment, node, versionedRunner);
+  private Duration getWallClockOffset() {
+    return cluster.getClockOffset().plus(clockSkew);
+  }
+
+  private void forEachThread(Consumer<SimulatedProcess> action) {
+    loops.forEach(loop -> action.accept(loop.getThread()));
+  }
+
+  private void startProcess(int loopCount) {
+    while (loops.size() < loopCount) {
+      loops.add(new SimulatedLoop(cluster, address.withLoop(loops.size()), counters));
     }
-    process.execute(node::start);
+    loops.subList(loopCount, loops.size()).clear();
+    ProcessResources process = new ProcessResources(loopCount);
+    loops.forEach(loop -> loop.start(config, process, getWallClockOffset()));
   }
 }

@@ -64,7 +64,10 @@ final class TenureExtension implements ParameterResolver {
     return SimulatedCluster.builder(application)
         .setSeed(computeSeed(context))
         .setNodeCount(settings.nodeCount())
-        .configureNodes(config -> config.setPlacement(settings.placement()))
+        .configureNodes(config ->
+            config
+                .setPlacement(settings.placement())
+                .setBalancerEnabled(settings.isBalancerEnabled()))
         .start();
   }
 

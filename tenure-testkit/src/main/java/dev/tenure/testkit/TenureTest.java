@@ -1,6 +1,6 @@
 package dev.tenure.testkit;
 
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import java.lang.annotation.Documented;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Inherited;
@@ -45,4 +45,7 @@ public @interface TenureTest {
   int nodeCount() default 3;
 
   PlacementPolicy placement() default PlacementPolicy.OWNERSHIP;
+
+  /** Whether leaders, replicas and data are evened out. */
+  boolean isBalancerEnabled() default true;
 }

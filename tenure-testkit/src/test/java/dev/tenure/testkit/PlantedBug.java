@@ -13,6 +13,7 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
@@ -65,7 +66,9 @@ public final class PlantedBug implements EventRunner {
     RunResult result = runner.runEvent(input, view);
     return result instanceof RunResult.Planned planned
         ? new RunResult.Planned(
-            new Footprint(planned.footprint().contexts().stream().map(this::mutateClaims).toList()),
+            new Footprint(
+                new ArrayList<>(
+                    planned.footprint().contexts().stream().map(this::mutateClaims).toList())),
             planned.isRejected(),
             planned.result())
         : result;

@@ -17,6 +17,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -24,19 +26,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * One TCP connection: the handshake, and then messages in both directions.
  *
- * <p>A frame's type is a {@link Channel} ordinal, {@link #HANDSHAKE_FRAME} or {@link #ERROR_FRAME}.
- * No message is delivered before the handshake is complete, or on a channel that the sender's role
- * excludes. Any violation is answered with an error frame and closes this connection alone.
+ * <p>A frame's type is a {@link Channel} ordinal, {@link #FRAGMENT_FRAME}, {@link
+ * #ACKNOWLEDGMENT_FRAME}, {@link #HANDSHAKE_FRAME} or {@link #ERROR_FRAME}. No message is delivered
+ * before the handshake is complete, or on a channel that the sender's role excludes. Any violation
+ * is answered with an error frame and closes this connection alone.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every socket failure ends in handleClose.
-final class Connection extends ChannelInboundHandlerAdapter implements FrameDecoder.Listener {
+final class Connection extends ChannelInboundHandlerAdapter
+    implements FrameDecoder.Listener, SilenceDetector.Listener {
+  static final int FRAGMENT_FRAME = 0xFC;
+  static final int ACKNOWLEDGMENT_FRAME = 0xFD;
   static final int HANDSHAKE_FRAME = 0xFE;
   static final int ERROR_FRAME = 0xFF;
 
   private static final int MAX_UNAUTHENTICATED_PAYLOAD_BYTES = 1024;
   private static final int MAX_CLIENT_PAYLOAD_BYTES = Request.MAX_PAYLOAD_BYTES + 1024;
   private static final int MAX_ERROR_BYTES = 1024;
-  private static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
+  static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
+
+  /** A request that takes longer to arrive has timed out, and only keeps memory from others. */
+  private static final long LARGE_FRAME_TIMEOUT_NS = 8_000_000_000L;
+
+  private static final long PROGRESS_INTERVAL_NS = 100_000_000;
   private static final Channel[] CHANNELS = Channel.values();
 
   private enum State {
@@ -47,27 +58,73 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
 
   private final TcpNetwork network;
   private final SocketChannel socket;
+  private final SocketWriter writer;
   private final Handshake handshake;
   private final Cancellable handshakeTimer;
   private final FrameDecoder decoder = new FrameDecoder();
+  private final FragmentAssembler assembler = new FragmentAssembler();
+  private final SilenceDetector silenceDetector;
+  private long partialFrameProgressNs;
   private State state = State.HANDSHAKING;
   private @Nullable Peer peer;
+  private boolean isFromClient;
+
+  /** Whether the incomplete frame has, or awaits, a reservation in {@link ClientInput}. */
+  private boolean isFrameLarge;
+
+  private @Nullable Cancellable frameTimer;
 
   /** Creates the handler of {@code socket}. {@code destination} is null for an accepted socket. */
   Connection(TcpNetwork network, SocketChannel socket, @Nullable Peer destination) {
     this.network = network;
     this.socket = socket;
+    this.writer = new SocketWriter(socket, network.getTransferBuffer());
     this.peer = destination;
-    this.handshake = new Handshake(network.getCredentials(), network.getLocalAddress());
+    this.silenceDetector = new SilenceDetector(network.getLoop(), this);
+    this.handshake =
+        new Handshake(network.getCredentials(), network.getLocalAddress(), network.getClusterId());
     this.handshakeTimer = network.getLoop().schedule(HANDSHAKE_TIMEOUT_NS, this::close);
     socket.closeFuture().addListener(_ -> handleClose());
   }
 
-  /** Writes {@code frames} with one system call; {@code onCompletion} also runs after a failure. */
-  void writeFrames(ByteWriter frames, Runnable onCompletion) {
-    ByteBuf buffer = socket.alloc().directBuffer(frames.getSize());
-    buffer.writeBytes(frames.getBuffer(), 0, frames.getSize());
-    socket.writeAndFlush(buffer).addListener(_ -> onCompletion.run());
+  /** See {@link SocketWriter#writeBytes}. */
+  void writeMessages(ByteWriter frames, IntConsumer onCompletion) {
+    silenceDetector.recordMessageOutput();
+    writer.writeBytes(frames, onCompletion);
+  }
+
+  /** See {@link Network#isReceivingFrom}. */
+  boolean isReceivingFrame() {
+    // A busy node writes fragments only once per loop iteration, which can exceed the interval.
+    return assembler.hasIncompleteReply()
+        || (hasIncompleteMessage()
+            && network.getLoop().getNowNs() - partialFrameProgressNs < PROGRESS_INTERVAL_NS);
+  }
+
+  @Override
+  public boolean isInputSuspended() {
+    return state == State.OPEN && !socket.config().isAutoRead();
+  }
+
+  @Override
+  public void writeAcknowledgment() {
+    if (state == State.OPEN) {
+      writeControlFrame(ACKNOWLEDGMENT_FRAME, new byte[0]);
+    }
+  }
+
+  @Override
+  public void handleSilence() {
+    closeWithError("closed, because nothing has answered its messages for seconds");
+  }
+
+  /** Reads on, now that the large frame has its reservation. */
+  void resumeFrame() {
+    socket.config().setAutoRead(true);
+  }
+
+  Handshake getHandshake() {
+    return handshake;
   }
 
   void close() {
@@ -93,6 +150,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     }
     try {
       decoder.decodeFrames(bytes, length, this);
+      if (hasIncompleteMessage()) {
+        partialFrameProgressNs = network.getLoop().getNowNs();
+        silenceDetector.recordInput(/* isMessage= */ true);
+      }
+      if (isFromClient
+          && !isFrameLarge
+          && state == State.OPEN
+          && decoder.getDeclaredBytes() > ClientInput.SMALL_FRAME_BYTES) {
+        beginLargeFrame();
+      }
     } catch (MalformedDataException | HandshakeException e) {
       String reason = String.valueOf(e.getMessage());
       writeControlFrame(ERROR_FRAME, reason.getBytes(StandardCharsets.UTF_8));
@@ -139,11 +206,35 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     if (state == State.CLOSED) {
       return;
     }
+    if (isFrameLarge) {
+      endLargeFrame();
+    }
+    silenceDetector.recordInput(/* isMessage= */ type < CHANNELS.length);
     switch (type) {
+      case ACKNOWLEDGMENT_FRAME -> {}
+      case FRAGMENT_FRAME -> handleFragmentFrame(payload);
       case HANDSHAKE_FRAME -> handleHandshakeFrame(payload);
       case ERROR_FRAME -> handleErrorFrame(payload);
       default -> handleMessageFrame(type, payload);
     }
+  }
+
+  private boolean hasIncompleteMessage() {
+    return decoder.getIncompleteFrameBytes() > 0 || assembler.hasIncompleteReply();
+  }
+
+  private void beginLargeFrame() {
+    isFrameLarge = true;
+    frameTimer = network.getLoop().schedule(LARGE_FRAME_TIMEOUT_NS, this::close);
+    socket.config().setAutoRead(false);
+    network.getClientInput().reserveFrame(this, decoder.getDeclaredBytes());
+  }
+
+  private void endLargeFrame() {
+    isFrameLarge = false;
+    Objects.requireNonNull(frameTimer).cancel();
+    network.getClientInput().releaseFrame(this);
+    resumeFrame();
   }
 
   private void handleMessageFrame(int type, ByteReader payload) {
@@ -161,6 +252,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     network.deliverMessage(peer.getAddress(), CHANNELS[type], payload);
   }
 
+  private void handleFragmentFrame(ByteReader fragment) {
+    if (state != State.OPEN || !TcpNetwork.isClientAddress(network.getLocalAddress())) {
+      throw new MalformedDataException("only a connected client accepts a fragment frame");
+    }
+    ByteReader reply = assembler.addFragment(fragment);
+    if (reply != null) {
+      silenceDetector.recordInput(/* isMessage= */ true);
+      handleMessageFrame(Channel.CLIENT.ordinal(), reply);
+    }
+  }
+
   private void handleHandshakeFrame(ByteReader payload) {
     SslHandler tls = socket.pipeline().get(SslHandler.class);
     if (tls == null && network.getCredentials().usesTls()) {
@@ -171,6 +273,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     }
     boolean mayBeNode = tls == null || hasRemoteCertificate(tls);
     byte[] answer = handshake.handleFrame(payload, mayBeNode);
+    if (handshake.isComplete() && peer == null && handshake.getRemoteRole() == Role.CLIENT) {
+      network.getClientInput().addConnection(this);
+      isFromClient = true;
+      Sockets.limitUnsentBytes(socket);
+    }
     if (answer != null) {
       writeControlFrame(HANDSHAKE_FRAME, answer);
     }
@@ -180,6 +287,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     }
     state = State.OPEN;
     finishHandshake();
+    if (tls == null) {
+      writer.allowDirectWrites();
+    }
+    if (isFromClient || network.getCredentials().getRole() == Role.CLIENT) {
+      Sockets.limitRequestBuffer(socket, /* isClientEnd= */ !isFromClient);
+    }
     if (peer == null) {
       peer = network.acceptPeer(handshake.getRemoteRole(), handshake.getRemoteAddress());
       peer.attachInbound(this);
@@ -190,7 +303,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
 
   private void finishHandshake() {
     handshakeTimer.cancel();
-    network.getConnector().removeUnauthenticated(this);
+    network.getConnector().removeUnauthenticated(socket);
   }
 
   private void handleErrorFrame(ByteReader payload) {
@@ -207,8 +320,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
   }
 
   private void writeControlFrame(int type, byte[] payload) {
-    writeFrames(
-        new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), () -> {});
+    writer.writeBytes(
+        new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), _ -> {});
   }
 
   private void closeWithError(String reason) {
@@ -230,6 +343,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     }
     state = State.CLOSED;
     finishHandshake();
+    if (frameTimer != null) {
+      frameTimer.cancel();
+    }
+    if (isFromClient) {
+      network.getClientInput().removeConnection(this);
+    }
     if (peer != null) {
       peer.detachConnection(this);
     }

@@ -1,9 +1,15 @@
 package dev.tenure.transport;
 
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
@@ -13,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
@@ -51,7 +56,7 @@ public final class Credentials {
   public static Credentials load(Path directory, Role role) {
     Credentials credentials = new Credentials(role);
     try {
-      for (Role tokenRole : role == Role.NODE ? List.of(Role.values()) : List.of(role)) {
+      for (Role tokenRole : role.getHeldTokens()) {
         Path tokenFile = directory.resolve(tokenRole.getTokenFileName());
         credentials.tokens.put(tokenRole, readToken(tokenFile));
       }
@@ -83,8 +88,44 @@ public final class Credentials {
     return acceptorTls == null ? null : ((JdkSslContext) acceptorTls).context();
   }
 
-  byte[] getToken(Role tokenRole) {
-    return Objects.requireNonNull(tokens.get(tokenRole));
+  /**
+   * Verifies this node's certificate as a client would that connects to {@code address}. Nodes
+   * accept a connection from any holder of a certificate, so a node that no client accepts could
+   * otherwise join its cluster and lead shards.
+   */
+  public void verifyOwnCertificate(Address address) throws IOException {
+    if (initiatorTls == null || acceptorTls == null) {
+      return;
+    }
+    SslHandler handler =
+        initiatorTls.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
+    EmbeddedChannel client = new EmbeddedChannel(handler);
+    EmbeddedChannel node = new EmbeddedChannel(acceptorTls.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty() || !node.outboundMessages().isEmpty()) {
+        transferOutput(client, node);
+        transferOutput(node, client);
+      }
+      handler.handshakeFuture().resultNow();
+    } catch (DecoderException e) {
+      throw new IOException(
+          ("clients would reject %s at %s: %s. 'tenure credentials create DIRECTORY --hosts"
+                  + " HOST,...' issues a certificate for further hosts")
+              .formatted(NODE_CERTIFICATE_FILE, address, e.getMessage()),
+          e);
+    }
+  }
+
+  /**
+   * Returns all tokens that {@code signerRole} holds. A node with a wrong client token, which no
+   * client could use, therefore cannot connect to the other nodes either.
+   */
+  byte[] getSigningKey(Role signerRole) {
+    ByteWriter key = new ByteWriter();
+    signerRole
+        .getHeldTokens()
+        .forEach(held -> key.writeBytes(Objects.requireNonNull(tokens.get(held))));
+    return key.toByteArray();
   }
 
   @Nullable SslContext getInitiatorTls() {
@@ -93,6 +134,12 @@ public final class Credentials {
 
   @Nullable SslContext getAcceptorTls() {
     return acceptorTls;
+  }
+
+  private static void transferOutput(EmbeddedChannel source, EmbeddedChannel destination) {
+    while (!source.outboundMessages().isEmpty()) {
+      destination.writeInbound(source.<Object>readOutbound());
+    }
   }
 
   private static byte[] readToken(Path file) throws IOException {

@@ -5,16 +5,18 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -33,31 +35,32 @@ public final class EventLoop implements Scheduler, AutoCloseable {
 
   private final Consumer<Throwable> failureHandler;
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> afterFlushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> inputTasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> flushers = new ArrayList<>();
-  private final IterationPacer pacer;
+  private final IterationPacer pacer = new IterationPacer();
+  private final boolean isPaced;
   private final NettyLoop nettyLoop;
   private volatile boolean isStopped;
-
-  /** Creates a loop on a daemon thread, without a batching delay. */
-  public EventLoop(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, 0, () -> 0, failureHandler);
-  }
 
   /**
    * Creates a loop on a daemon thread.
    *
-   * @param batchingDelayNs the minimum duration of an iteration under load; 0 for none
-   * @param startedRequestCount a monotonic count, whose rate is the load; called on the loop
    * @param failureHandler called on the loop with the first exception that leaves a task
    */
-  public EventLoop(
-      String threadName,
-      long batchingDelayNs,
-      LongSupplier startedRequestCount,
-      Consumer<Throwable> failureHandler) {
+  public EventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this(threadName, /* isPaced= */ false, failureHandler);
+  }
+
+  private EventLoop(String threadName, boolean isPaced, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    this.pacer = new IterationPacer(batchingDelayNs, startedRequestCount);
+    this.isPaced = isPaced;
     this.nettyLoop = new NettyLoop(threadName);
+  }
+
+  /** Creates the loop of a node, which batches its writes; see {@link IterationPacer}. */
+  public static EventLoop createPaced(String threadName, Consumer<Throwable> failureHandler) {
+    return new EventLoop(threadName, /* isPaced= */ true, failureHandler);
   }
 
   @Override
@@ -66,8 +69,14 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public long getWallClockMs() {
-    return System.currentTimeMillis();
+  public long getWallClockUs() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+
+  @Override
+  public long getCpuTimeNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override
@@ -76,6 +85,15 @@ public final class EventLoop implements Scheduler, AutoCloseable {
       nettyLoop.execute(() -> runGuarded(task));
     } catch (RejectedExecutionException _) {
       // The loop is closed, and a closed loop discards its tasks.
+    }
+    pacer.wakeLoop();
+  }
+
+  /** Runs {@code task} when the loop next reads its sockets. Thread-safe. */
+  void executeAsInput(Runnable task) {
+    if (!isStopped) {
+      inputTasks.add(task);
+      nettyLoop.interruptPoll();
     }
   }
 
@@ -88,6 +106,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   @Override
   public void runBeforeFlush(Runnable task) {
     beforeFlushTasks.add(task);
+  }
+
+  @Override
+  public void runAfterFlush(Runnable task) {
+    afterFlushTasks.add(task);
   }
 
   public boolean isCurrentThread() {
@@ -157,6 +180,14 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   }
 
   private void finishIteration() {
+    flushOutput();
+    for (Runnable task = afterFlushTasks.poll(); task != null; task = afterFlushTasks.poll()) {
+      runGuarded(task);
+      flushOutput();
+    }
+  }
+
+  private void flushOutput() {
     for (Runnable task = beforeFlushTasks.poll(); task != null; task = beforeFlushTasks.poll()) {
       runGuarded(task);
     }
@@ -165,7 +196,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     }
   }
 
-  private final class NettyLoop extends SingleThreadIoEventLoop {
+  private final class NettyLoop extends SingleThreadIoEventLoop implements IterationPacer.Loop {
     NettyLoop(String threadName) {
       super(
           null,
@@ -176,10 +207,48 @@ public final class EventLoop implements Scheduler, AutoCloseable {
           TASK_QUANTUM_MS);
     }
 
+    void interruptPoll() {
+      wakeup(false);
+    }
+
+    @Override
+    public boolean hasQueuedTasks() {
+      return super.hasTasks();
+    }
+
+    @Override
+    public void runQueuedTasks() {
+      long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MS);
+      for (Runnable task = pollTask(); task != null; task = pollTask()) {
+        safeExecute(task);
+        if (System.nanoTime() - endNs >= 0) {
+          break;
+        }
+      }
+      finishIteration();
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks() || !inputTasks.isEmpty();
+    }
+
+    @Override
+    protected int runIo() {
+      int eventCount = super.runIo();
+      // Input that arrives meanwhile belongs to the next iteration.
+      for (int remaining = inputTasks.size(); remaining > 0; remaining--) {
+        runGuarded(inputTasks.remove());
+      }
+      return eventCount;
+    }
+
     @Override
     protected void afterRunningAllTasks() {
       finishIteration();
-      pacer.awaitNextIteration();
+      if (isPaced) {
+        pacer.awaitNextIteration(this);
+      }
     }
   }
 }

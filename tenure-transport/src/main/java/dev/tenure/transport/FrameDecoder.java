@@ -3,7 +3,6 @@ package dev.tenure.transport;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the byte stream of one connection into frames. A frame is a 4-byte payload length, a
@@ -19,46 +18,75 @@ final class FrameDecoder {
   interface Listener {
     int getMaxPayloadBytes();
 
+    /** {@code payload} is valid only during the call. */
     void handleFrame(int type, ByteReader payload);
   }
 
-  private @Nullable ByteWriter incompleteFrame;
+  private final FrameBuffer incompleteFrame = new FrameBuffer();
+  private final ByteReader reader = new ByteReader(new byte[0]);
+
+  private int declaredBytes;
 
   int getIncompleteFrameBytes() {
-    return incompleteFrame == null ? 0 : incompleteFrame.getSize();
+    return incompleteFrame.getSize();
+  }
+
+  /** Returns the payload length of the incomplete frame, or 0 until its header has arrived. */
+  int getDeclaredBytes() {
+    return declaredBytes;
   }
 
   /** Consumes the first {@code length} bytes of {@code input}. */
   void decodeFrames(byte[] input, int length, Listener listener) {
-    ByteWriter pending = incompleteFrame;
-    byte[] bytes = pending == null ? input : pending.writeRaw(input, 0, length).getBuffer();
-    int end = pending == null ? length : pending.getSize();
-    int consumed = decodeCompleteFrames(bytes, end, listener);
-    if (consumed == end) {
-      incompleteFrame = null;
-    } else if (consumed > 0 || pending == null) {
-      incompleteFrame = new ByteWriter(end - consumed).writeRaw(bytes, consumed, end - consumed);
+    int position = 0;
+    while (position < length) {
+      if (incompleteFrame.getSize() == 0 && length - position >= HEADER_BYTES) {
+        int payloadBytes = readPayloadLength(input, position, listener);
+        if (length - position - HEADER_BYTES >= payloadBytes) {
+          deliverFrame(input, position, payloadBytes, listener);
+          position += HEADER_BYTES + payloadBytes;
+          continue;
+        }
+      }
+      position += extendFrame(input, position, length - position, listener);
     }
   }
 
-  private static int decodeCompleteFrames(byte[] bytes, int end, Listener listener) {
-    ByteReader stream = new ByteReader(bytes, 0, end);
-    int consumed = 0;
-    while (stream.getRemaining() >= HEADER_BYTES) {
-      int payloadBytes = stream.readInt();
-      int type = stream.readByte();
-      if (payloadBytes < 0 || payloadBytes > listener.getMaxPayloadBytes()) {
-        throw new MalformedDataException(
-            "frame of %s bytes exceeds the limit of %d"
-                .formatted(Integer.toUnsignedString(payloadBytes), listener.getMaxPayloadBytes()));
-      }
-      if (stream.getRemaining() < payloadBytes) {
-        break;
-      }
-      listener.handleFrame(
-          type, new ByteReader(bytes, stream.skipBytes(payloadBytes), payloadBytes));
-      consumed = stream.getPosition();
+  /** Adds input to the header or else the payload, and returns how many bytes it has taken. */
+  private int extendFrame(byte[] input, int offset, int length, Listener listener) {
+    int finalSize = HEADER_BYTES + declaredBytes;
+    int byteCount = Math.min(length, finalSize - incompleteFrame.getSize());
+    incompleteFrame.ensureCapacity(incompleteFrame.getSize() + byteCount, finalSize);
+    ByteWriter frame = incompleteFrame.getWriter().writeRaw(input, offset, byteCount);
+    if (frame.getSize() == HEADER_BYTES) {
+      declaredBytes = readPayloadLength(frame.getBuffer(), 0, listener);
     }
-    return consumed;
+    if (frame.getSize() == HEADER_BYTES + declaredBytes) {
+      declaredBytes = 0;
+      int payloadBytes = frame.getSize() - HEADER_BYTES;
+      byte[] bytes = frame.getBuffer();
+      incompleteFrame.recordFrameType(bytes[Integer.BYTES]);
+      incompleteFrame.clear();
+      deliverFrame(bytes, 0, payloadBytes, listener);
+      // The reader must not keep a large frame reachable.
+      reader.reset(input, 0, 0);
+    }
+    return byteCount;
+  }
+
+  private int readPayloadLength(byte[] bytes, int frameOffset, Listener listener) {
+    reader.reset(bytes, frameOffset, Integer.BYTES);
+    int payloadBytes = reader.readInt();
+    if (payloadBytes < 0 || payloadBytes > listener.getMaxPayloadBytes()) {
+      throw new MalformedDataException(
+          "frame of %s bytes exceeds the limit of %d"
+              .formatted(Integer.toUnsignedString(payloadBytes), listener.getMaxPayloadBytes()));
+    }
+    return payloadBytes;
+  }
+
+  private void deliverFrame(byte[] bytes, int frameOffset, int payloadBytes, Listener listener) {
+    reader.reset(bytes, frameOffset + HEADER_BYTES, payloadBytes);
+    listener.handleFrame(bytes[frameOffset + Integer.BYTES] & 0xFF, reader);
   }
 }

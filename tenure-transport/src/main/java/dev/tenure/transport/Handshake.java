@@ -4,9 +4,11 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +18,21 @@ import org.jspecify.annotations.Nullable;
  * initiator's role, without sending it:
  *
  * <ol>
- *   <li>hello, from the initiator: magic, wire version, role, address, nonce;
- *   <li>challenge, from the acceptor: address, nonce, signature;
+ *   <li>hello, from the initiator: magic, wire version, role, address, cluster id, nonce;
+ *   <li>challenge, from the acceptor: address, cluster id, nonce, signature;
  *   <li>response, from the initiator: signature. Messages follow it without a further round trip.
  * </ol>
  *
  * <p>A signature is an HMAC of the transcript so far. The transcript includes the acceptor's
  * address, so a process that binds the port of a stopped node can neither learn a token nor relay
  * the exchange to another node.
+ *
+ * <p>A client or administrator that knows its cluster's id connects to no node of another cluster,
+ * so its requests need not repeat the id. Nodes compare ids in their messages instead.
  */
 final class Handshake {
   static final int MAGIC = 0x54454E55;
-  static final int WIRE_VERSION = 1;
+  static final int WIRE_VERSION = 2;
 
   private static final int NONCE_BYTES = 16;
   private static final int SIGNATURE_BYTES = 32;
@@ -49,14 +54,17 @@ final class Handshake {
 
   private final Credentials credentials;
   private final Address localAddress;
+  private final long localClusterId;
   private final ByteWriter transcript = new ByteWriter();
   private State state = State.EXPECTING_HELLO;
   private Role initiatorRole;
   private Role remoteRole = Role.NODE;
   private Address remoteAddress;
+  private long remoteClusterId = ClusterMap.NO_CLUSTER;
 
   /** Creates the acceptor's end, unless {@link #createHello} is called next. */
-  Handshake(Credentials credentials, Address localAddress) {
+  Handshake(Credentials credentials, Address localAddress, long localClusterId) {
+    this.localClusterId = localClusterId;
     this.credentials = credentials;
     this.localAddress = localAddress;
     this.initiatorRole = credentials.getRole();
@@ -76,10 +84,15 @@ final class Handshake {
     return remoteAddress;
   }
 
+  /** Returns whether the connection may stay open once this end has learned {@code clusterId}. */
+  boolean isValidInCluster(long clusterId) {
+    return remoteClusterId == clusterId || (isComplete() && initiatorRole == Role.NODE);
+  }
+
   byte[] createHello(Address destination) {
     remoteAddress = destination;
     state = State.EXPECTING_CHALLENGE;
-    appendHello(localAddress, createNonce());
+    appendHello(localAddress, localClusterId, createNonce());
     return transcript.toByteArray();
   }
 
@@ -115,11 +128,12 @@ final class Handshake {
     }
     remoteRole = initiatorRole;
     remoteAddress = Address.readFrom(hello);
-    appendHello(remoteAddress, hello.readRaw(NONCE_BYTES));
+    remoteClusterId = hello.readLong();
+    appendHello(remoteAddress, remoteClusterId, hello.readRaw(NONCE_BYTES));
 
     ByteWriter challenge = new ByteWriter();
     localAddress.writeTo(challenge);
-    transcript.writeRaw(challenge.writeRaw(createNonce()).toByteArray());
+    transcript.writeRaw(challenge.writeLong(localClusterId).writeRaw(createNonce()).toByteArray());
     state = State.EXPECTING_RESPONSE;
     return challenge.writeRaw(signTranscript(Signer.ACCEPTOR)).toByteArray();
   }
@@ -127,33 +141,53 @@ final class Handshake {
   private byte[] handleChallenge(ByteReader challenge) {
     Address acceptor = Address.readFrom(challenge);
     acceptor.writeTo(transcript);
-    transcript.writeRaw(challenge.readRaw(NONCE_BYTES));
+    remoteClusterId = challenge.readLong();
+    transcript.writeLong(remoteClusterId).writeRaw(challenge.readRaw(NONCE_BYTES));
     verifySignature(challenge, Signer.ACCEPTOR);
     if (!acceptor.equals(remoteAddress)) {
       throw new HandshakeException(
-          "the node at " + remoteAddress + " has the address " + acceptor + "; use that spelling");
+          acceptor.sharesProcessWith(remoteAddress)
+              ? "node " + acceptor + " does not run loop " + remoteAddress.loop()
+              : "the node at "
+                  + remoteAddress
+                  + " has the address "
+                  + acceptor
+                  + "; use that spelling");
+    }
+    if (initiatorRole != Role.NODE
+        && localClusterId != ClusterMap.NO_CLUSTER
+        && remoteClusterId != ClusterMap.NO_CLUSTER
+        && remoteClusterId != localClusterId) {
+      throw new HandshakeException(
+          "the node belongs to another cluster: expected cluster id %s, got %s"
+              .formatted(
+                  ClusterMap.formatClusterId(localClusterId),
+                  ClusterMap.formatClusterId(remoteClusterId)));
     }
     state = State.COMPLETE;
     return signTranscript(Signer.INITIATOR);
   }
 
-  private void appendHello(Address initiator, byte[] nonce) {
+  private void appendHello(Address initiator, long clusterId, byte[] nonce) {
     initiator.writeTo(
         transcript.writeInt(MAGIC).writeVarInt(WIRE_VERSION).writeEnum(initiatorRole));
-    transcript.writeRaw(nonce);
+    transcript.writeLong(clusterId).writeRaw(nonce);
   }
 
   private void verifySignature(ByteReader frame, Signer signer) {
     if (!MessageDigest.isEqual(frame.readRaw(SIGNATURE_BYTES), signTranscript(signer))) {
       throw new HandshakeException(
-          "invalid credentials: the two ends hold a different " + initiatorRole.getTokenFileName());
+          "invalid credentials: the two ends hold a different "
+              + initiatorRole.getHeldTokens().stream()
+                  .map(Role::getTokenFileName)
+                  .collect(Collectors.joining(" or ")));
     }
   }
 
   private byte[] signTranscript(Signer signer) {
     try {
       Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
-      mac.init(new SecretKeySpec(credentials.getToken(initiatorRole), SIGNATURE_ALGORITHM));
+      mac.init(new SecretKeySpec(credentials.getSigningKey(initiatorRole), SIGNATURE_ALGORITHM));
       mac.update((byte) signer.ordinal());
       return mac.doFinal(transcript.toByteArray());
     } catch (GeneralSecurityException e) {

@@ -1,72 +1,101 @@
 package dev.tenure.transport;
 
-import dev.tenure.core.environment.Channel;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Trades latency for CPU under load, by giving the iterations of a loop a minimum duration.
+ * Gives a loop iteration that writes to peers a minimum duration, by what is scarce: packets, and
+ * cores.
  *
  * <p>While the loop sleeps here it is not blocked on its sockets, so senders pay for no wake-up,
- * and the next iteration shares its writes and its log sync among all the input that accumulated.
- *
- * <p>The delay grows with the rate of requests that involve other nodes, up to a maximum. That rate
- * is about equal on all nodes, whereas the message rate would slow a hot shard's leader most.
- * Refused requests do not count, since a longer delay would only make events hold access for
- * longer.
+ * and the next iteration shares its writes among all the input that accumulated. The first task
+ * from another thread, usually a completed sync, interrupts the sleep but does not end it: its
+ * output leaves at once, and input still waits. See journal/transport-cost.md.
  */
 final class IterationPacer {
-  private static final long RATE_WINDOW_NS = 100_000_000;
-  private static final double MIN_REQUESTS_PER_SECOND = 250;
-  private static final double FULL_DELAY_REQUESTS_PER_SECOND = 2_000;
+  /** The paced loop. */
+  interface Loop {
+    boolean hasQueuedTasks();
 
-  /** The messages that an event with one participant causes. */
-  private static final double COMMIT_MESSAGES_PER_REQUEST = 4;
-
-  private final long maxDelayNs;
-  private final LongSupplier startedRequestCount;
-  private long windowStartNs = System.nanoTime();
-  private long iterationStartNs = windowStartNs;
-  private long windowStartRequestCount;
-  private long commitMessageCount;
-  private long delayNs;
-
-  IterationPacer(long maxDelayNs, LongSupplier startedRequestCount) {
-    this.startedRequestCount = startedRequestCount;
-    this.maxDelayNs = maxDelayNs;
+    /** Runs the queued tasks and flushes their output, without reading input or running timers. */
+    void runQueuedTasks();
   }
 
-  void countMessage(Channel channel) {
-    commitMessageCount += channel == Channel.COMMIT ? 1 : 0;
+  /** The budget of a loop is about 13,000 writes a second. */
+  private static final long NS_PER_WRITE = 75_000;
+
+  /** By how much Linux lets any sleep overrun, which is no wait for a core. */
+  private static final long TIMER_SLACK_NS = 50_000;
+
+  /** A mean wait up to this occurs beside idle cores too, so it shows no scarcity. */
+  private static final long NORMAL_CORE_WAIT_NS = 80_000;
+
+  private static final int DURATION_PER_EXCESS_WAIT = 16;
+  private static final long MAX_DURATION_NS = 6_000_000;
+  private static final int MEAN_SAMPLE_COUNT = 32;
+
+  private long iterationStartNs = System.nanoTime();
+  private int writeCount;
+  private long meanCoreWaitNs;
+  private volatile @Nullable Thread sleeper;
+
+  void countWrite() {
+    writeCount++;
   }
 
-  void awaitNextIteration() {
-    if (maxDelayNs > 0) {
-      LockSupport.parkNanos(computeSleepNs(System.nanoTime()));
+  /** Interrupts the sleep, after a task has been queued. Thread-safe. */
+  void wakeLoop() {
+    LockSupport.unpark(sleeper);
+  }
+
+  void awaitNextIteration(Loop loop) {
+    if (getRemainingNs() > 0 && loop.hasQueuedTasks()) {
+      loop.runQueuedTasks();
+    }
+    if (getRemainingNs() > 0) {
+      sleeper = Thread.currentThread();
+      sleepWhileIdle(loop);
+      sleeper = null;
+      if (getRemainingNs() > 0) {
+        loop.runQueuedTasks();
+        sleepWhileIdle(null);
+      }
+    }
+    startIteration();
+  }
+
+  void startIteration() {
+    iterationStartNs = System.nanoTime();
+    writeCount = 0;
+  }
+
+  /** Returns the minimum duration of the current iteration, given its writes so far. */
+  long getMinimumDurationNs() {
+    long excessWaitNs = meanCoreWaitNs - NORMAL_CORE_WAIT_NS;
+    long durationNs = Math.max(writeCount * NS_PER_WRITE, DURATION_PER_EXCESS_WAIT * excessWaitNs);
+    return writeCount == 0 ? 0 : Math.min(durationNs, MAX_DURATION_NS);
+  }
+
+  /** Records how late a sleep ended. One that was ended early says nothing about the cores. */
+  void recordOversleep(long oversleepNs) {
+    if (oversleepNs >= 0) {
+      long waitNs = Math.clamp(oversleepNs - TIMER_SLACK_NS, 0, MAX_DURATION_NS / 2);
+      meanCoreWaitNs += (waitNs - meanCoreWaitNs) / MEAN_SAMPLE_COUNT;
     }
   }
 
-  /** Returns how long to sleep after an iteration that ends at {@code nowNs}. */
-  long computeSleepNs(long nowNs) {
-    long windowNs = nowNs - windowStartNs;
-    if (windowNs >= RATE_WINDOW_NS) {
-      long requestCount = startedRequestCount.getAsLong() - windowStartRequestCount;
-      double distributedCount =
-          Math.min((double) requestCount, commitMessageCount / COMMIT_MESSAGES_PER_REQUEST);
-      delayNs = computeDelayNs(distributedCount * 1e9 / windowNs);
-      windowStartNs = nowNs;
-      windowStartRequestCount += requestCount;
-      commitMessageCount = 0;
-    }
-    long sleepNs = Math.clamp(iterationStartNs + delayNs - nowNs, 0, delayNs);
-    iterationStartNs = nowNs + sleepNs;
-    return sleepNs;
+  private long getRemainingNs() {
+    return iterationStartNs + getMinimumDurationNs() - System.nanoTime();
   }
 
-  private long computeDelayNs(double requestsPerSecond) {
-    double load =
-        (requestsPerSecond - MIN_REQUESTS_PER_SECOND)
-            / (FULL_DELAY_REQUESTS_PER_SECOND - MIN_REQUESTS_PER_SECOND);
-    return (long) (maxDelayNs * Math.clamp(load, 0, 1));
+  /** Sleeps until the iteration's end, or until {@code loop}, unless it is null, has a task. */
+  private void sleepWhileIdle(@Nullable Loop loop) {
+    long endNs = iterationStartNs + getMinimumDurationNs();
+    long remainingNs = endNs - System.nanoTime();
+    while (remainingNs > 0 && (loop == null || !loop.hasQueuedTasks())) {
+      LockSupport.parkNanos(remainingNs);
+      remainingNs = endNs - System.nanoTime();
+      recordOversleep(-remainingNs);
+    }
   }
 }

@@ -1,11 +1,13 @@
 package dev.tenure.transport;
 
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +31,26 @@ final class Peer {
   /** A buffer of this size is written at once, since a larger batch would save nothing. */
   private static final int EAGER_WRITE_BYTES = 128 << 10;
 
-  private static final int MAX_RETAINED_BUFFER_BYTES = 32 << 10;
   private static final long MIN_RECONNECT_DELAY_NS = 10_000_000;
   private static final long MAX_RECONNECT_DELAY_NS = 200_000_000;
 
   private final TcpNetwork network;
   private final Address address;
   private final boolean prefersOutbound;
-  private ByteWriter buffer = new ByteWriter();
+  private final boolean isClient;
+
+  /** Null unless the peer is another loop of this process, which needs no connection. */
+  private final @Nullable LoopLink loopLink;
+
+  private final FrameBuffer buffer = new FrameBuffer();
+  private final IntConsumer onWriteCompletion = this::handleWriteCompletion;
   private long backlogBytes;
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
+
+  /** Null unless the peer is a client, which has one connection. */
+  private @Nullable FragmentWriter fragmentWriter;
+
   private long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
 
   /** True from a connection attempt until the reconnect delay after its end has passed. */
@@ -51,9 +62,11 @@ final class Peer {
   /** One bit per {@link Urgency}: whether the buffer holds such a message. */
   private int bufferedUrgencies;
 
-  Peer(TcpNetwork network, Address address) {
+  Peer(TcpNetwork network, Address address, @Nullable LoopLink loopLink) {
     this.network = network;
+    this.loopLink = loopLink;
     this.address = address;
+    this.isClient = TcpNetwork.isClientAddress(address);
     this.prefersOutbound = network.getLocalAddress().compareTo(address) < 0;
   }
 
@@ -61,10 +74,18 @@ final class Peer {
     return address;
   }
 
+  long getBacklogBytes() {
+    return loopLink == null ? backlogBytes : backlogBytes + loopLink.getUndeliveredBytes();
+  }
+
+  boolean isReceivingFrame() {
+    return (outbound != null && outbound.isReceivingFrame())
+        || (inbound != null && inbound.isReceivingFrame());
+  }
+
   /** Serializes {@code message} into the buffer. Returns false if it was dropped. */
   boolean appendMessage(Channel channel, Message message, Urgency urgency) {
-    if (backlogBytes >= (network.isBacklogFull() ? RESERVED_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
-        || !appendFrame(channel, message)) {
+    if (isBacklogFull() || !appendFrame(channel, message)) {
       return false;
     }
     int urgencyBit = 1 << urgency.ordinal();
@@ -89,7 +110,7 @@ final class Peer {
 
   /** Starts a connection attempt, unless a connection exists or the last attempt is too recent. */
   void openConnection() {
-    if (outbound == null && inbound == null && !isConnectSuppressed) {
+    if (loopLink == null && outbound == null && inbound == null && !isConnectSuppressed) {
       isConnectSuppressed = true;
       network.getConnector().connect(this, this::scheduleReconnect);
     }
@@ -105,6 +126,9 @@ final class Peer {
     // The other end connects again only after it has lost its previous connection.
     Connection previous = inbound;
     inbound = connection;
+    if (isClient) {
+      fragmentWriter = new FragmentWriter(network, this, connection);
+    }
     if (previous != null) {
       previous.close();
     }
@@ -117,17 +141,34 @@ final class Peer {
     } else if (connection.equals(inbound)) {
       inbound = null;
     }
-    if (TcpNetwork.isClientAddress(address)) {
+    if (fragmentWriter != null) {
+      fragmentWriter.discardReplies();
+    }
+    if (isClient) {
       discardBuffer();
       network.removePeer(address);
     }
   }
 
+  void addBacklog(int byteCount) {
+    backlogBytes += byteCount;
+    network.addBacklog(isClient, byteCount);
+  }
+
+  /** Admission keeps a client's backlog small, so its replies are dropped only as a last resort. */
+  private boolean isBacklogFull() {
+    return network.isBacklogFull(isClient)
+        ? getBacklogBytes() >= RESERVED_BACKLOG_BYTES
+        : !isClient && getBacklogBytes() >= MAX_BACKLOG_BYTES;
+  }
+
   private boolean appendFrame(Channel channel, Message message) {
-    int frameStart = buffer.getSize();
+    buffer.recordFrameType(channel.ordinal());
+    ByteWriter writer = buffer.getWriter();
+    int frameStart = writer.getSize();
     int frameEnd = frameStart;
     try {
-      message.writeTo(buffer.writeInt(0).writeEnum(channel));
+      message.writeTo(writer.writeInt(0).writeEnum(channel));
       int payloadBytes = buffer.getSize() - frameStart - FrameDecoder.HEADER_BYTES;
       if (payloadBytes > Network.MAX_MESSAGE_BYTES) {
         network.reportConnectionError(
@@ -136,12 +177,20 @@ final class Peer {
                 .formatted(channel, payloadBytes, Network.MAX_MESSAGE_BYTES));
         return false;
       }
-      buffer.setInt(frameStart, payloadBytes);
+      if (payloadBytes > FragmentWriter.FRAGMENT_BYTES
+          && channel == Channel.CLIENT
+          && fragmentWriter != null) {
+        byte[] bytes = buffer.detachBytes(frameStart);
+        fragmentWriter.addReply(
+            new ByteReader(bytes, frameStart + FrameDecoder.HEADER_BYTES, payloadBytes));
+        return true;
+      }
+      writer.setInt(frameStart, payloadBytes);
       frameEnd = buffer.getSize();
       addBacklog(frameEnd - frameStart);
       return true;
     } finally {
-      buffer.truncate(frameEnd);
+      writer.truncate(frameEnd);
     }
   }
 
@@ -155,11 +204,18 @@ final class Peer {
     if (connection != null) {
       network.countWrite(byteCount);
       addBacklog(byteCount);
-      connection.writeFrames(buffer, () -> addBacklog(-byteCount));
+      connection.writeMessages(buffer.getWriter(), onWriteCompletion);
+      discardBuffer();
+    } else if (loopLink != null) {
+      loopLink.writeMessages(buffer.getWriter());
       discardBuffer();
     } else {
       openConnection();
     }
+  }
+
+  private void handleWriteCompletion(int byteCount) {
+    addBacklog(-byteCount);
   }
 
   private void scheduleReconnect() {
@@ -178,15 +234,6 @@ final class Peer {
   private void discardBuffer() {
     addBacklog(-buffer.getSize());
     bufferedUrgencies = 0;
-    if (buffer.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
-      buffer = new ByteWriter(MAX_RETAINED_BUFFER_BYTES);
-    } else {
-      buffer.truncate(0);
-    }
-  }
-
-  private void addBacklog(int byteCount) {
-    backlogBytes += byteCount;
-    network.addBacklog(byteCount);
+    buffer.clear();
   }
 }

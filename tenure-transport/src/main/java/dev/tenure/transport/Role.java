@@ -1,6 +1,7 @@
 package dev.tenure.transport;
 
 import dev.tenure.core.environment.Channel;
+import java.util.List;
 import java.util.Locale;
 
 /** What an authenticated party may do. The order of the constants is part of the wire format. */
@@ -23,5 +24,10 @@ public enum Role {
   /** Returns the name of this role's secret in a credentials directory. */
   public String getTokenFileName() {
     return name().toLowerCase(Locale.ROOT) + ".token";
+  }
+
+  /** Returns the roles whose tokens a party with this role holds. A node verifies all others. */
+  List<Role> getHeldTokens() {
+    return this == NODE ? List.of(values()) : List.of(this);
   }
 }

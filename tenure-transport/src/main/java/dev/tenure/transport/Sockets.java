@@ -27,6 +27,14 @@ final class Sockets {
 
   private static final int KEEPALIVE_IDLE_SECONDS = 300;
   private static final int READ_BYTES = 32 << 10;
+  private static final int MAX_UNSENT_BYTES = 32 << 10;
+
+  /**
+   * A request's timeout starts when the node reads it, and a client sheds only requests that the
+   * kernel has not accepted. Linux would grow the two buffers to 4 and 32 MiB, which a busy node
+   * takes seconds to read, so that its answers would come after the client's timeout.
+   */
+  private static final int REQUEST_BUFFER_BYTES = 512 << 10;
 
   /** One arena with 1 MiB chunks of 8 KiB pages keeps an idle process small. */
   private static final ByteBufAllocator ALLOCATOR =
@@ -44,6 +52,22 @@ final class Sockets {
 
   static SocketChannel createSocket() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /** Keeps output in the process, where a small frame can still overtake fragments. */
+  static void limitUnsentBytes(SocketChannel socket) {
+    if (socket instanceof EpollSocketChannel epollSocket) {
+      epollSocket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+    }
+  }
+
+  /** Bounds the requests that wait in the kernel at one end of a client's connection. */
+  static void limitRequestBuffer(SocketChannel socket, boolean isClientEnd) {
+    if (isClientEnd) {
+      socket.config().setSendBufferSize(REQUEST_BUFFER_BYTES);
+    } else {
+      socket.config().setReceiveBufferSize(REQUEST_BUFFER_BYTES);
+    }
   }
 
   static void configureSocket(SocketChannel socket) {

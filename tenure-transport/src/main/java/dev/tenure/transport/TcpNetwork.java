@@ -8,14 +8,18 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Counters.Counter;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.map.ClusterMap;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +32,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class TcpNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
-  private static final long MAX_TOTAL_BACKLOG_BYTES = 48 << 20;
+  private static final long MAX_NODE_BACKLOG_BYTES = 48 << 20;
+
+  /** Above the eighth of the heap at which admission refuses large results. */
+  private static final long MAX_CLIENT_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+  private static final int TRANSFER_BUFFER_BYTES = 128 << 10;
   private static final long ERROR_LOG_INTERVAL_NS = 1_000_000_000;
   private static final long PRECONNECT_INTERVAL_NS = 100_000_000;
   private static final int MAX_PRECONNECT_COUNT = 64;
@@ -38,9 +47,15 @@ public final class TcpNetwork implements Network {
   private final Address localAddress;
   private final Credentials credentials;
   private final Connector connector = new Connector(this);
+  private final LoopMesh mesh;
+  private final ClientInput clientInput;
+  private final ProcessTally clientBacklog;
   private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
   private final Map<Address, Peer> peers = new HashMap<>();
   private final FlushQueue[] flushQueues = new FlushQueue[Urgency.values().length];
+  private final ByteWriter localMessageBuffer = new ByteWriter();
+  private final ByteWriter fragmentBuffer = new ByteWriter();
+  private final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(TRANSFER_BUFFER_BYTES);
   private final Counter sentMessages;
   private final Counter receivedMessages;
   private final Counter droppedMessages;
@@ -48,16 +63,25 @@ public final class TcpNetwork implements Network {
   private final Counter writtenBytes;
   private final Counter connectionErrors;
   private BiConsumer<Address, String> rejectionListener = (_, _) -> {};
+  private long clusterId = ClusterMap.NO_CLUSTER;
   private byte[] readBuffer = new byte[0];
-  private long totalBacklogBytes;
+  private long nodeBacklogBytes;
+
   private long nextErrorLogNs;
 
   /** Starts at random, so that a restarted node does not reuse the address of an earlier client. */
   private long nextClientNumber = ThreadLocalRandom.current().nextLong(1L << 48);
 
-  private TcpNetwork(
-      EventLoop loop, Address localAddress, Credentials credentials, Counters counters) {
+  TcpNetwork(
+      EventLoop loop,
+      Address localAddress,
+      Credentials credentials,
+      Counters counters,
+      LoopMesh mesh) {
     this.loop = loop;
+    this.mesh = mesh;
+    clientInput = new ClientInput(Runtime.getRuntime().maxMemory() / mesh.getLoopCount());
+    clientBacklog = mesh.createClientBacklogTally();
     this.localAddress = localAddress;
     this.credentials = credentials;
     sentMessages = counters.getCounter("network.sent_messages");
@@ -77,16 +101,16 @@ public final class TcpNetwork implements Network {
   public static TcpNetwork createForClient(
       EventLoop loop, Credentials credentials, Counters counters) {
     Address address = new Address("client", 0);
-    return loop.callAndWait(() -> new TcpNetwork(loop, address, credentials, counters));
+    return loop.callAndWait(
+        () -> new TcpNetwork(loop, address, credentials, counters, new LoopMesh(1)));
   }
 
-  /** Creates the network of a node, which accepts connections after {@link #listen}. */
+  /**
+   * Creates the network of a node with one loop, which accepts connections after {@link #listen}.
+   */
   public static TcpNetwork createForNode(
       EventLoop loop, Address address, Credentials credentials, Counters counters) {
-    if (isClientAddress(address)) {
-      throw new IllegalArgumentException("a node's port must not be 0, got " + address);
-    }
-    return loop.callAndWait(() -> new TcpNetwork(loop, address, credentials, counters));
+    return new LoopMesh(1).createNetwork(loop, address, credentials, counters);
   }
 
   /**
@@ -116,10 +140,28 @@ public final class TcpNetwork implements Network {
 
   /**
    * Sets the listener that receives, on the loop, the node and the reason whenever a handshake
-   * fails over credentials, certificates or the wire version. Retrying does not cure these.
+   * fails over credentials, certificates, the cluster id or the wire version.
    */
   public void setRejectionListener(BiConsumer<Address, String> listener) {
     rejectionListener = listener;
+  }
+
+  /** Adopts the cluster id and the members' IP addresses. Must be called on the loop. */
+  public void updateMap(ClusterMap map) {
+    setClusterId(map.clusterId());
+    connector.setReportedIpAddresses(map.members());
+  }
+
+  /** Confines the connections of clients to one cluster, from now on. */
+  void setClusterId(long newClusterId) {
+    if (clusterId != newClusterId) {
+      clusterId = newClusterId;
+      connector.closeConnectionsOutsideCluster(clusterId);
+    }
+  }
+
+  long getClusterId() {
+    return clusterId;
   }
 
   /**
@@ -138,8 +180,19 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
+  public void probeListener(Address node, Consumer<Boolean> callback) {
+    connector.probeListener(node, callback);
+  }
+
+  @Override
   public Address getLocalAddress() {
     return localAddress;
+  }
+
+  @Override
+  public boolean isReceivingFrom(Address sender) {
+    Peer peer = peers.get(sender);
+    return peer != null && peer.isReceivingFrame();
   }
 
   @Override
@@ -161,6 +214,17 @@ public final class TcpNetwork implements Network {
     (isBuffered ? sentMessages : droppedMessages).increment();
   }
 
+  @Override
+  public long getBacklogBytes(Address destination) {
+    Peer peer = peers.get(destination);
+    return peer == null ? 0 : peer.getBacklogBytes();
+  }
+
+  @Override
+  public long getClientBacklogBytes() {
+    return clientBacklog.getTotalBytes();
+  }
+
   /** Returns whether {@code address} is the synthetic address of a client's connection. */
   static boolean isClientAddress(Address address) {
     return address.port() == 0;
@@ -170,8 +234,16 @@ public final class TcpNetwork implements Network {
     return loop;
   }
 
+  LoopMesh getMesh() {
+    return mesh;
+  }
+
   Credentials getCredentials() {
     return credentials;
+  }
+
+  ClientInput getClientInput() {
+    return clientInput;
   }
 
   Connector getConnector() {
@@ -190,6 +262,16 @@ public final class TcpNetwork implements Network {
     return readBuffer;
   }
 
+  /** Returns the buffer through which all connections write; see {@link SocketWriter}. */
+  ByteBuffer getTransferBuffer() {
+    return transferBuffer;
+  }
+
+  /** Returns the buffer in which all connections encode their fragments. */
+  ByteWriter getFragmentBuffer() {
+    return fragmentBuffer;
+  }
+
   /** Returns the peer for an authenticated inbound connection. Only nodes choose their address. */
   Peer acceptPeer(Role role, Address claimedAddress) {
     return getOrCreatePeer(
@@ -204,21 +286,31 @@ public final class TcpNetwork implements Network {
     Handler handler = handlers.get(channel);
     if (handler != null && !loop.isStopped()) {
       receivedMessages.increment();
-      loop.getPacer().countMessage(channel);
       handler.handleMessage(sender, payload);
     }
   }
 
-  boolean isBacklogFull() {
-    return totalBacklogBytes >= MAX_TOTAL_BACKLOG_BYTES;
+  /**
+   * Clients and nodes have separate limits, so that unread replies cannot stop replication. A
+   * client process limits its pending requests itself.
+   */
+  boolean isBacklogFull(boolean isClient) {
+    return isClient
+        ? clientBacklog.getTotalBytes() >= MAX_CLIENT_BACKLOG_BYTES
+        : nodeBacklogBytes >= MAX_NODE_BACKLOG_BYTES && !isClientAddress(localAddress);
   }
 
-  void addBacklog(int byteCount) {
-    totalBacklogBytes += byteCount;
+  void addBacklog(boolean isClient, int byteCount) {
+    if (isClient) {
+      clientBacklog.addBytes(byteCount);
+    } else {
+      nodeBacklogBytes += byteCount;
+    }
   }
 
   void countWrite(int byteCount) {
     writes.increment();
+    loop.getPacer().countWrite();
     writtenBytes.add(byteCount);
   }
 
@@ -237,13 +329,19 @@ public final class TcpNetwork implements Network {
   }
 
   private Peer getOrCreatePeer(Address address) {
-    return peers.computeIfAbsent(address, _ -> new Peer(this, address));
+    return peers.computeIfAbsent(address, this::createPeer);
+  }
+
+  private Peer createPeer(Address address) {
+    TcpNetwork sibling =
+        address.sharesProcessWith(localAddress) ? mesh.findNetwork(address.loop()) : null;
+    return new Peer(this, address, sibling == null ? null : new LoopLink(localAddress, sibling));
   }
 
   private void sendLocally(Channel channel, Message message) {
-    ByteWriter writer = new ByteWriter();
-    message.writeTo(writer);
-    ByteReader payload = new ByteReader(writer.getBuffer(), 0, writer.getSize());
+    localMessageBuffer.clear();
+    message.writeTo(localMessageBuffer);
+    ByteReader payload = new ByteReader(localMessageBuffer.takeBytes());
     loop.execute(() -> deliverMessage(localAddress, channel, payload));
   }
 }

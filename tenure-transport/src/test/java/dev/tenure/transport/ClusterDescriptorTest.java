@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +24,8 @@ class ClusterDescriptorTest {
     NodeEntry node =
         new NodeEntry(
             0, Address.parse("127.0.0.1:7400"), Address.parse("127.0.0.1:7401"), 42, directory);
-    ClusterDescriptor descriptor = new ClusterDescriptor(List.of(node), directory);
+    ClusterDescriptor descriptor =
+        new ClusterDescriptor(List.of(node), directory, 0x0123456789abcdefL);
     Path file = directory.resolve("cluster.json");
     descriptor.write(file);
     assertThat(ClusterDescriptor.read(file)).isEqualTo(descriptor);
@@ -45,7 +48,7 @@ class ClusterDescriptorTest {
           {"credentials": "c", "nodes": []}                 | at least one node
           {"credentials": "c", "nodes": [{"address": "a"}]} | host:port
           {"nodes": [{"address": "localhost:1"}]}           | credentials
-          {"version": 2}                                    | expected version 1, got 2
+          {"version": 3}                                    | expected version 1 to 2, got 3
           {"nodes":                                         | end-of-input
           """)
   void namesFileAndCauseOfInvalidContent(String text, String cause) {
@@ -56,5 +59,22 @@ class ClusterDescriptorTest {
 
   private ClusterDescriptor parseText(String text) throws IOException {
     return ClusterDescriptor.read(Files.writeString(directory.resolve("cluster.json"), text));
+  }
+
+  @Test
+  void addingTheClusterIdKeepsOtherKeysAndPermissions() throws IOException {
+    Path file = directory.resolve("shared.json");
+    Files.writeString(
+        file,
+        "{\"note\": \"production\", \"credentials\": \"s\", \"nodes\": [{\"address\": \"a:1\"}]}");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    assertThat(ClusterDescriptor.read(file).clusterId()).isEqualTo(ClusterMap.NO_CLUSTER);
+
+    ClusterDescriptor.writeClusterId(file, 0xabcL);
+
+    assertThat(ClusterDescriptor.read(file).clusterId()).isEqualTo(0xabcL);
+    assertThat(file).content().contains("production", "0000000000000abc");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-r--r--");
   }
 }

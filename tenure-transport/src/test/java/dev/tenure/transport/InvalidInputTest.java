@@ -9,13 +9,17 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.map.ClusterMap;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +45,8 @@ class InvalidInputTest {
     RawConnection(Role role) throws IOException {
       socket.setSoTimeout(30_000);
       socket.setTcpNoDelay(true);
-      handshake = new Handshake(Credentials.load(tokens, role), node.getAddress());
+      handshake =
+          new Handshake(Credentials.load(tokens, role), node.getAddress(), ClusterMap.NO_CLUSTER);
     }
 
     byte[] createHelloFrame() {
@@ -193,6 +198,48 @@ class InvalidInputTest {
       connection.writeBytes(Arrays.copyOf(createMessageFrame(Channel.CLIENT), 8));
       connection.finishStream();
       assertThat(node.getCount("connection_errors")).isOne();
+    }
+  }
+
+  @Test
+  void closesConnectionThatStallsInsideALargeFrame() throws IOException {
+    byte[] frame =
+        createFrame(Channel.CLIENT.ordinal(), new byte[2 * ClientInput.SMALL_FRAME_BYTES]);
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      long startNs = System.nanoTime();
+      connection.writeBytes(Arrays.copyOf(frame, frame.length - 1));
+
+      connection.input.readAllBytes();
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs).toSeconds()).isGreaterThan(6);
+    }
+  }
+
+  @Test
+  void dropsSmallRepliesOnlyForAClientThatDoesNotRead() throws Exception {
+    try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
+      connection.writeBytes(createMessageFrame(Channel.CLIENT));
+      Address address = takeNext(node.deliveries).sender();
+      // Stands for the unread replies of other clients.
+      node.loop.execute(() -> {
+        while (!node.network.isBacklogFull(/* isClient= */ true)) {
+          node.network.addBacklog(/* isClient= */ true, 1 << 20);
+        }
+      });
+
+      for (int round = 0; round < 1_000; round++) {
+        node.sendTexts(
+            address,
+            Channel.CLIENT,
+            Urgency.IMMEDIATE,
+            Collections.nCopies(100, "x".repeat(1_000)));
+        assertThat(node.loop.callAndWait(() -> node.network.getBacklogBytes(address)))
+            .isLessThan(66 << 10);
+      }
+
+      assertThat(node.getCount("sent_messages")).isBetween(64L, 50_000L);
+      node.sendText(validClientAddress, Channel.CLIENT, "reply");
+      assertThat(takeNext(validClient.deliveries).text()).isEqualTo("reply");
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -147,6 +148,35 @@ class TcpNetworkTest {
           Collections.nCopies(100, "x".repeat(1 << 20)));
       assertThat(first.getCount("sent_messages")).isEqualTo(Peer.MAX_BACKLOG_BYTES >> 20);
       connectNodes();
+    }
+  }
+
+  @Test
+  void requestsThatANodeDoesNotReadStayInTheClientsBacklog() throws InterruptedException {
+    String text = "x".repeat(200_000);
+    List<String> texts = Collections.nCopies(60, text);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try (TestEndpoint client = TestEndpoint.startClient(tokens, Role.CLIENT)) {
+      // The kernel enlarges the buffers of a connection that carries much data.
+      client.sendTexts(first.getAddress(), Channel.CLIENT, Urgency.IMMEDIATE, texts);
+      takeTexts(first, texts.size());
+      first.loop.execute(() -> {
+        first.deliveries.add(new Delivery(first.getAddress(), Channel.CLIENT, "blocked"));
+        release.join();
+      });
+      takeNext(first.deliveries);
+
+      long backlogBytes =
+          client.loop.callAndWait(() -> {
+            texts.forEach(each ->
+                client.network.send(
+                    first.getAddress(), Channel.CLIENT, writer -> writer.writeString(each)));
+            return client.network.getBacklogBytes(first.getAddress());
+          });
+
+      assertThat((long) texts.size() * text.length() - backlogBytes).isLessThan(2_500_000);
+    } finally {
+      release.complete(null);
     }
   }
 

@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** A loop and a network on loopback that exchange strings, and record what arrives. */
 final class TestEndpoint implements AutoCloseable {
@@ -28,9 +30,13 @@ final class TestEndpoint implements AutoCloseable {
   private final Counters counters = new Counters();
 
   private TestEndpoint(Credentials credentials, Address address) {
+    this(credentials, address, new LoopMesh(1));
+  }
+
+  private TestEndpoint(Credentials credentials, Address address, LoopMesh mesh) {
     network =
         credentials.getRole() == Role.NODE
-            ? TcpNetwork.createForNode(loop, address, credentials, counters)
+            ? mesh.createNetwork(loop, address, credentials, counters)
             : TcpNetwork.createForClient(loop, credentials, counters);
     network.setRejectionListener((_, reason) -> rejections.add(reason));
     for (Channel channel : Channel.values()) {
@@ -53,11 +59,25 @@ final class TestEndpoint implements AutoCloseable {
   }
 
   static TestEndpoint startNode(Path tokens) {
+    return startLoops(tokens, 1).getFirst();
+  }
+
+  /** Starts the loops of one node. */
+  static List<TestEndpoint> startLoops(Path tokens, int loopCount) {
     for (int attempt = 0; ; attempt++) {
+      Address address =
+          new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(8_000, 10_000));
+      Credentials credentials = Credentials.load(tokens, Role.NODE);
+      LoopMesh mesh = new LoopMesh(loopCount);
+      List<TestEndpoint> loops =
+          IntStream.range(0, loopCount)
+              .mapToObj(index -> new TestEndpoint(credentials, address.withLoop(index), mesh))
+              .toList();
       try {
-        return startNode(
-            tokens, new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(8_000, 10_000)));
+        loops.getFirst().network.listen(address);
+        return loops;
       } catch (UncheckedIOException portInUse) {
+        loops.forEach(TestEndpoint::close);
         if (attempt == 100) {
           throw portInUse;
         }
@@ -66,8 +86,12 @@ final class TestEndpoint implements AutoCloseable {
   }
 
   static TestEndpoint startNode(Path tokens, Address address) {
+    return startNode(tokens, address, address);
+  }
+
+  static TestEndpoint startNode(Path tokens, Address address, Address listenAddress) {
     TestEndpoint node = new TestEndpoint(Credentials.load(tokens, Role.NODE), address);
-    node.network.listen(address);
+    node.network.listen(listenAddress);
     return node;
   }
 

@@ -8,6 +8,7 @@ public enum Feature {
   READ(1, 1, "baseline: read an `int`"),
   WRITE(1, 1, "baseline: increment an `int`"),
   FOLLOW_UPS(1, 1_000, "send *n* follow-ups to one context, until all have run"),
+  FAN_OUT(1, 1_000, "send a follow-up to each of *n* contexts, until the sender commits"),
   DUE_TIMERS(1, 1_000, "schedule *n* timers of 10 ms, until all have run"),
   STORED_TIMERS(1, 1_000, "schedule *n* timers and store them in a list", "cancel those timers"),
   CART(3, 1_000, "cart: change a counter in *n* contexts hashed over the shards"),

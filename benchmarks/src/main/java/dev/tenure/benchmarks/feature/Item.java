@@ -15,11 +15,11 @@ public class Item {
     this.id = id;
   }
 
-  int getSaleCount() {
+  public int getSaleCount() {
     return saleCount;
   }
 
-  void recordSale() {
+  public void recordSale() {
     if (saleCount >= MAX_SALE_COUNT) {
       throw new IllegalStateException("item " + id + " has reached " + MAX_SALE_COUNT + " sales");
     }

@@ -1,6 +1,8 @@
 package dev.tenure.benchmarks.feature;
 
 import dev.tenure.MethodReference.Procedure1;
+import dev.tenure.Ref;
+import dev.tenure.benchmarks.scenario.BulkEvents;
 import dev.tenure.client.TenureClient;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -20,6 +22,7 @@ record OperationFactory(ShopFixture fixture, int size) {
       case READ -> List.of(prepareRead());
       case WRITE -> List.of(prepareIncrements(Shop::incrementCounter, size));
       case FOLLOW_UPS -> List.of(prepareDeferredIncrements(Shop::sendIncrements));
+      case FAN_OUT -> List.of(prepareFanOut());
       case DUE_TIMERS -> List.of(prepareDeferredIncrements(Shop::scheduleIncrements));
       case STORED_TIMERS -> prepareStoredTimers();
       case CART -> List.of(prepareCart());
@@ -53,6 +56,23 @@ record OperationFactory(ShopFixture fixture, int size) {
         .withWait(callCount -> fixture.awaitCounter(callCount * size));
   }
 
+  private Operation prepareFanOut() {
+    List<Ref<Item>> items = createItems();
+    return fixture
+        .callProcedure(Shop::sendSales, size)
+        .withCheck(callCount -> fixture.awaitSaleCounts(items, callCount));
+  }
+
+  /** Creates items without an owner, so they are hashed over the shards. */
+  private List<Ref<Item>> createItems() {
+    TenureClient client = fixture.client();
+    return BulkEvents.runEvents(
+        client,
+        BulkEvents.SMALL_EVENT_WINDOW,
+        BulkEvents.streamIndexes(size),
+        index -> client.submitCreate(Item::new, fixture.shop().getId() + "-" + index));
+  }
+
   private List<Operation> prepareStoredTimers() {
     return List.of(
         fixture
@@ -62,13 +82,9 @@ record OperationFactory(ShopFixture fixture, int size) {
   }
 
   private Operation prepareCart() {
-    List<String> ids =
-        IntStream.range(0, size).mapToObj(index -> fixture.shop().getId() + "-" + index).toList();
-    var creations = ids.stream().map(id -> fixture.client().submitCreate(Item::new, id)).toList();
-    List<Item> cart =
-        creations.stream()
-            .map(creation -> TenureClient.asContext(creation.join().getOrThrow()))
-            .toList();
+    List<Ref<Item>> items = createItems();
+    List<String> ids = items.stream().map(Ref::getId).toList();
+    List<Item> cart = items.stream().map(TenureClient::asContext).toList();
     fixture.runSetupEvent(Shop::adoptItems, cart);
     return fixture
         .callProcedure(Shop::sellItems, cart, ids)

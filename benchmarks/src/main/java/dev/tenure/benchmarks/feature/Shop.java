@@ -2,6 +2,7 @@ package dev.tenure.benchmarks.feature;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.Timer;
 import java.math.BigDecimal;
@@ -82,6 +83,12 @@ public class Shop {
   public void sendIncrements(int count) {
     for (int index = 0; index < count; index++) {
       Tenure.sendEvent(Tenure.getRef(this), Shop::incrementCounter, 1);
+    }
+  }
+
+  public void sendSales(int itemCount) {
+    for (int index = 0; index < itemCount; index++) {
+      Tenure.sendEvent(Ref.of(Item.class, id + "-" + index), Item::recordSale);
     }
   }
 

@@ -7,11 +7,14 @@ import dev.tenure.MethodReference.Function0;
 import dev.tenure.MethodReference.Function1;
 import dev.tenure.MethodReference.Procedure1;
 import dev.tenure.Ref;
+import dev.tenure.benchmarks.scenario.BulkEvents;
 import dev.tenure.benchmarks.scenario.ViolationException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.schema.MethodReferences;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
@@ -66,11 +69,30 @@ record ShopFixture(TenureClient client, JsonClient jsonClient, Ref<Shop> shop) {
   }
 
   void awaitCounter(int minValue) {
+    waitUntil(
+        () -> client.call(shop, Shop::getCounter) >= minValue,
+        "the counter of " + shop + " did not reach " + minValue);
+  }
+
+  void awaitSaleCounts(List<Ref<Item>> items, int expectedCount) {
+    waitUntil(
+        () ->
+            BulkEvents.runEvents(
+                    client,
+                    BulkEvents.SMALL_EVENT_WINDOW,
+                    items.stream(),
+                    item -> client.submit(item, Item::getSaleCount))
+                .stream()
+                .allMatch(count -> count == expectedCount),
+        "an item of " + shop + " has a sale count other than " + expectedCount);
+  }
+
+  private static void waitUntil(BooleanSupplier condition, String timeoutMessage) {
     long startNs = System.nanoTime();
-    while (client.call(shop, Shop::getCounter) < minValue) {
+    while (!condition.getAsBoolean()) {
       long elapsedNs = System.nanoTime() - startNs;
       if (elapsedNs > COUNTER_TIMEOUT_NS) {
-        throw new ViolationException("the counter of " + shop + " did not reach " + minValue);
+        throw new ViolationException(timeoutMessage);
       }
       LockSupport.parkNanos(elapsedNs / POLL_PAUSE_DIVISOR);
     }

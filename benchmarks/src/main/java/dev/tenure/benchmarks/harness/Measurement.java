@@ -1,35 +1,28 @@
 package dev.tenure.benchmarks.harness;
 
-import dev.tenure.load.Recording;
 import dev.tenure.load.Summary;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The figures of one timed run.
  *
- * @param summary the JSON form of a {@link dev.tenure.load.Summary}
  * @param details what the system reports about itself, such as its counters
+ * @param report lines that are printed before the figures, such as the attribution
  */
-public record Measurement(String name, JsonNode summary, Map<String, Object> details) {
-  public static Measurement of(String name, Recording recording, Map<String, Object> details) {
-    Summary summary = Summary.of(recording);
-    summary.printTo(createProgressWriter());
-    return new Measurement(name, JsonMapper.shared().readTree(summary.toJson()), details);
+public record Measurement(
+    String name,
+    Summary summary,
+    ServerUsage usage,
+    Map<String, Object> details,
+    List<String> report) {
+  public Measurement(String name, Summary summary, ServerUsage usage, Map<String, Object> details) {
+    this(name, summary, usage, details, List.of());
   }
 
-  /** Returns a writer to standard error. Standard output has one line per run and nothing else. */
+  /** Returns a writer to standard error. Standard output has the results and nothing else. */
   public static PrintWriter createProgressWriter() {
     return new PrintWriter(System.err, true, System.err.charset());
-  }
-
-  public double getOfferedRate() {
-    return getFigure("/offered_per_second");
-  }
-
-  double getFigure(String jsonPointer) {
-    return summary.requiredAt(jsonPointer).asDouble();
   }
 }

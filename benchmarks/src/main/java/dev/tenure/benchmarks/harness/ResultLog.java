@@ -13,11 +13,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Prints each result, and appends it to a JSON Lines file together with its conditions. */
 public final class ResultLog {
+  private static final JsonMapper SNAKE_CASE_MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
   @Option(
       names = "--results",
       paramLabel = "FILE",
@@ -35,6 +39,8 @@ public final class ResultLog {
   public void appendResult(SystemOptions system, Result result) throws IOException {
     Measurement measurement = result.measurement();
     hasViolation |= !result.verdict().passed();
+    measurement.report().forEach(System.out::println);
+    System.out.println(result.formatSeconds());
     System.out.printf(
         "%s, %s: %s%n", measurement.name(), system.describeSystem(), result.formatFigures());
     ObjectNode line =
@@ -51,7 +57,9 @@ public final class ResultLog {
                 "load_average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage())
             .put("sustained", result.isSustained())
             .putPOJO("check", result.verdict())
-            .putPOJO("summary", measurement.summary())
+            .putPOJO("summary", JsonMapper.shared().readTree(measurement.summary().toJson()))
+            .putPOJO("usage", SNAKE_CASE_MAPPER.valueToTree(measurement.usage()))
+            .putPOJO("report", measurement.report())
             .putPOJO("details", measurement.details());
     Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
     Files.writeString(

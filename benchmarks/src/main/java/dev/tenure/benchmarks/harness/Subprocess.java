@@ -3,6 +3,7 @@ package dev.tenure.benchmarks.harness;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -19,9 +20,18 @@ public record Subprocess(List<String> command) {
 
   /** Passes each line of output to {@code lineHandler}, and returns the exit status. */
   public int runForStatus(Consumer<String> lineHandler) throws IOException {
+    return runForStatus((_, line) -> lineHandler.accept(line));
+  }
+
+  /** Like {@link #run(Consumer)}, for a handler that also needs the id of the process. */
+  public void runWithPid(BiConsumer<Long, String> lineHandler) throws IOException {
+    requireSuccess(runForStatus(lineHandler), "");
+  }
+
+  private int runForStatus(BiConsumer<Long, String> lineHandler) throws IOException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (BufferedReader output = process.inputReader()) {
-      output.lines().forEach(lineHandler);
+      output.lines().forEach(line -> lineHandler.accept(process.pid(), line));
       return process.onExit().join().exitValue();
     } finally {
       process.destroy();

@@ -27,6 +27,9 @@ public final class SystemOptions {
       description = "The built checkout whose bin/ commands are measured.")
   Path home = getOwnHome();
 
+  @Option(names = "--tarantool", description = "Measure Tarantool instead, for registration only.")
+  public boolean usesTarantool;
+
   @Option(
       names = "--postgres",
       paramLabel = "VARIANT",
@@ -61,6 +64,9 @@ public final class SystemOptions {
   @Option(names = "--keep", description = "Keep data directories, logs and histories.")
   boolean keepsFiles;
 
+  /** Whether each node runs under a group id of its own, which a packet filter needs. */
+  public boolean separatesNodeGroups;
+
   /** Returns the checkout that this program runs from. */
   public static Path getOwnHome() {
     return Path.of(System.getProperty("tenure.home", "."));
@@ -71,6 +77,11 @@ public final class SystemOptions {
     return getOwnHome().resolve("benchmarks/target/benchmarks.jar");
   }
 
+  /** Returns a program in {@code benchmarks/tools} of the checkout that this program runs from. */
+  public static Path resolveTool(String name) {
+    return getOwnHome().resolve("benchmarks/tools").resolve(name);
+  }
+
   public Path resolveInHome(String relativePath) {
     return home.resolve(relativePath);
   }
@@ -79,9 +90,18 @@ public final class SystemOptions {
     return new TemporaryDirectory(dataDirectory, keepsFiles);
   }
 
+  /** Returns whether the system under test is Tenure, and not a peer. */
+  public boolean isTenure() {
+    if (usesTarantool && postgresVariant != null) {
+      throw new IllegalArgumentException("give either --tarantool or --postgres");
+    }
+    return !usesTarantool && postgresVariant == null;
+  }
+
   String describeSystem() {
-    return postgresVariant == null
-        ? "Tenure " + placement + " on " + nodeCount + " nodes"
-        : "PostgreSQL " + postgresVariant;
+    if (isTenure()) {
+      return "Tenure " + placement + " on " + nodeCount + " nodes";
+    }
+    return usesTarantool ? "Tarantool" : "PostgreSQL " + postgresVariant;
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -31,8 +32,12 @@ public final class TenureCluster implements Closeable {
   private final ShutdownAction shutdown;
 
   private TenureCluster(SystemOptions options) throws IOException {
-    tenure = Subprocess.of(options.resolveInHome("bin/tenure"));
     directory = options.createTemporaryDirectory();
+    Path executable = options.resolveInHome("bin/tenure");
+    tenure =
+        options.separatesNodeGroups
+            ? GroupIdLauncher.wrapCommand(executable, directory.resolve("launcher"))
+            : Subprocess.of(executable);
     shutdown = new ShutdownAction(this::stopNodes);
   }
 
@@ -68,11 +73,16 @@ public final class TenureCluster implements Closeable {
     return counters;
   }
 
-  /** Returns the changes since {@code initialCounters}, and the nodes' peak memory. */
-  public Map<String, Object> describeUsage(Map<String, Long> initialCounters) throws IOException {
+  /** Returns the counters that have changed since {@code initialCounters}, with their changes. */
+  public Map<String, Long> fetchChanges(Map<String, Long> initialCounters) throws IOException {
     Map<String, Long> changes = fetchCounters();
     changes.replaceAll((name, value) -> value - initialCounters.getOrDefault(name, 0L));
     changes.values().removeIf(change -> change == 0);
+    return changes;
+  }
+
+  /** Returns {@code changes} together with the nodes' peak memory. */
+  public Map<String, Object> describeUsage(Map<String, Long> changes) throws IOException {
     LongSummaryStatistics residentMib = new LongSummaryStatistics();
     for (long pid : readProcessIds()) {
       Matcher matcher =
@@ -107,6 +117,34 @@ public final class TenureCluster implements Closeable {
     }
   }
 
+  /**
+   * Profiles the cluster under load, and returns the replicas of the shard whose context of {@code
+   * className} is claimed most often. The leader is first.
+   */
+  public List<NodeProcess> findHottestReplicas(String className) throws IOException {
+    int shardId =
+        fetchJson("hot", "--seconds=1", "--limit=100")
+            .required("contexts")
+            .valueStream()
+            .filter(context -> context.required("name").asString().startsWith(className + "/"))
+            .max(Comparator.comparingLong(context -> context.required("claim_count").asLong()))
+            .orElseThrow(() -> new IOException("no " + className + " was claimed"))
+            .required("shard")
+            .asInt();
+    List<String> addresses = readNodeFields("address").map(JsonNode::asString).toList();
+    List<Long> pids = readProcessIds();
+    return fetchStatus()
+        .required("shards")
+        .valueStream()
+        .filter(shard -> shard.required("id").asInt() == shardId)
+        .flatMap(shard -> shard.required("replicas").valueStream())
+        .sorted(
+            Comparator.comparing(replica -> !replica.required("role").asString().equals("leader")))
+        .map(replica -> replica.required("address").asString())
+        .map(address -> new NodeProcess(address, pids.get(addresses.indexOf(address))))
+        .toList();
+  }
+
   public void addNodes(int count) throws IOException {
     createClusterCommand("grow").withArguments("--add", count).run(System.err::println);
   }
@@ -120,6 +158,13 @@ public final class TenureCluster implements Closeable {
       previousVersion = version;
       version = fetchMapVersion();
     } while (version != previousVersion);
+  }
+
+  /** Returns once no node runs its built-in warm-up, which competes with requests for the cores. */
+  public void awaitWarmUp() throws IOException {
+    // Each status command takes long enough to pace the loop.
+    while (fetchStatus().findValues("warm_up.remaining_events").stream()
+        .anyMatch(count -> count.asLong() > 0)) {}
   }
 
   public void restartNodes() throws IOException {
@@ -144,10 +189,17 @@ public final class TenureCluster implements Closeable {
   }
 
   private JsonNode fetchStatus() throws IOException {
-    String status =
-        tenure.withArguments("status", "--json", "--cluster", getDescriptorFile()).run();
+    return fetchJson("status");
+  }
+
+  private JsonNode fetchJson(Object... arguments) throws IOException {
+    String output =
+        tenure
+            .withArguments(arguments)
+            .withArguments("--json", "--cluster", getDescriptorFile())
+            .run();
     // Warnings of the JVM may precede the document.
-    return JsonMapper.shared().readTree(status.substring(status.indexOf('{')));
+    return JsonMapper.shared().readTree(output.substring(output.indexOf('{')));
   }
 
   private long fetchMapVersion() throws IOException {
@@ -170,7 +222,7 @@ public final class TenureCluster implements Closeable {
     return cpuTimesMs;
   }
 
-  private List<Long> readProcessIds() {
+  public List<Long> readProcessIds() {
     return readNodeFields("pid").map(JsonNode::asLong).toList();
   }
 

@@ -2,8 +2,12 @@ package dev.tenure.benchmarks.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.benchmarks.harness.LoopbackPorts;
 import dev.tenure.benchmarks.harness.Measurement;
+import dev.tenure.benchmarks.harness.PeerRun;
 import dev.tenure.benchmarks.harness.PostgresVariant;
+import dev.tenure.benchmarks.harness.ProcessTrees;
+import dev.tenure.benchmarks.harness.ServerUsage;
 import dev.tenure.benchmarks.harness.ShutdownAction;
 import dev.tenure.benchmarks.harness.Subprocess;
 import dev.tenure.benchmarks.harness.SystemOptions;
@@ -14,8 +18,6 @@ import dev.tenure.load.RequestSender;
 import dev.tenure.load.Workload;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * A fresh PostgreSQL primary with two streaming standbys, on loopback ports and with a random
@@ -90,8 +93,8 @@ public final class PostgresCluster implements Closeable {
   }
 
   /** Vacuums and checkpoints the loaded data, waits for a standby, and runs {@code workload}. */
-  public Recording runWorkload(Workload workload, IntFunction<SqlCall> calls)
-      throws SQLException, InterruptedException {
+  public PeerRun runWorkload(Workload workload, IntFunction<SqlCall> calls)
+      throws IOException, SQLException, InterruptedException {
     try (SqlSession session = openSession()) {
       session.execute("VACUUM (FREEZE, ANALYZE)");
       session.execute("CHECKPOINT");
@@ -99,9 +102,17 @@ public final class PostgresCluster implements Closeable {
       session.flushLog();
     }
     try (SessionPool pool = SessionPool.open(this, variant, options.connectionCount)) {
+      OpenLoopDriver.runDry(workload, index -> pool.submitCall(calls.apply(index).toDryRunCall()));
       RequestSender sender = index -> pool.submitCall(calls.apply(index));
-      return OpenLoopDriver.run(
-          new SqlWorkload(workload), List.of(sender), Measurement.createProgressWriter());
+      List<Long> pids = readProcessIds();
+      long initialCpuMs = ProcessTrees.readCpuMs(pids);
+      long initialCheckpointCount = countCheckpoints();
+      Recording recording =
+          OpenLoopDriver.run(
+              new SqlWorkload(workload), List.of(sender), Measurement.createProgressWriter());
+      long cpuMs = ProcessTrees.readCpuMs(pids) - initialCpuMs;
+      return new PeerRun(
+          recording, new ServerUsage(cpuMs, null, countCheckpoints() - initialCheckpointCount));
     }
   }
 
@@ -126,6 +137,21 @@ public final class PostgresCluster implements Closeable {
   @Override
   public void close() throws IOException {
     shutdown.close();
+  }
+
+  private List<Long> readProcessIds() throws IOException {
+    List<Long> pids = new ArrayList<>();
+    for (Path data : runningServers) {
+      pids.add(Long.valueOf(Files.readAllLines(data.resolve("postmaster.pid")).getFirst()));
+    }
+    return pids;
+  }
+
+  /** Counts in the primary's log, because the view with this count differs between versions. */
+  private long countCheckpoints() throws IOException {
+    try (Stream<String> lines = Files.lines(directory.resolve("primary.log"))) {
+      return lines.filter(line -> line.contains("checkpoint starting")).count();
+    }
   }
 
   private void startPrimary() throws IOException {
@@ -160,10 +186,7 @@ public final class PostgresCluster implements Closeable {
 
   /** Returns the port on which the server listens. */
   private int startServer(Path data) throws IOException {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = LoopbackPorts.findFreePort();
     Path log = Path.of(data + ".log");
     try {
       createCommand("pg_ctl", data).withArguments("--log", log, "-o", "-p " + port, "start").run();

@@ -1,7 +1,10 @@
 package dev.tenure.benchmarks.registration;
 
+import dev.tenure.benchmarks.harness.RunClock;
 import dev.tenure.benchmarks.harness.TenureCluster;
+import dev.tenure.load.RunRecord;
 import java.io.IOException;
+import java.util.List;
 
 /** An action on the nodes of a cluster during a replay. */
 public interface Disruption {
@@ -11,6 +14,13 @@ public interface Disruption {
   /** Throws {@link IllegalArgumentException} unless it suits a cluster of {@code nodeCount}. */
   void validateNodeCount(int nodeCount);
 
-  /** Blocks until the action has ended. */
-  void applyTo(TenureCluster cluster) throws IOException, InterruptedException;
+  /** Is called when the replay starts, and blocks until the action has ended. */
+  void applyTo(TenureCluster cluster, RunClock clock) throws IOException, InterruptedException;
+
+  /**
+   * Returns lines about the action's effect on {@code run}, which are printed before the figures.
+   */
+  default List<String> describeEffect(RunRecord run) {
+    return List.of();
+  }
 }

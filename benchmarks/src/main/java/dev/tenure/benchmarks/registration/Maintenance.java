@@ -1,7 +1,9 @@
 package dev.tenure.benchmarks.registration;
 
+import dev.tenure.benchmarks.harness.RunClock;
 import dev.tenure.benchmarks.harness.TenureCluster;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /** Adds nodes, restarts every node in turn, and drains the nodes that were started first. */
 public record Maintenance(int addedCount, int drainedCount, int startSecond) implements Disruption {
@@ -15,7 +17,9 @@ public record Maintenance(int addedCount, int drainedCount, int startSecond) imp
   }
 
   @Override
-  public void applyTo(TenureCluster cluster) throws IOException, InterruptedException {
+  public void applyTo(TenureCluster cluster, RunClock clock)
+      throws IOException, InterruptedException {
+    clock.sleepUntil(TimeUnit.SECONDS.toMicros(startSecond));
     cluster.addNodes(addedCount);
     cluster.awaitStablePlacement();
     cluster.restartNodes();

@@ -1,8 +1,10 @@
 package dev.tenure.benchmarks.registration;
 
+import dev.tenure.benchmarks.harness.RunClock;
 import dev.tenure.benchmarks.harness.TenureCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** A pause of one node. */
 public record Pause(int nodeIndex, int startSecond) implements Disruption {
@@ -17,7 +19,9 @@ public record Pause(int nodeIndex, int startSecond) implements Disruption {
   }
 
   @Override
-  public void applyTo(TenureCluster cluster) throws IOException, InterruptedException {
+  public void applyTo(TenureCluster cluster, RunClock clock)
+      throws IOException, InterruptedException {
+    clock.sleepUntil(TimeUnit.SECONDS.toMicros(startSecond));
     System.err.println("Pausing the node with index " + nodeIndex + ".");
     cluster.pauseNode(nodeIndex, DURATION);
   }

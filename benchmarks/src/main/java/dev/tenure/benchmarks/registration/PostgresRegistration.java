@@ -1,6 +1,7 @@
 package dev.tenure.benchmarks.registration;
 
 import dev.tenure.benchmarks.harness.Measurement;
+import dev.tenure.benchmarks.harness.PeerRun;
 import dev.tenure.benchmarks.harness.SystemOptions;
 import dev.tenure.benchmarks.postgres.PostgresCluster;
 import dev.tenure.benchmarks.postgres.RowReader;
@@ -11,7 +12,6 @@ import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.cli.HistoryWriter;
 import dev.tenure.examples.registration.cli.Trace;
-import dev.tenure.load.Recording;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -52,11 +52,11 @@ final class PostgresRegistration implements RegistrationSystem {
   public Measurement replayTrace(Phase phase, Path historyFile)
       throws IOException, InterruptedException, SQLException {
     Trace trace = Trace.readTrace(phase.traceFile());
-    Recording recording = cluster.runWorkload(trace, index -> createCall(trace, index));
+    PeerRun run = cluster.runWorkload(trace, index -> createCall(trace, index));
     try (OutputStream history = Files.newOutputStream(historyFile)) {
-      HistoryWriter.writeHistory(history, trace, recording);
+      HistoryWriter.writeHistory(history, trace, run.recording());
     }
-    return Measurement.of(phase.name(), recording, cluster.describeServers());
+    return run.toMeasurement(phase.name(), cluster.describeServers());
   }
 
   @Override

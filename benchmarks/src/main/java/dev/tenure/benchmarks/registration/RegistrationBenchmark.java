@@ -25,8 +25,9 @@ public final class RegistrationBenchmark {
   public RegistrationBenchmark(SystemOptions system, ReplayOptions options) {
     this.system = system;
     this.options = options;
-    if (options.checker != null) {
-      requireExists(options.checker);
+    requireExists(options.checker);
+    if (!system.isTenure() && options.attributesLatency) {
+      throw new IllegalArgumentException("--attribute measures only Tenure");
     }
   }
 
@@ -95,17 +96,17 @@ public final class RegistrationBenchmark {
     }
   }
 
-  private RegistrationSystem startSystem() throws IOException {
-    return system.postgresVariant == null
-        ? new TenureRegistration(system, options)
+  private RegistrationSystem startSystem() throws IOException, InterruptedException {
+    if (system.isTenure()) {
+      return new TenureRegistration(system, options);
+    }
+    return system.usesTarantool
+        ? new TarantoolRegistration(system)
         : new PostgresRegistration(system);
   }
 
   private Subprocess createCheckCommand(
       Path catalog, List<Phase> phases, List<Path> histories, Path export) throws IOException {
-    if (options.checker == null) {
-      return Subprocess.of(system.resolveInHome("bin/registration"), "check", catalog, export);
-    }
     Subprocess checker = Subprocess.of("python3", options.checker, catalog);
     if (phases.size() == 1) {
       return checker.withArguments(
@@ -129,9 +130,9 @@ public final class RegistrationBenchmark {
     if (disruption == null) {
       return;
     }
-    if (system.postgresVariant != null) {
+    if (!system.isTenure()) {
       throw new IllegalArgumentException(
-          phase.name() + " disrupts a node, which --postgres does not support");
+          phase.name() + " disrupts a node, which only a Tenure cluster supports");
     }
     disruption.validateNodeCount(system.nodeCount);
   }

@@ -1,9 +1,9 @@
 package dev.tenure.benchmarks.registration;
 
+import dev.tenure.benchmarks.harness.SystemOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The command-line options of every benchmark that replays registration traces. */
@@ -11,9 +11,14 @@ public final class ReplayOptions {
   @Option(
       names = "--checker",
       paramLabel = "FILE",
+      description = "The program that checks the history.")
+  Path checker = SystemOptions.resolveTool("check_history.py");
+
+  @Option(
+      names = "--attribute",
       description =
-          "The path of check_history.py. Without it, only the invariants of the final state are checked.")
-  @Nullable Path checker;
+          "Report what delayed Tenure's slow requests, and its CPU time and allocation by stage.")
+  boolean attributesLatency;
 
   @Option(
       names = {"-R", "--replay-option"},

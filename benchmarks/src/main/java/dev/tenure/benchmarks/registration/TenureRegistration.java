@@ -1,20 +1,32 @@
 package dev.tenure.benchmarks.registration;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.benchmarks.attribution.Profiler;
 import dev.tenure.benchmarks.harness.Measurement;
+import dev.tenure.benchmarks.harness.RunClock;
+import dev.tenure.benchmarks.harness.ServerUsage;
 import dev.tenure.benchmarks.harness.Subprocess;
 import dev.tenure.benchmarks.harness.SystemOptions;
 import dev.tenure.benchmarks.harness.TenureCluster;
+import dev.tenure.load.Summary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The registration example on Tenure, driven through {@code bin/registration}. */
 final class TenureRegistration implements RegistrationSystem {
+  private static final String JAVA_OPTIONS_VARIABLE = "REGISTRATION_JAVA_OPTIONS";
+
   private final TenureCluster cluster;
   private final Path executable;
   private final ReplayOptions options;
@@ -38,28 +50,50 @@ final class TenureRegistration implements RegistrationSystem {
     long startNs = System.nanoTime();
     createCommand("import", catalogDirectory).run(System.err::println);
     setupDetails.put("import_seconds", getSecondsSince(startNs));
-    setupDetails.put("import_usage", cluster.describeUsage(initialCounters));
+    setupDetails.put("import_usage", cluster.describeUsage(cluster.fetchChanges(initialCounters)));
     if (options.idleSeconds > 0) {
       measureIdleCpu(Duration.ofSeconds(options.idleSeconds).dividedBy(2));
     }
   }
 
   @Override
-  public Measurement replayTrace(Phase phase, Path historyFile) throws IOException {
+  public Measurement replayTrace(Phase phase, Path historyFile)
+      throws IOException, InterruptedException {
     Path summaryFile = historyFile.resolveSibling("summary.json");
+    Profiler profiler =
+        options.attributesLatency
+            ? Profiler.attachToNodes(cluster.readProcessIds(), Path.of(historyFile + ".profile"))
+            : null;
     Map<String, Long> initialCounters = cluster.fetchCounters();
     Subprocess replay =
         createCommand("replay", phase.traceFile())
             .withArguments("--history", historyFile, "--summary", summaryFile)
             .withArguments(options.replayOptions.toArray());
-    if (phase.disruption() == null) {
-      replay.run(System.err::println);
-    } else {
-      runWithDisruption(replay, phase.disruption());
+    if (profiler != null) {
+      String inherited = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "");
+      replay =
+          Subprocess.of(
+                  "env",
+                  JAVA_OPTIONS_VARIABLE + "=" + inherited + " " + profiler.getLoadGeneratorOption())
+              .withArguments(replay.command().toArray());
     }
+    runReplay(replay, phase.disruption(), profiler);
+    Map<String, Long> changes = cluster.fetchChanges(initialCounters);
     Map<String, Object> details = new TreeMap<>(setupDetails);
-    details.putAll(cluster.describeUsage(initialCounters));
-    return new Measurement(phase.name(), JsonMapper.shared().readTree(summaryFile), details);
+    details.putAll(cluster.describeUsage(changes));
+    // A history has no shard counts.
+    details.put("operations", JsonMapper.shared().readTree(summaryFile).required("operations"));
+    HistoryFile history = new HistoryFile(historyFile);
+    Summary summary = Summary.of(history);
+    List<String> report = new ArrayList<>();
+    if (profiler != null) {
+      profiler.stopRecordings();
+      report.addAll(profiler.createReport(history, summary));
+    }
+    if (phase.disruption() != null) {
+      report.addAll(phase.disruption().describeEffect(history));
+    }
+    return new Measurement(phase.name(), summary, ServerUsage.ofCounters(changes), details, report);
   }
 
   @Override
@@ -87,29 +121,46 @@ final class TenureRegistration implements RegistrationSystem {
     return (System.nanoTime() - startNs) / 1e9;
   }
 
-  /** Starts {@code disruption} when the replay prints the progress line of its second. */
-  private void runWithDisruption(Subprocess replay, Disruption disruption) throws IOException {
-    CompletableFuture<Void> trigger = new CompletableFuture<>();
-    CompletableFuture<Void> completion = trigger.thenRunAsync(() -> applyDisruption(disruption));
-    replay.run(line -> {
+  /** Starts the sampling and the disruption on the clock that the replay announces. */
+  private void runReplay(
+      Subprocess replay, @Nullable Disruption disruption, @Nullable Profiler profiler)
+      throws IOException {
+    CompletableFuture<RunClock> clock = new CompletableFuture<>();
+    CompletableFuture<Void> completion =
+        disruption == null
+            ? CompletableFuture.completedFuture(null)
+            : clock.thenAcceptAsync(started -> applyDisruption(disruption, started));
+    replay.runWithPid((pid, line) -> {
       System.err.println(line);
-      if (line.strip().startsWith(disruption.startSecond() + " [")) {
-        trigger.complete(null);
-      }
+      RunClock.parseLine(line)
+          .ifPresent(started -> {
+            clock.complete(started);
+            if (profiler != null) {
+              profiler.startSampling(started, pid);
+            }
+          });
     });
-    if (!trigger.isDone()) {
+    if (!clock.isDone()) {
+      throw new IOException("the load generator did not print its time zero");
+    }
+    if (disruption != null
+        && !clock.join().isMeasured(SECONDS.toMicros(disruption.startSecond()))) {
       throw new IllegalArgumentException("the trace ended before the start of " + disruption);
     }
     boolean hasEndedUnderLoad = completion.isDone();
-    completion.join();
+    try {
+      completion.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
     if (!hasEndedUnderLoad && disruption instanceof Maintenance) {
       throw new IllegalArgumentException("the trace ended before the end of " + disruption);
     }
   }
 
-  private void applyDisruption(Disruption disruption) {
+  private void applyDisruption(Disruption disruption, RunClock clock) {
     try {
-      disruption.applyTo(cluster);
+      disruption.applyTo(cluster, clock);
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("could not apply " + disruption, e);
     }

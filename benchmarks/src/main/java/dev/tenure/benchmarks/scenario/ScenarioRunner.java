@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.benchmarks.harness.LoadOptions;
 import dev.tenure.benchmarks.harness.Measurement;
+import dev.tenure.benchmarks.harness.PeerRun;
 import dev.tenure.benchmarks.harness.Result;
 import dev.tenure.benchmarks.harness.ResultLog;
+import dev.tenure.benchmarks.harness.ServerUsage;
 import dev.tenure.benchmarks.harness.SystemOptions;
 import dev.tenure.benchmarks.harness.TenureCluster;
 import dev.tenure.benchmarks.harness.Verdict;
@@ -15,6 +17,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.load.ClusterLoad;
 import dev.tenure.load.OpenLoopDriver;
 import dev.tenure.load.Recording;
+import dev.tenure.load.Summary;
 import dev.tenure.load.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,7 +66,10 @@ public final class ScenarioRunner {
   /** Runs the scenarios in order. On PostgreSQL, each must be a {@link SqlScenario}. */
   public void runScenarios(Map<String, Scenario> scenariosByName)
       throws IOException, InterruptedException, SQLException {
-    if (system.postgresVariant == null) {
+    if (system.usesTarantool) {
+      throw new IllegalArgumentException("--tarantool runs only registration workloads");
+    }
+    if (system.isTenure()) {
       try (TenureCluster cluster = TenureCluster.start(system, SystemOptions.getOwnJar())) {
         for (Map.Entry<String, Scenario> entry : scenariosByName.entrySet()) {
           runOnTenure(cluster, entry.getKey(), entry.getValue());
@@ -90,8 +96,12 @@ public final class ScenarioRunner {
       progress.printf("Loaded %s in %.1f s.%n", name, (System.nanoTime() - startNs) / 1e9);
       Map<String, Long> initialCounters = cluster.fetchCounters();
       Recording recording = clients.run(schedule, scenario::submitEvent, RESOLVE_TIMEOUT, progress);
+      Map<String, Long> changes = cluster.fetchChanges(initialCounters);
+      Summary summary = Summary.of(recording);
+      summary.printTo(progress);
       Measurement measurement =
-          Measurement.of(name, recording, cluster.describeUsage(initialCounters));
+          new Measurement(
+              name, summary, ServerUsage.ofCounters(changes), cluster.describeUsage(changes));
       Verdict verdict =
           runCheck(history -> scenario.checkResults(client, history), schedule, recording);
       results.appendResult(system, new Result(measurement, verdict));
@@ -103,10 +113,10 @@ public final class ScenarioRunner {
     Schedule schedule = createSchedule(scenario);
     try (SqlSession session = cluster.openSession()) {
       scenario.loadTables(session);
-      Recording recording = cluster.runWorkload(schedule, scenario::createCall);
-      Measurement measurement = Measurement.of(name, recording, cluster.describeServers());
+      PeerRun run = cluster.runWorkload(schedule, scenario::createCall);
+      Measurement measurement = run.toMeasurement(name, cluster.describeServers());
       Verdict verdict =
-          runCheck(history -> scenario.checkTables(session, history), schedule, recording);
+          runCheck(history -> scenario.checkTables(session, history), schedule, run.recording());
       results.appendResult(system, new Result(measurement, verdict));
     }
   }

@@ -2,7 +2,7 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.backup.BackupClient;
 import dev.tenure.core.backup.BackupHeader;
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -49,11 +49,13 @@ final class BackupCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     try (AdminSession session = cluster.openAdminSession()) {
       ClusterMap map = session.awaitMap();
-      BackupHeader header = new BackupHeader(map.getShardCount(), map.policy(), Instant.now());
+      BackupHeader header =
+          new BackupHeader(map.clusterId(), map.getShardCount(), map.policy(), Instant.now());
       int attemptCount = writeFile(session, header, directory);
       System.out.printf(
-          "Wrote %d bytes to %s in %.1f s (pauses: %d). It has every event acknowledged before %s.%n",
+          "Wrote %d bytes of cluster %s to %s in %.1f s (pauses: %d). It has every event acknowledged before %s.%n",
           Files.size(backupFile),
+          ClusterMap.formatClusterId(header.clusterId()),
           backupFile,
           (System.nanoTime() - startNs) / 1e9,
           attemptCount,

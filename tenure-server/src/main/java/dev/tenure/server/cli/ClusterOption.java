@@ -1,7 +1,9 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
+import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -18,7 +20,33 @@ final class ClusterOption {
     return ClusterDescriptor.read(descriptorFile);
   }
 
-  AdminSession openAdminSession() {
-    return new AdminSession(readDescriptor());
+  AdminSession openAdminSession() throws IOException {
+    return openAdminSession(descriptorFile);
+  }
+
+  /** Opens a session. A descriptor that names no cluster gets the id of the one that answers. */
+  static AdminSession openAdminSession(Path descriptorFile) throws IOException {
+    ClusterDescriptor descriptor = ClusterDescriptor.read(descriptorFile);
+    AdminSession session = new AdminSession(descriptor);
+    if (descriptor.clusterId() == ClusterMap.NO_CLUSTER) {
+      try {
+        pinCluster(descriptorFile, session.awaitMap().clusterId());
+      } catch (IOException e) {
+        session.close();
+        throw e;
+      }
+    }
+    return session;
+  }
+
+  /** A read-only descriptor is legitimate, so it fails no command. */
+  static void pinCluster(Path descriptorFile, long clusterId) {
+    try {
+      ClusterDescriptor.writeClusterId(descriptorFile, clusterId);
+    } catch (IOException e) {
+      System.err.printf(
+          "tenure: cannot write %s (%s); add \"cluster_id\": \"%s\" to it%n",
+          descriptorFile, e, ClusterMap.formatClusterId(clusterId));
+    }
   }
 }

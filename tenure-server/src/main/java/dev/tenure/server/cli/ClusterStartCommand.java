@@ -2,17 +2,22 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.FoundingPlan;
+import dev.tenure.server.LoopCount;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.storage.FileLocks;
+import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,14 +39,12 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 final class ClusterStartCommand implements Callable<Integer> {
   /**
-   * From this many nodes on, syncs and wake-ups limit one machine; see journal/cpu-per-event.md.
+   * This many loops leave the compilers no cores beside the first requests. With fewer, the nodes
+   * finish their warm-up after the command has returned.
    */
-  private static final int MIN_BATCHING_NODE_COUNT = 16;
+  private static final int MIN_WARM_UP_WAIT_LOOP_COUNT = 16;
 
-  /** The delay thus follows the request rate of the whole machine. */
-  private static final int BATCHING_DELAY_US_PER_NODE = 150;
-
-  private static final int MAX_BATCHING_DELAY_US = 6_000;
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
 
   @Option(
       names = "--nodes",
@@ -66,8 +69,8 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // Invalid input is reported once, and before any file or process exists.
-    options.checkBatchingDelay();
     options.parseTracingSettings();
+    options.getLoopCount();
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Path directory = data.directory;
@@ -75,19 +78,31 @@ final class ClusterStartCommand implements Callable<Integer> {
     try (Closeable _ =
         FileLocks.openLocked(directory.resolve("launch.lock"), "the cluster in " + directory)) {
       Optional<LaunchSettings> saved = LocalCluster.readSettings(directory);
-      LocalCluster cluster =
-          LocalCluster.open(directory, applyGivenOptions(saved.orElse(initialSettings)));
+      LaunchSettings settings = applyGivenOptions(saved.orElse(initialSettings));
+      LocalCluster cluster = LocalCluster.open(directory, settings);
+      // A count that the nodes would refuse must not be saved for later calls.
+      for (LocalNode node : cluster.getNodes()) {
+        LoopCount.requireStoredLoops(
+            options.getLoopCount(), LoopDirectories.countDirectories(node.getDataDirectory()));
+      }
       Path digestFile = directory.resolve("application.sha256");
       if (saved.isEmpty()) {
         Files.writeString(digestFile, bundle.getDigest());
       }
-      startCluster(cluster);
+      ClusterMap map = startCluster(cluster);
+      if (!settings.nodeOptions().containsKey("--shards")) {
+        // The default depends on the loops that the nodes have chosen, so only the map has it.
+        String shardCount = Integer.toString(map.getShardCount());
+        LocalCluster.open(directory, settings.withNodeOption("--shards", shardCount))
+            .saveConfiguration();
+      }
       deployIfChanged(cluster, bundle, digestFile);
     }
     return ExitCode.OK;
   }
 
-  private void startCluster(LocalCluster cluster) throws IOException {
+  /** Returns the map once the cluster serves. */
+  private ClusterMap startCluster(LocalCluster cluster) throws IOException {
     int existingCount = cluster.getNodes().size();
     if (nodeCount < existingCount) {
       throw new IllegalArgumentException(
@@ -96,10 +111,25 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     cluster.defineNodes(nodeCount - existingCount);
-    int startedCount = cluster.startStoppedNodes().size();
+    List<LocalNode> startedNodes = cluster.startStoppedNodes();
+    ClusterMap map;
+    try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      map = session.awaitMap();
+    }
+    int loopCount =
+        startedNodes.stream()
+            .mapToInt(node -> Math.max(1, map.getLoops(node.getAddress()).size()))
+            .sum();
+    if (loopCount >= MIN_WARM_UP_WAIT_LOOP_COUNT) {
+      cluster.awaitWarmUp(WARM_UP_TIMEOUT);
+    }
     System.out.printf(
         "Started %d of %d nodes in %.1f s. The descriptor is %s%n",
-        startedCount, nodeCount, (System.nanoTime() - startNs) / 1e9, cluster.getDescriptorFile());
+        startedNodes.size(),
+        nodeCount,
+        (System.nanoTime() - startNs) / 1e9,
+        cluster.getDescriptorFile());
+    return map;
   }
 
   /**
@@ -125,15 +155,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     Map<String, String> foundingOptions =
         Map.of(
             "--placement", plan.policy().name().toLowerCase(Locale.ROOT),
-            "--shards", String.valueOf(plan.shardCount()),
             "--replicas", String.valueOf(plan.replicationFactor()));
-    Map<String, String> nodeOptions = new HashMap<>(foundingOptions);
-    if (nodeCount >= MIN_BATCHING_NODE_COUNT) {
-      int delayUs = Math.min(nodeCount * BATCHING_DELAY_US_PER_NODE, MAX_BATCHING_DELAY_US);
-      nodeOptions.put("--batching-delay-us", String.valueOf(delayUs));
-      nodeOptions.put("--sync-pause-percent", "100");
-    }
-    return new LaunchSettings(nodeCount, nodeOptions, jvmOptions, usesTls, true);
+    return new LaunchSettings(nodeCount, foundingOptions, jvmOptions, usesTls, true);
   }
 
   private LaunchSettings applyGivenOptions(LaunchSettings saved) {

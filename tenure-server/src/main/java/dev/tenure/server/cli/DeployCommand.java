@@ -33,7 +33,7 @@ final class DeployCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME",
       description =
-          "Confirms that a removed class, field or enum constant, such as Course.title, was not renamed, and gives up its state.")
+          "Confirms a change that the check reports, such as the removal of Course.title. The state of a removed class or field is erased for good.")
   List<String> droppedNames = new ArrayList<>();
 
   @Override

@@ -1,8 +1,8 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
-import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -24,6 +25,14 @@ import picocli.CommandLine.Parameters;
       MoveCommand.MoveLeader.class
     })
 final class MoveCommand {
+  /** Accepts a replica as {@code tenure status} shows it. */
+  static final class LoopConverter implements ITypeConverter<Address> {
+    @Override
+    public Address convert(String text) {
+      return Address.parseLoop(text);
+    }
+  }
+
   @Command(name = "context", description = "Moves a context to another shard.")
   static final class MoveContext implements Callable<Integer> {
     @Mixin ClusterOption cluster;
@@ -65,6 +74,7 @@ final class MoveCommand {
         names = "--from",
         required = true,
         paramLabel = "HOST:PORT",
+        converter = LoopConverter.class,
         description = "The node that has the replica.")
     Address source;
 
@@ -72,7 +82,8 @@ final class MoveCommand {
         names = "--to",
         required = true,
         paramLabel = "HOST:PORT",
-        description = "The node that receives it.")
+        converter = LoopConverter.class,
+        description = "The node that receives it. HOST:PORT/N names its loop N.")
     Address destination;
 
     @Override
@@ -106,6 +117,7 @@ final class MoveCommand {
         names = "--to",
         required = true,
         paramLabel = "HOST:PORT",
+        converter = LoopConverter.class,
         description = "The replica that is to lead.")
     Address destination;
 
@@ -122,7 +134,7 @@ final class MoveCommand {
                     status ->
                         status.map().version() >= version && status.hasPreferredLeader(shard.id))
                 .map();
-        if (!map.getAssignment(shard.id).getPreferredLeader().equals(destination)) {
+        if (!map.getAssignment(shard.id).getPreferredLeader().sharesProcessWith(destination)) {
           throw new IOException(
               "shard "
                   + ClusterStatus.getShardName(shard.id)

@@ -2,19 +2,28 @@ package dev.tenure.server.cli;
 
 import dev.tenure.Context;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.hook.FixedLocale;
 import dev.tenure.core.node.Node;
 import dev.tenure.server.NodeServer;
 import dev.tenure.server.NodeSettings;
 import dev.tenure.server.jvm.EagerCompilation;
+import dev.tenure.server.jvm.InitialHeap;
 import dev.tenure.server.jvm.OldGenerationMonitor;
 import dev.tenure.server.jvm.SoftHeapLimit;
+import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.EventLoop;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -33,7 +42,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--address",
       paramLabel = "HOST:PORT",
-      description = "The node's permanent address. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The node's address, which its data directory records. Default: ${DEFAULT-VALUE}.")
   Address address = DEFAULT_ADDRESS;
 
   @Option(
@@ -42,13 +52,13 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description =
           "Nodes through which to find the cluster; the same list on all initial nodes. Without"
-              + " it, the node founds a cluster of its own.")
+              + " it, 'tenure found' makes the node a cluster of its own.")
   List<Address> seeds = new ArrayList<>();
 
   @Option(
       names = "--initial-nodes",
       paramLabel = "COUNT",
-      description = "How many nodes found the cluster. Omit it to join an existing cluster.")
+      description = "How many nodes 'tenure found' waits for. Omit it to join an existing cluster.")
   int initialNodeCount;
 
   @Option(
@@ -96,18 +106,29 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    EagerCompilation.initializeClasses(Context.class, Node.class, EventLoop.class);
-    OldGenerationMonitor.start();
-    SoftHeapLimit.start();
+    prepareJvm();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
+    InitialHeap.touchPages(server.getLoopCount());
+    WarmUp.startInBackground(server);
     server.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership));
+    Runtime.getRuntime().addShutdownHook(new Thread(server::prepareToExit));
     if (exitsOnStdinClose) {
       System.in.transferTo(OutputStream.nullOutputStream());
     } else {
       Thread.sleep(Long.MAX_VALUE);
     }
     return ExitCode.OK;
+  }
+
+  /** Sets up what all nodes of a process share. */
+  static void prepareJvm() throws IOException {
+    EagerCompilation.initializeClasses(Context.class, Node.class, EventLoop.class);
+    // Library code reads these on an application's behalf, as String.format does for "%tH".
+    Locale.setDefault(FixedLocale.LOCALE);
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+
+    OldGenerationMonitor.start();
+    SoftHeapLimit.start();
   }
 
   private NodeSettings createSettings() {
@@ -117,9 +138,9 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(listenAddress, address),
         httpAddress,
         dataDirectory,
+        options.getLoopCount(),
         options.applicationJar,
         credentialsDirectory,
-        options.getBatchingDelay(),
         options.parseTracingSettings(),
         options.isFaultInjectionEnabled,
         options
@@ -128,7 +149,17 @@ final class NodeCommand implements Callable<Integer> {
                 isFounder && initialNodeCount == 0 ? 1 : initialNodeCount)
             .setZone(zone)
             .setMachine(machine)
+            .setIpAddress(resolveHostName())
             .build());
+  }
+
+  /** Returns the empty string for an IP address, or for a name that only other machines resolve. */
+  @SuppressWarnings("AddressSelection") // Callers connect to the first address too.
+  private String resolveHostName() {
+    InetAddress resolved = new InetSocketAddress(address.host(), address.port()).getAddress();
+    return resolved == null || resolved.getHostAddress().equals(address.host())
+        ? ""
+        : NetUtil.toAddressString(resolved);
   }
 
   /** Skips the shutdown hook, because state that broke an invariant must send nothing more. */

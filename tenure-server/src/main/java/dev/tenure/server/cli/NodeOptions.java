@@ -1,9 +1,8 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.node.NodeConfig;
-import dev.tenure.core.placement.PlacementPolicy;
-import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.server.monitor.TracingSettings;
 import java.net.URI;
 import java.nio.file.Path;
@@ -21,10 +20,16 @@ final class NodeOptions {
   /** The options that have no effect once a cluster has been founded. */
   static final List<String> FOUNDING_OPTIONS = List.of("--placement", "--shards", "--replicas");
 
-  private static final long MAX_BATCHING_DELAY_US = 20_000;
-
   @Option(names = "--app", required = true, paramLabel = "JAR", description = "The application.")
   Path applicationJar;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "COUNT",
+      description =
+          "Event loops per node. It can be raised, but not lowered. Default: the stored count, or for a"
+              + " new node by its cores.")
+  @Nullable Integer loopCount;
 
   @Option(
       names = "--placement",
@@ -35,7 +40,7 @@ final class NodeOptions {
   @Option(
       names = "--shards",
       paramLabel = "COUNT",
-      description = "The number of shards. Default: 2 per initial node.")
+      description = "The number of shards. Default: 2 per loop of the initial nodes.")
   int shardCount;
 
   @Option(
@@ -83,21 +88,12 @@ final class NodeOptions {
           "The shard size above which the balancer may move contexts. Default: ${DEFAULT-VALUE}.")
   long splitThresholdBytes = NodeConfig.DEFAULT_SPLIT_THRESHOLD_BYTES;
 
-  @Option(
-      names = "--batching-delay-us",
-      paramLabel = "MICROSECONDS",
-      description =
-          "The minimum duration of an event loop iteration at high load. It saves CPU and adds"
-              + " latency. Default: ${DEFAULT-VALUE}.")
-  long batchingDelayUs;
+  /** Saved command lines have these. A node paces itself, so their values are not used. */
+  @Option(names = "--batching-delay-us", hidden = true)
+  long ignoredBatchingDelayUs;
 
-  @Option(
-      names = "--sync-pause-percent",
-      paramLabel = "PERCENT",
-      description =
-          "The pause after each log sync, relative to the mean sync time. It helps nodes that"
-              + " share a disk. Default: ${DEFAULT-VALUE}.")
-  int syncPausePercent;
+  @Option(names = "--sync-pause-percent", hidden = true)
+  int ignoredSyncPausePercent;
 
   @Option(
       names = "--otlp-endpoint",
@@ -137,21 +133,16 @@ final class NodeOptions {
         .setFailureTimeout(Duration.ofSeconds(failureTimeoutSeconds))
         .setBalancerEnabled(isBalancerEnabled)
         .setLoadSpreadingEnabled(isLoadSpreadingEnabled)
-        .setReplicationOptions(ReplicationOptions.DEFAULT.withSyncPausePercent(syncPausePercent))
         .setSplitThresholdBytes(splitThresholdBytes);
   }
 
-  void checkBatchingDelay() {
-    if (batchingDelayUs < 0 || batchingDelayUs > MAX_BATCHING_DELAY_US) {
+  /** Returns 0 if the option is absent. */
+  int getLoopCount() {
+    if (loopCount != null && (loopCount < 1 || loopCount > Address.MAX_LOOP_COUNT)) {
       throw new IllegalArgumentException(
-          "--batching-delay-us must be from 0 to %d, got %d"
-              .formatted(MAX_BATCHING_DELAY_US, batchingDelayUs));
+          "--loops must be from 1 to " + Address.MAX_LOOP_COUNT + ", got " + loopCount);
     }
-  }
-
-  Duration getBatchingDelay() {
-    checkBatchingDelay();
-    return Duration.ofNanos(batchingDelayUs * 1_000);
+    return loopCount == null ? 0 : loopCount;
   }
 
   /** Returns null if tracing is off. */

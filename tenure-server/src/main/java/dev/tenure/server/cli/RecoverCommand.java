@@ -6,7 +6,10 @@ import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.server.topology.RecoveryPlan;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -15,40 +18,112 @@ import picocli.CommandLine.Option;
 /** {@code tenure recover}. */
 @Command(
     name = "recover",
-    description =
-        "Restarts a shard that has permanently lost its majority from one surviving replica.")
+    description = "Restarts a shard whose replicas cannot prove that they hold all of its data.")
 final class RecoverCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
-  @Mixin ShardOption shard;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "SHARD",
+      converter = ShardConverter.class,
+      description =
+          "A shard's number, or 'metadata'. With --disks-intact, the default is every shard that has no leader.")
+  @Nullable Integer shard;
+
+  @Option(
+      names = "--disks-intact",
+      description =
+          "Declare that no running node has an old copy of its data directory. Discards nothing.")
+  boolean areDisksIntact;
 
   @Option(
       names = "--accept-data-loss",
-      description = "Carry out the recovery. Without this option the command only prints its plan.")
+      description =
+          "Continue from one replica. Without this option the command only prints its plan.")
   boolean isDataLossAccepted;
 
   @Override
   public Integer call() throws IOException {
+    if (areDisksIntact && isDataLossAccepted) {
+      throw new IllegalArgumentException("pass either --disks-intact or --accept-data-loss");
+    }
+    if (!areDisksIntact && shard == null) {
+      throw new IllegalArgumentException("pass --shard or --disks-intact");
+    }
     try (AdminSession session = cluster.openAdminSession()) {
       ClusterOperator operator = new ClusterOperator(session);
-      RecoveryPlan plan = RecoveryPlan.of(operator.fetchStatus(), shard.id);
-      ReplicaReport survivor = plan.survivor();
-      System.out.printf(
-          "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
-          ClusterStatus.getShardName(shard.id), survivor.node(), survivor.lastIndex());
-      System.out.println("Acknowledged events that this replica lacks are lost.");
-      System.out.printf(
-          "The nodes %s must never start again with their present data.%n", plan.lostNodes());
-      if (!isDataLossAccepted) {
-        throw new IllegalArgumentException(
-            "nothing was changed; pass --accept-data-loss to recover");
+      if (areDisksIntact) {
+        declareDisksIntact(operator);
+      } else if (shard != null) {
+        recoverFromOneReplica(operator, shard);
       }
-      operator.recoverShard(plan);
-      operator.awaitStatus(
-          "the recovery", waitOption.getTimeout(), status -> status.findLeader(shard.id) != null);
-      System.out.println(
-          "Recovered. Drain the lost nodes, or start them with empty data directories.");
       return ExitCode.OK;
     }
+  }
+
+  private void declareDisksIntact(ClusterOperator operator) throws IOException {
+    ClusterStatus status = operator.fetchStatus();
+    if (shard != null) {
+      status.map().requireShard(shard);
+    }
+    List<Integer> leaderlessShards =
+        (shard == null ? status.map().getShardIds() : List.of(shard))
+            .stream().filter(id -> status.findLeader(id) == null).toList();
+    List<Integer> declaredShards = new ArrayList<>();
+    for (int id : leaderlessShards) {
+      if (declareReplicasIntact(operator, status.getReplicas(id))) {
+        declaredShards.add(id);
+      }
+    }
+    operator.awaitStatus(
+        "the election",
+        waitOption.getTimeout(),
+        current -> declaredShards.stream().allMatch(id -> current.findLeader(id) != null));
+    List<String> lostShards =
+        leaderlessShards.stream()
+            .filter(id -> !declaredShards.contains(id))
+            .map(ClusterStatus::getShardName)
+            .toList();
+    if (!lostShards.isEmpty()) {
+      throw new IOException("no intact replica of shards " + lostShards + " answers");
+    }
+    System.out.printf(
+        "%d shards have a leader again. Nothing was discarded.%n", declaredShards.size());
+  }
+
+  /** Returns whether any of {@code replicas} is intact. */
+  private static boolean declareReplicasIntact(
+      ClusterOperator operator, List<ReplicaReport> replicas) {
+    boolean isAnyIntact = false;
+    for (ReplicaReport replica : replicas) {
+      try {
+        operator.declareIntact(replica.shard(), replica.node());
+        isAnyIntact = true;
+      } catch (IOException refusal) {
+        System.err.println(replica.node() + ": " + refusal.getMessage());
+      }
+    }
+    return isAnyIntact;
+  }
+
+  private void recoverFromOneReplica(ClusterOperator operator, int id) throws IOException {
+    RecoveryPlan plan = RecoveryPlan.of(operator.fetchStatus(), id);
+    ReplicaReport survivor = plan.survivor();
+    System.out.printf(
+        "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
+        ClusterStatus.getShardName(id), survivor.node(), survivor.lastIndex());
+    System.out.println("Acknowledged events that this replica lacks are lost.");
+    if (!plan.lostNodes().isEmpty()) {
+      System.out.printf("The replicas on %s are discarded if they return.%n", plan.lostNodes());
+    }
+    if (!isDataLossAccepted) {
+      throw new IllegalArgumentException(
+          "nothing was changed; pass --accept-data-loss to recover, or --disks-intact if a majority of the replicas has only rebooted");
+    }
+    operator.recoverShard(plan);
+    operator.awaitStatus(
+        "the recovery", waitOption.getTimeout(), status -> status.findLeader(id) != null);
+    System.out.println("Recovered. Drain any lost nodes, or start them again.");
   }
 }

@@ -3,8 +3,8 @@ package dev.tenure.server.cli;
 import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.RestoreClient;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
-import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,12 +41,16 @@ final class RestoreCommand implements Callable<Integer> {
     }
     BackupFile backup = new BackupFile(() -> Files.newInputStream(backupFile));
     System.out.println("The backup of " + backup.getHeader().startTime() + " is intact.");
+    long sourceId = backup.getHeader().clusterId();
+    if (sourceId != ClusterMap.NO_CLUSTER) {
+      System.out.println("It was taken of cluster " + ClusterMap.formatClusterId(sourceId) + ".");
+    }
     if (descriptorFile == null) {
       printRequirements(backup.getHeader());
       return ExitCode.OK;
     }
     long startNs = System.nanoTime();
-    try (AdminSession session = new AdminSession(ClusterDescriptor.read(descriptorFile))) {
+    try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
       new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
           .restoreBackup(session.awaitMap());
     }

@@ -1,5 +1,6 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.environment.Address;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
@@ -28,7 +29,8 @@ final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Exit with status 1 unless every node is ready and every shard has a leader.")
+      description =
+          "Exit with status 1 unless every node is ready and not degraded, and every shard has a leader and all its voters.")
   boolean isCheck;
 
   @Override
@@ -60,7 +62,8 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String formatNodes(List<NodeRow> nodes) {
     TextTable table =
-        new TextTable("NODE", "STATE", "READY", "ZONE", "MACHINE", "LEADERS", "REPLICAS", "DATA");
+        new TextTable(
+            "NODE", "STATE", "READY", "ZONE", "MACHINE", "LOOPS", "LEADERS", "REPLICAS", "DATA");
     for (NodeRow node : nodes) {
       table.addRow(
           node.address(),
@@ -68,6 +71,7 @@ final class StatusCommand implements Callable<Integer> {
           node.problem().isEmpty() ? "yes" : "no",
           node.zone().isEmpty() ? "-" : node.zone(),
           node.machine(),
+          node.loopCount(),
           node.leaderCount(),
           node.replicaCount(),
           formatSize(node.sizeBytes()));
@@ -82,12 +86,14 @@ final class StatusCommand implements Callable<Integer> {
     for (ShardRow shard : shards) {
       String followers =
           shard.replicas().stream()
-              .filter(replica -> !replica.address().equals(shard.leader()))
+              .filter(replica ->
+                  !(replica.address().equals(shard.leader())
+                      && replica.loop() == shard.leaderLoop()))
               .map(StatusCommand::formatReplica)
               .collect(Collectors.joining(", "));
       table.addRow(
           ClusterStatus.getShardName(shard.id()),
-          Objects.requireNonNullElse(shard.leader(), "none"),
+          shard.leader() == null ? "none" : formatLoop(shard.leader(), shard.leaderLoop()),
           shard.term(),
           shard.commitIndex(),
           formatSize(shard.sizeBytes()),
@@ -99,10 +105,14 @@ final class StatusCommand implements Callable<Integer> {
   private static String formatReplica(ReplicaRow replica) {
     return "%s (%s%s%s)"
         .formatted(
-            replica.address(),
+            formatLoop(replica.address(), replica.loop()),
             Objects.toString(replica.lagEntries(), "?"),
             replica.role().equals("follower") ? "" : " " + replica.role(),
             replica.retiring() ? " retiring" : "");
+  }
+
+  private static String formatLoop(String node, int loop) {
+    return Address.parse(node).withLoop(loop).toString();
   }
 
   private static String formatSize(long sizeBytes) {

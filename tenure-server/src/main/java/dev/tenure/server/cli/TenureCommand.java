@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     footer = "%n'tenure chaos' tests a new cluster under faults; see 'tenure chaos --help'.",
     subcommands = {
       NodeCommand.class,
+      FoundCommand.class,
       ClusterCommand.class,
       CredentialsCommand.class,
       DeployCommand.class,
@@ -26,8 +27,10 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       MoveCommand.class,
       RecoverCommand.class,
+      ChangeAddressCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      TrainCommand.class,
     })
 public final class TenureCommand {
   @Option(

@@ -1,24 +1,22 @@
 package dev.tenure.server.fault;
 
 import dev.tenure.core.admin.AdminResult;
-import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.node.Node;
+import dev.tenure.server.loop.NodeLoops;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The faults in effect on a node, and the decorators of its environment that produce them. It
- * exists only on a node that was started with {@code --fault-injection=true}. Once the node runs,
- * it is used on the event loop only.
+ * The faults in effect on one loop of a node, and the decorators of its environment that produce
+ * them. It exists only on a node that was started with {@code --fault-injection=true}. Once the
+ * node runs, it is used on the event loop only.
  */
 public final class FaultInjection {
   /**
@@ -48,7 +46,8 @@ public final class FaultInjection {
             workers,
             realEnvironment.random(),
             realEnvironment.counters(),
-            realEnvironment.tracer());
+            realEnvironment.tracer(),
+            realEnvironment.process());
   }
 
   public static Message encodeFaults(Collection<NodeFault> faults) {
@@ -63,10 +62,22 @@ public final class FaultInjection {
     return disk;
   }
 
-  /** Registers {@link #COMMAND} and the commands of {@link NodeInspection}. */
-  public void registerCommands(Node node) {
-    node.getAdminRegistry().registerCommand(COMMAND, this::setFaults);
-    NodeInspection.registerCommands(node);
+  /**
+   * Registers {@link #COMMAND} and the commands of {@link NodeInspection}. {@code injections} has
+   * one element for each of {@code loops}.
+   */
+  public static void registerCommands(NodeLoops loops, List<FaultInjection> injections) {
+    loops.registerCommand(
+        COMMAND,
+        arguments -> {
+          List<NodeFault> newFaults =
+              arguments.readList(reader -> NodeFault.valueOf(reader.readString()));
+          LOG.warn("The injected faults are now {}", newFaults);
+          return loops
+              .runOnLoops(loop -> injections.get(loop.address().loop()).setFaults(newFaults))
+              .thenApply(_ -> AdminResult.ofSuccess(""));
+        });
+    NodeInspection.registerCommands(loops);
   }
 
   boolean isActive(NodeFault fault) {
@@ -77,10 +88,7 @@ public final class FaultInjection {
     environment.counters().increment(name);
   }
 
-  private void setFaults(ByteReader arguments, Consumer<AdminResult> callback) {
-    List<NodeFault> newFaults =
-        arguments.readList(reader -> NodeFault.valueOf(reader.readString()));
-    LOG.warn("The injected faults are now {}", newFaults);
+  private void setFaults(List<NodeFault> newFaults) {
     boolean addsFault = !faults.containsAll(newFaults);
     faults.clear();
     faults.addAll(newFaults);
@@ -89,6 +97,5 @@ public final class FaultInjection {
     if (!addsFault) {
       network.deliverHeldMessages();
     }
-    callback.accept(AdminResult.ofSuccess(""));
   }
 }

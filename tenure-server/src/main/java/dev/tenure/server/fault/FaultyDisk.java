@@ -47,6 +47,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long getSyncPauseNs() {
+    return delegate.getSyncPauseNs();
+  }
+
+  @Override
   public void writeFile(String file, long offset, byte[] data, Completion completion) {
     submitWrite(() -> delegate.writeFile(file, offset, data, completion), completion);
   }

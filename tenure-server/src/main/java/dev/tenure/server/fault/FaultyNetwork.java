@@ -5,6 +5,7 @@ import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.ForwardingNetwork;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
@@ -14,26 +15,20 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Drops and holds messages as the node's {@link NodeFault}s require. */
-final class FaultyNetwork implements Network {
+final class FaultyNetwork extends ForwardingNetwork {
   /** The size from which a prepare counts as large. */
   static final int LARGE_DEMAND_BYTES = 8 << 10;
 
   /** Further messages are lost, as on any network. */
   private static final int MAX_HELD_MESSAGES = 65_536;
 
-  private final Network delegate;
   private final FaultInjection faults;
   private final Queue<Runnable> heldDeliveries = new ArrayDeque<>();
   private @Nullable AttemptId largeAttempt;
 
   FaultyNetwork(Network delegate, FaultInjection faults) {
-    this.delegate = delegate;
+    super(delegate);
     this.faults = faults;
-  }
-
-  @Override
-  public Address getLocalAddress() {
-    return delegate.getLocalAddress();
   }
 
   @Override
@@ -88,7 +83,7 @@ final class FaultyNetwork implements Network {
     boolean isClient = peer.port() == 0;
     return faults.isActive(isClient ? clientFault : nodeFault)
         && channel != Channel.ADMIN
-        && !peer.equals(getLocalAddress());
+        && !peer.sharesProcessWith(getLocalAddress());
   }
 
   private boolean isHoldingMessages() {

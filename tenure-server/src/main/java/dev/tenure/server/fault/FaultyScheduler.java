@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Offsets the wall clock as the node's {@link NodeFault}s require. */
 final class FaultyScheduler implements Scheduler {
-  private static final long CLOCK_OFFSET_MS = TimeUnit.HOURS.toMillis(1);
+  private static final long CLOCK_OFFSET_US = TimeUnit.HOURS.toMicros(1);
 
   private final Scheduler delegate;
   private final FaultInjection faults;
@@ -21,10 +21,15 @@ final class FaultyScheduler implements Scheduler {
   }
 
   @Override
-  public long getWallClockMs() {
-    return delegate.getWallClockMs()
-        + (faults.isActive(NodeFault.ADVANCE_CLOCK) ? CLOCK_OFFSET_MS : 0)
-        - (faults.isActive(NodeFault.REWIND_CLOCK) ? CLOCK_OFFSET_MS : 0);
+  public long getWallClockUs() {
+    return delegate.getWallClockUs()
+        + (faults.isActive(NodeFault.ADVANCE_CLOCK) ? CLOCK_OFFSET_US : 0)
+        - (faults.isActive(NodeFault.REWIND_CLOCK) ? CLOCK_OFFSET_US : 0);
+  }
+
+  @Override
+  public long getCpuTimeNs() {
+    return delegate.getCpuTimeNs();
   }
 
   @Override
@@ -40,5 +45,10 @@ final class FaultyScheduler implements Scheduler {
   @Override
   public void runBeforeFlush(Runnable task) {
     delegate.runBeforeFlush(task);
+  }
+
+  @Override
+  public void runAfterFlush(Runnable task) {
+    delegate.runAfterFlush(task);
   }
 }

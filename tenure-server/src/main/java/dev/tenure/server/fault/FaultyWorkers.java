@@ -35,6 +35,11 @@ final class FaultyWorkers implements Workers {
         callback);
   }
 
+  @Override
+  public <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
+    delegate.submitUrgent(task, callback);
+  }
+
   void unblockThreads() {
     if (!faults.isActive(NodeFault.BLOCK_WORKERS)) {
       faultRemoval.complete(true);

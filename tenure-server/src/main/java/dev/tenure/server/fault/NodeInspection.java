@@ -1,6 +1,6 @@
 package dev.tenure.server.fault;
 
-import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.LoggedDemand;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
@@ -12,13 +12,18 @@ import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.server.loop.NodeLoop;
+import dev.tenure.server.loop.NodeLoops;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The read-only admin commands with which a fault injector finds targets and observes effects. */
 public final class NodeInspection {
-  /** Returns one variable-length number for each {@link Gauge}. It takes no arguments. */
+  /**
+   * Returns one variable-length number for each {@link Gauge}, over all loops. It takes no
+   * arguments.
+   */
   public static final String SAMPLE_GAUGES = "sample-gauges";
 
   /**
@@ -33,22 +38,33 @@ public final class NodeInspection {
     this.node = node;
   }
 
-  static void registerCommands(Node node) {
-    NodeInspection inspection = new NodeInspection(node);
-    node.getAdminRegistry()
-        .registerCommand(
-            SAMPLE_GAUGES, (_, callback) -> callback.accept(inspection.sampleGauges()));
-    node.getAdminRegistry()
-        .registerCommand(
-            LOCATE_CONTEXTS,
-            (arguments, callback) -> callback.accept(inspection.locateContexts(arguments)));
+  static void registerCommands(NodeLoops loops) {
+    loops.registerCommand(
+        SAMPLE_GAUGES,
+        _ -> loops.callOnLoops(NodeInspection::sampleGauges).thenApply(NodeInspection::sumSamples));
+    var _ =
+        loops.runOnLoops(loop ->
+            loop.node()
+                .getAdminRegistry()
+                .registerCommand(
+                    LOCATE_CONTEXTS,
+                    (arguments, callback) ->
+                        callback.accept(
+                            new NodeInspection(loop.node()).locateContexts(arguments))));
   }
 
-  private AdminResult sampleGauges() {
-    Collection<LeaderTerm> leaders = getLeaderTerms();
+  private static long[] sampleGauges(NodeLoop loop) {
+    Collection<LeaderTerm> leaders = new NodeInspection(loop.node()).getLeaderTerms();
+    return Stream.of(Gauge.values())
+        .mapToLong(gauge ->
+            gauge == Gauge.HEAP_BYTES && loop.address().loop() > 0 ? 0 : readGauge(gauge, leaders))
+        .toArray();
+  }
+
+  private static AdminResult sumSamples(List<long[]> samples) {
     ByteWriter writer = new ByteWriter();
     for (Gauge gauge : Gauge.values()) {
-      writer.writeVarLong(readGauge(gauge, leaders));
+      writer.writeVarLong(samples.stream().mapToLong(sample -> sample[gauge.ordinal()]).sum());
     }
     return AdminResult.ofSuccess(writer.toByteArray());
   }
@@ -62,8 +78,8 @@ public final class NodeInspection {
       case LARGE_GRANTS -> streamLargeGrants(leaders).count();
       case LARGE_GRANT_CONTEXTS ->
           streamLargeGrants(leaders)
-              .flatMap(
-                  grant -> Demand.readFrom(new ByteReader(grant.value()), 0).contexts().stream())
+              .flatMap(grant ->
+                  LoggedDemand.readDemand(new ByteReader(grant.value()), 0).contexts().stream())
               .filter(claims -> claims.hasEffect() && !claims.context().isSystem())
               .count();
       case DECISION_RECORDS -> streamUnits(leaders, SystemContexts.DECISIONS).count();

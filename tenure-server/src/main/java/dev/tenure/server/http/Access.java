@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The credential that a route requires. */
 public enum Access {
-  /** None. Such a route must reveal nothing but whether the node serves. */
-  PUBLIC,
   /** The client token or the admin token. */
   CLIENT,
   /** The admin token. */
@@ -17,9 +15,6 @@ public enum Access {
 
   /** Throws {@link HttpException} unless the Authorization {@code header} grants this access. */
   void authorizeRequest(String method, @Nullable String header, Credentials credentials) {
-    if (this == PUBLIC) {
-      return;
-    }
     String token = header == null ? "" : parseToken(method, header);
     if (credentials.isValidToken(Role.ADMIN, token)) {
       return;
@@ -27,8 +22,12 @@ public enum Access {
     if (!credentials.isValidToken(Role.CLIENT, token)) {
       Role role = this == ADMIN ? Role.ADMIN : Role.CLIENT;
       throw new HttpException(
-          HttpStatus.UNAUTHORIZED,
-          "expected 'Authorization: Bearer TOKEN' with the content of " + role.getTokenFileName());
+              HttpStatus.UNAUTHORIZED,
+              "expected 'Authorization: Bearer TOKEN' with the content of "
+                  + role.getTokenFileName())
+          .addHeader(
+              "WWW-Authenticate",
+              (method.equals("GET") ? "Basic" : "Bearer") + " realm=\"tenure\"");
     }
     if (this == ADMIN) {
       throw new HttpException(HttpStatus.FORBIDDEN, "this path requires the admin token");

@@ -3,20 +3,34 @@ package dev.tenure.server.http;
 import dev.tenure.client.Connection;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
-import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.VersionPin;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
+import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The routes that run events and look up outcomes. The node acts as an ordinary client of its own
  * cluster, so any node serves any context, with a client's retries and a client's permissions.
+ *
+ * <p>No answer depends on an application that the cluster has replaced. An event carries a {@link
+ * VersionPin}, and is converted again if a shard refuses that. Any other answer that needs the
+ * application first confirms it with a shard.
  */
 public final class EventRoutes {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
+
+  /** Leaves a second of the 6 s in which a request can start to run. */
+  private static final long REFRESH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** Connects to the cluster, blocking until that succeeds or fails. */
   @FunctionalInterface
@@ -24,78 +38,160 @@ public final class EventRoutes {
     Connection openConnection() throws IOException;
   }
 
-  private final Supplier<Schema> currentSchema;
+  /** An encoded request, and the method by which to decode its result. */
+  private record Call(Submission submission, int resultId) {}
+
+  private final SchemaCache schemas;
   private final LazyConnection connection;
 
-  private EventRoutes(Supplier<Schema> currentSchema, LazyConnection connection) {
-    this.currentSchema = currentSchema;
+  private EventRoutes(SchemaCache schemas, LazyConnection connection) {
+    this.schemas = schemas;
     this.connection = connection;
   }
 
   /** Adds the routes. {@code opener} is first called by a request, and never after it succeeds. */
   public static void addRoutes(
-      HttpEndpoint endpoint, Supplier<Schema> currentSchema, ConnectionOpener opener) {
-    EventRoutes routes = new EventRoutes(currentSchema, new LazyConnection(opener));
-    endpoint.addRoute("GET", "/v1/contexts", Access.CLIENT, _ -> routes.listClasses());
+      HttpEndpoint endpoint, SchemaCache schemas, ConnectionOpener opener) {
+    EventRoutes routes = new EventRoutes(schemas, new LazyConnection(opener));
+    endpoint.addRoute("GET", "/v1/contexts", Access.CLIENT, routes::listClasses);
     endpoint.addRoute("POST", "/v1/contexts/{class}", Access.CLIENT, routes::createContext);
     endpoint.addRoute(
         "POST", "/v1/contexts/{class}/{id}/{method}", Access.CLIENT, routes::callMethod);
     endpoint.addRoute("GET", "/v1/outcomes/{request_id}", Access.CLIENT, routes::lookUpOutcome);
   }
 
-  private RouteResponse listClasses() {
+  private RouteResponse listClasses(RouteRequest request) {
     return RouteResponse.ofJson(
-        HttpStatus.OK, new JsonInvocations(currentSchema.get()).describeClasses());
+        HttpStatus.OK, new JsonInvocations(confirmSchema(request, 0).schema()).describeClasses());
   }
 
-  private RouteResponse createContext(RouteRequest request) throws IOException {
-    JsonInvocations invocations = new JsonInvocations(currentSchema.get());
+  private RouteResponse createContext(RouteRequest request) {
     return runEvent(
         request,
-        invocations.createCreation(
-            request.getPathParameter("class"), new JsonArguments(request.readBody())));
+        (invocations, arguments) ->
+            invocations.createCreation(request.getPathParameter("class"), arguments));
   }
 
-  private RouteResponse callMethod(RouteRequest request) throws IOException {
-    JsonInvocations invocations = new JsonInvocations(currentSchema.get());
+  private RouteResponse callMethod(RouteRequest request) {
     return runEvent(
         request,
-        invocations.createCall(
-            request.getPathParameter("class"),
-            request.getPathParameter("id"),
-            request.getPathParameter("method"),
-            new JsonArguments(request.readBody())));
+        (invocations, arguments) ->
+            invocations.createCall(
+                request.getPathParameter("class"),
+                request.getPathParameter("id"),
+                request.getPathParameter("method"),
+                arguments));
   }
 
-  private RouteResponse runEvent(RouteRequest request, Invocation invocation) {
-    Submission submission =
-        new Submission(
-            invocation.findRoutingContext(),
-            invocation.encode(),
-            false,
-            findIdempotencyKey(request));
-    CompletableFuture<Completion> completion = new CompletableFuture<>();
-    long startNs = request.getReceivedNs();
-    connection.runWhenOpen(startNs, open -> open.submit(submission, startNs, completion::complete));
-    return awaitResponse(invocation.methodId(), completion);
+  private RouteResponse runEvent(
+      RouteRequest request, BiFunction<JsonInvocations, JsonArguments, Invocation> converter) {
+    JsonOutcomes outcomes = new JsonOutcomes(request);
+    String idempotencyKey = findIdempotencyKey(request);
+    PinnedSchema schema = schemas.getSchema();
+    while (true) {
+      Call call;
+      try {
+        call = convertRequest(request, schema, converter, idempotencyKey);
+      } catch (IllegalArgumentException | HttpException e) {
+        PinnedSchema current = confirmSchema(request, 0);
+        if (current.pin().equals(schema.pin())) {
+          throw e;
+        }
+        schema = current;
+        continue;
+      }
+      request.reserveRequestBytes(call.submission().payload().length);
+      Completion completion = submitEvent(request, call.submission(), outcomes::admitCompletion);
+      PinnedSchema refreshed = refreshIfStale(request, completion);
+      if (refreshed == null) {
+        return outcomes.createResponse(schema.schema(), call.resultId(), completion);
+      }
+      schema = refreshed;
+    }
+  }
+
+  private static Call convertRequest(
+      RouteRequest request,
+      PinnedSchema schema,
+      BiFunction<JsonInvocations, JsonArguments, Invocation> converter,
+      @Nullable String idempotencyKey) {
+    Invocation invocation =
+        JsonArguments.convertBody(
+            request.getBody(),
+            arguments -> converter.apply(new JsonInvocations(schema.schema()), arguments));
+    byte[] payload = schema.pin().pinPayload(invocation.encode());
+    return new Call(
+        new Submission(invocation.findRoutingContext(), payload, false, idempotencyKey),
+        invocation.computeResultId());
   }
 
   private RouteResponse lookUpOutcome(RouteRequest request) {
+    JsonOutcomes outcomes = new JsonOutcomes(request);
     LookUpKey key = LookUpKey.parse(request.getPathParameter("request_id"));
-    CompletableFuture<Completion> completion = new CompletableFuture<>();
     long startNs = request.getReceivedNs();
-    connection.runWhenOpen(
-        startNs, open -> open.lookUpOutcome(key.requestId(), startNs, completion::complete));
-    return awaitResponse(key.methodId(), completion);
+    CompletableFuture<Completion> future = new CompletableFuture<>();
+    Consumer<Completion> callback =
+        completion -> future.complete(outcomes.admitCompletion(completion));
+    connection.runWhenOpen(startNs, open -> open.lookUpOutcome(key.requestId(), startNs, callback));
+    Completion completion = future.join();
+    PinnedSchema schema = schemas.getSchema();
+    if (JsonOutcomes.hasValue(completion)) {
+      try {
+        // Confirmed afterwards, so that the application is at least as new as the outcome.
+        schema = confirmSchema(request, key.requestId().shard());
+      } catch (HttpException e) {
+        return outcomes.createUndecodedResponse(key.resultId(), completion, e.getMessage());
+      }
+    }
+    return outcomes.createResponse(schema.schema(), key.resultId(), completion);
   }
 
-  private RouteResponse awaitResponse(int methodId, CompletableFuture<Completion> completion) {
-    try {
-      return JsonOutcomes.createResponse(currentSchema.get(), methodId, completion.join());
-    } catch (IllegalArgumentException e) {
-      // Status 400 would tell the caller that no event was sent.
-      throw new IllegalStateException("cannot encode the outcome of " + completion.join().id(), e);
+  /** Returns the application that {@code shard} ran at some time during this call. */
+  private PinnedSchema confirmSchema(RouteRequest request, int shard) {
+    PinnedSchema schema = schemas.getSchema();
+    while (true) {
+      byte[] payload = schema.pin().pinPayload(new byte[0]);
+      Completion completion =
+          submitEvent(
+              request,
+              new Submission(SystemContexts.APPLICATION, payload, false, null, shard),
+              UnaryOperator.identity());
+      if (completion.status() == Completion.Status.COMMITTED) {
+        return schema;
+      }
+      schema = refreshIfStale(request, completion);
+      if (schema == null) {
+        throw new HttpException(
+            HttpStatus.BAD_GATEWAY,
+            "this node cannot confirm the cluster's application: " + completion.getReason());
+      }
     }
+  }
+
+  /** {@code filter} runs on the connection's thread, as soon as the outcome has arrived. */
+  private Completion submitEvent(
+      RouteRequest request, Submission submission, UnaryOperator<Completion> filter) {
+    long startNs = request.getReceivedNs();
+    CompletableFuture<Completion> future = new CompletableFuture<>();
+    connection.runWhenOpen(
+        startNs,
+        open ->
+            open.submit(
+                submission, startNs, completion -> future.complete(filter.apply(completion))));
+    return future.join();
+  }
+
+  /** Returns null unless {@code completion} is the refusal of a stale pin. */
+  private @Nullable PinnedSchema refreshIfStale(RouteRequest request, Completion completion) {
+    VersionPin current =
+        completion.status() == Completion.Status.REFUSED
+            ? VersionPin.findInRefusal(completion.getReason())
+            : null;
+    if (current == null) {
+      return null;
+    }
+    RequestId id = Objects.requireNonNull(completion.id());
+    return schemas.refreshSchema(current, id.shard(), request.getReceivedNs() + REFRESH_TIMEOUT_NS);
   }
 
   private static @Nullable String findIdempotencyKey(RouteRequest request) {

@@ -1,48 +1,48 @@
 package dev.tenure.server.http;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.tenure.core.environment.Address;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.TcpNetwork;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Properties;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import javax.net.ssl.SSLEngine;
 
 /**
- * A node's HTTP server and its route table. It uses TLS whenever the node's own port does.
+ * A node's HTTP server. It uses TLS whenever the node's own port does.
  *
- * <p>Each request runs on a virtual thread, so a handler may block, and must go through the event
- * loop for any state of the node.
+ * <p>One thread, which is not the node's event loop, reads and writes all connections. A request
+ * runs on a virtual thread once its last byte has arrived, so a handler may block, and must go
+ * through the event loop for any state of the node. {@link HttpCapacity} bounds what requests hold.
  */
 public final class HttpEndpoint implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
-  private static final int MAX_CONNECTIONS = 1024;
-  private static final int MAX_BODY_BYTES_IN_FLIGHT = 4 * RouteRequest.MAX_BODY_BYTES;
+  /** The time for a load balancer to see that the node is stopping. */
+  private static final Duration NOTICE_PERIOD = Duration.ofSeconds(1);
 
-  static {
-    // The JDK's server takes these settings only from system properties.
-    Properties properties = System.getProperties();
-    properties.putIfAbsent("sun.net.httpserver.nodelay", "true");
-    properties.putIfAbsent("sun.net.httpserver.maxReqTime", "30");
-    properties.putIfAbsent("sun.net.httpserver.maxRspTime", "60");
-    properties.putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "16384");
-    properties.putIfAbsent("sun.net.httpserver.drainAmount", "" + MAX_BODY_BYTES_IN_FLIGHT);
-    properties.putIfAbsent("sun.net.httpserver.maxIdleConnections", "" + MAX_CONNECTIONS);
-    properties.putIfAbsent("jdk.httpserver.maxConnections", "" + MAX_CONNECTIONS);
-  }
+  /** The deadline of a request. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int READ_BYTES = 16 << 10;
+
+  /** The kernel's buffers count towards a container's memory, and would grow to several MiB. */
+  private static final int SOCKET_BUFFER_BYTES = 128 << 10;
 
   /**
    * Answers one request, or throws {@link HttpException}. An {@link IllegalArgumentException} gives
@@ -53,115 +53,109 @@ public final class HttpEndpoint implements AutoCloseable {
     RouteResponse handleRequest(RouteRequest request) throws IOException;
   }
 
-  private record Route(String method, List<String> template, Access access, Handler handler) {
-    boolean matchesPath(List<String> segments) {
-      return segments.size() == template.size()
-          && IntStream.range(0, segments.size())
-              .filter(index -> !template.get(index).startsWith("{"))
-              .allMatch(index -> template.get(index).equals(segments.get(index)));
-    }
-  }
-
   private final Credentials credentials;
-  private final HttpServer server;
-  private final List<Route> routes = new CopyOnWriteArrayList<>();
-  private final Semaphore bodyBytePermits = new Semaphore(MAX_BODY_BYTES_IN_FLIGHT);
+  private final RouteTable routes;
+  private final HttpCapacity capacity = new HttpCapacity();
+  private final EventLoopGroup thread;
+  private final Channel listener;
 
   /** Binds {@code address}. Requests are served after {@link #start}. */
   public HttpEndpoint(Address address, Credentials credentials) throws IOException {
     InetSocketAddress listenAddress = TcpNetwork.resolveListenAddress(address, credentials);
     this.credentials = credentials;
-    server = createServer(credentials);
-    try {
-      server.bind(listenAddress, MAX_CONNECTIONS);
-    } catch (BindException e) {
-      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    this.routes = new RouteTable(credentials);
+    this.thread =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("tenure-http", true), NioIoHandler.newFactory());
+    ChannelFuture binding = createBootstrap().bind(listenAddress).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
-    server.setExecutor(Thread::startVirtualThread);
-    server.createContext("/", this::handleExchange);
+    listener = binding.channel();
   }
 
   /** Adds a route. A segment of {@code pathTemplate} in braces matches any text. */
   public void addRoute(String method, String pathTemplate, Access access, Handler handler) {
-    routes.add(new Route(method, RouteRequest.splitPath(pathTemplate), access, handler));
+    routes.addRoute(method, pathTemplate, access, handler);
+  }
+
+  /**
+   * Adds a health check, which needs no credential and no capacity, so it must reveal nothing but
+   * whether the node serves. {@code check} runs on the endpoint's thread, and must not block.
+   */
+  public void addHealthCheck(String path, Supplier<CompletableFuture<RouteResponse>> check) {
+    routes.addHealthCheck(path, check);
   }
 
   public int getPort() {
-    return server.getAddress().getPort();
+    return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   public void start() {
-    server.start();
+    listener.config().setAutoRead(true);
+  }
+
+  /** Returns whether {@link #drainRequests} was called. */
+  public boolean isStopping() {
+    return capacity.isStopping();
+  }
+
+  /**
+   * Stops serving without losing an answer. During {@code preparation}, and for at least the notice
+   * period, requests still run, and each response closes its connection. Then none starts, and this
+   * waits for the responses of the others.
+   */
+  public void drainRequests(Runnable preparation) {
+    long noticeEndNs = System.nanoTime() + NOTICE_PERIOD.toNanos();
+    capacity.beginShutdown();
+    preparation.run();
+    try {
+      TimeUnit.NANOSECONDS.sleep(noticeEndNs - System.nanoTime());
+      capacity.drainRequests(DRAIN_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static HttpServer createServer(Credentials credentials) throws IOException {
+  private ServerBootstrap createBootstrap() {
+    return new ServerBootstrap()
+        .group(thread)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.AUTO_READ, false)
+        .option(ChannelOption.SO_BACKLOG, HttpCapacity.MAX_CONNECTIONS)
+        .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+        .childOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES))
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                addHandlers(channel);
+              }
+            });
+  }
+
+  private void addHandlers(Channel channel) {
     SSLContext tls = credentials.getServerTlsContext();
-    if (tls == null) {
-      return HttpServer.create();
+    if (tls != null) {
+      SSLEngine engine = tls.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine));
     }
-    HttpsServer server = HttpsServer.create();
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
-    return server;
-  }
-
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      RouteResponse response = createResponse(exchange);
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.contentType());
-      headers.set("Cache-Control", "no-store");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-      if (response.status() == HttpStatus.UNAUTHORIZED) {
-        String scheme = exchange.getRequestMethod().equals("GET") ? "Basic" : "Bearer";
-        headers.set("WWW-Authenticate", scheme + " realm=\"tenure\"");
-      }
-      boolean hasBody = response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
-      exchange.sendResponseHeaders(
-          response.status().getCode(), hasBody ? response.body().length : -1);
-      if (hasBody) {
-        exchange.getResponseBody().write(response.body());
-      }
-    }
-  }
-
-  private RouteResponse createResponse(HttpExchange exchange) throws IOException {
-    try {
-      List<String> segments = RouteRequest.splitPath(exchange.getRequestURI().getRawPath());
-      Route route = findRoute(exchange, segments);
-      String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-      route.access().authorizeRequest(route.method(), authorization, credentials);
-      try (RouteRequest request =
-          new RouteRequest(exchange, route.template(), segments, bodyBytePermits)) {
-        return route.handler().handleRequest(request);
-      }
-    } catch (HttpException e) {
-      return e.toResponse();
-    } catch (IllegalArgumentException e) {
-      return RouteResponse.ofError(HttpStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
-    } catch (RuntimeException | StackOverflowError e) {
-      LOG.error("The request for {} failed", exchange.getRequestURI().getRawPath(), e);
-      return RouteResponse.ofError(HttpStatus.INTERNAL_SERVER_ERROR, "see the node's log");
-    }
-  }
-
-  private Route findRoute(HttpExchange exchange, List<String> segments) {
-    List<Route> candidates = routes.stream().filter(route -> route.matchesPath(segments)).toList();
-    if (candidates.isEmpty()) {
-      throw new HttpException(HttpStatus.NOT_FOUND, "unknown path " + String.join("/", segments));
-    }
-    for (Route route : candidates) {
-      if (route.method().equals(exchange.getRequestMethod())) {
-        return route;
-      }
-    }
-    String methods = candidates.stream().map(Route::method).collect(Collectors.joining(", "));
-    exchange.getResponseHeaders().set("Allow", methods);
-    throw new HttpException(HttpStatus.METHOD_NOT_ALLOWED, "this path takes " + methods);
+    RequestDecoder decoder = new RequestDecoder();
+    channel
+        .pipeline()
+        .addLast(
+            decoder,
+            new HttpResponseEncoder(),
+            new HttpConnection(channel, decoder, routes, capacity));
   }
 }

@@ -3,20 +3,30 @@ package dev.tenure.server.http;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.value.TreeEncoder;
 import dev.tenure.core.value.ValueCodecs;
-import java.lang.invoke.MethodType;
+import dev.tenure.core.value.ValueType;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.lang.reflect.Parameter;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.cfg.DateTimeFeature;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * The arguments in a request's body: an array by position, or an object by parameter name. Input
@@ -26,26 +36,36 @@ final class JsonArguments {
   /** Bounds the memory of a parsed body, which is far larger than its text. */
   private static final int MAX_TOKEN_COUNT = 1_000_000;
 
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
-                  .build())
+  /** Bounds the tokens of all parsed bodies together. A body has at most one for each byte. */
+  private static final Semaphore TOKEN_PERMITS = new Semaphore(MAX_TOKEN_COUNT, true);
+
+  /** Leaves most of the 6 s in which a request can start to run. */
+  private static final long PERMIT_TIMEOUT_SECONDS = 2;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+          // The table of names would keep clients' input after their requests.
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .recyclerPool(JsonRecyclerPools.newBoundedPool(16))
           .build();
 
   private final @Nullable Object tree;
 
-  JsonArguments(byte[] body) {
+  private JsonArguments(@Nullable Object tree) {
+    this.tree = tree;
+  }
+
+  /** Parses {@code body} for {@code converter}, which must neither block nor keep its argument. */
+  static <T> T convertBody(byte[] body, Function<JsonArguments, T> converter) {
+    int permitCount = Math.min(body.length, MAX_TOKEN_COUNT);
+    acquirePermits(permitCount);
     try {
-      tree = body.length == 0 ? List.of() : MAPPER.readValue(body, Object.class);
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException(
-          "the body is not valid JSON: " + e.getOriginalMessage(), e);
+      return converter.apply(new JsonArguments(body.length == 0 ? List.of() : parseBody(body)));
+    } finally {
+      TOKEN_PERMITS.release(permitCount);
     }
   }
 
@@ -65,13 +85,17 @@ final class JsonArguments {
             + names);
   }
 
-  byte[] encodeArguments(MethodModel method, ValueCodecs codecs) {
+  /** {@code resolvedTypes} are the parameter types of {@code method} in the target's class. */
+  byte[] encodeArguments(MethodModel method, List<ValueType> resolvedTypes, ValueCodecs codecs) {
     List<?> arguments = listArguments(method);
     List<String> names = listParameterNames(method);
-    TreeEncoder encoder = new TreeEncoder(codecs, JsonArguments::parseScalar);
+    TreeEncoder encoder = new TreeEncoder(codecs, JsonScalars::parseScalar);
     for (int index = 0; index < names.size(); index++) {
       encoder.appendValue(
-          names.get(index), method.getParameterTypes().get(index), arguments.get(index));
+          names.get(index),
+          method.getParameterTypes().get(index),
+          resolvedTypes.get(index),
+          arguments.get(index));
     }
     return encoder.toByteArray();
   }
@@ -80,26 +104,66 @@ final class JsonArguments {
     return Arrays.stream(method.getExecutable().getParameters()).map(Parameter::getName).toList();
   }
 
-  /** Only a string converts to another kind: 20270108 must not become a day since the epoch. */
-  private static @Nullable Object parseScalar(Object scalar, Class<?> type) {
-    Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
-    if (!(scalar instanceof String
-        || (scalar instanceof Number && Number.class.isAssignableFrom(boxedType)))) {
-      return null;
-    }
-    // The two frequent conversions avoid Jackson, which would serialize and parse the number again.
-    if (scalar instanceof Integer number && boxedType == Long.class) {
-      return number.longValue();
-    } else if (scalar instanceof Number number && boxedType == Double.class) {
-      return number.doubleValue();
-    }
+  private static void acquirePermits(int permitCount) {
     try {
-      // Jackson would wrap the values from 128 to 255 around.
-      return boxedType == Byte.class
-          ? Byte.valueOf(scalar.toString())
-          : MAPPER.convertValue(scalar, boxedType);
-    } catch (JacksonException | IllegalArgumentException _) {
-      return null;
+      if (TOKEN_PERMITS.tryAcquire(permitCount, PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
+    throw new HttpException(
+        HttpStatus.TOO_MANY_REQUESTS, "overloaded: this node is parsing too many large bodies");
+  }
+
+  private static @Nullable Object parseBody(byte[] body) {
+    // The parser would replace malformed bytes, and so change a string.
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
+      throw new IllegalArgumentException("the body is not UTF-8");
+    }
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+      Object tree = parser.nextToken() == null ? List.of() : readTree(parser);
+      if (parser.nextToken() != null) {
+        throw new IllegalArgumentException("the body is not valid JSON: it has several values");
+      }
+      return tree;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          "the body is not valid JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static @Nullable Object readTree(JsonParser parser) {
+    return switch (parser.currentToken()) {
+      case START_ARRAY -> {
+        List<@Nullable Object> elements = new ArrayList<>(0);
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readTree(parser));
+        }
+        yield elements;
+      }
+      case START_OBJECT -> {
+        Map<String, @Nullable Object> members = new LinkedHashMap<>(2);
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          members.put(name, readTree(parser));
+        }
+        yield members;
+      }
+      case VALUE_STRING -> parser.getString();
+      case VALUE_NUMBER_INT -> parser.getNumberValue();
+      case VALUE_NUMBER_FLOAT -> readFraction(parser);
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      default -> null;
+    };
+  }
+
+  /** Keeps every digit, and the sign of a zero, which a {@link BigDecimal} cannot have. */
+  private static Number readFraction(JsonParser parser) {
+    BigDecimal value = parser.getDecimalValue();
+    if (value.signum() == 0 && parser.getString().startsWith("-")) {
+      return -0.0;
+    }
+    return value;
   }
 }

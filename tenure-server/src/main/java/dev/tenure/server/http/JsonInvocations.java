@@ -5,6 +5,8 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.ValueType;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Turns the names in a path and the JSON in a body into an {@link Invocation}. */
 final class JsonInvocations {
-  private record EncodedCall(MethodModel method, byte[] arguments) {}
+  private record EncodedCall(MethodModel method, List<ValueType> types, byte[] arguments) {}
 
   private final Schema schema;
 
@@ -35,9 +37,10 @@ final class JsonInvocations {
           HttpStatus.NOT_FOUND,
           model + " has no public method '" + methodName + "'; it has " + signatures);
     }
-    EncodedCall call = selectOverload(overloads, arguments);
+    EncodedCall call = selectOverload(model, overloads, arguments);
     ContextKey target = new ContextKey(model.getRootId(), id);
-    return new Invocation(Invocation.Kind.CALL, target, call.method().getId(), call.arguments());
+    return Invocation.ofCall(target, call.method(), call.arguments())
+        .withTypesHash(call.method().hashParameterTypes(call.types()));
   }
 
   /** {@code constructorName} is a class name, optionally followed by a list of parameter types. */
@@ -51,7 +54,7 @@ final class JsonInvocations {
       throw new HttpException(
           HttpStatus.NOT_FOUND, "there is no public constructor " + constructorName);
     }
-    EncodedCall call = selectOverload(overloads, arguments);
+    EncodedCall call = selectOverload(model, overloads, arguments);
     return Invocation.ofCreation(
         call.method(), arguments.listArguments(call.method()).toArray(), call.arguments());
   }
@@ -63,7 +66,7 @@ final class JsonInvocations {
       declarations.put(
           model.getType().getName(),
           Stream.concat(model.getConstructors().stream(), model.getMethods().stream())
-              .map(JsonInvocations::formatDeclaration)
+              .map(method -> formatDeclaration(model, method))
               .toList());
     }
     return declarations;
@@ -77,12 +80,16 @@ final class JsonInvocations {
     }
   }
 
-  private EncodedCall selectOverload(List<MethodModel> overloads, JsonArguments arguments) {
+  private EncodedCall selectOverload(
+      ClassModel model, List<MethodModel> overloads, JsonArguments arguments) {
     List<EncodedCall> calls = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (MethodModel method : overloads) {
       try {
-        calls.add(new EncodedCall(method, arguments.encodeArguments(method, schema.getCodecs())));
+        List<ValueType> types = findParameterTypes(model, method);
+        calls.add(
+            new EncodedCall(
+                method, types, arguments.encodeArguments(method, types, schema.getCodecs())));
       } catch (IllegalArgumentException e) {
         problems.add(formatSignature(method) + ": " + e.getMessage());
       }
@@ -96,6 +103,28 @@ final class JsonInvocations {
               + calls.stream().map(call -> formatParameterClasses(call.method())).toList());
     }
     return calls.getFirst();
+  }
+
+  /** The context is of a concrete class, so the subclasses of an abstract one have to agree. */
+  private List<ValueType> findParameterTypes(ClassModel model, MethodModel method) {
+    Class<?> type = model.getType();
+    if (method.getDeclaringClass().getTypeParameters().length == 0
+        || !Modifier.isAbstract(type.getModifiers())) {
+      return method.resolveParameterTypes(type);
+    }
+    List<List<ValueType>> alternatives =
+        schema.getClasses().stream()
+            .map(ClassModel::getType)
+            .filter(
+                other -> type.isAssignableFrom(other) && !Modifier.isAbstract(other.getModifiers()))
+            .map(subclass -> method.resolveParameterTypes(subclass))
+            .distinct()
+            .toList();
+    if (alternatives.size() != 1) {
+      throw new IllegalArgumentException(
+          "the parameter types depend on the subclass of " + model + "; name that in the path");
+    }
+    return alternatives.getFirst();
   }
 
   private static boolean hasName(MethodModel method, String name) {
@@ -112,10 +141,11 @@ final class JsonInvocations {
         .collect(Collectors.joining(",", "(", ")"));
   }
 
-  private static String formatDeclaration(MethodModel method) {
+  private static String formatDeclaration(ClassModel model, MethodModel method) {
+    List<ValueType> types = method.resolveParameterTypes(model.getType());
     List<String> names = JsonArguments.listParameterNames(method);
     return IntStream.range(0, names.size())
-        .mapToObj(index -> method.getParameterTypes().get(index) + " " + names.get(index))
+        .mapToObj(index -> types.get(index) + " " + names.get(index))
         .collect(
             Collectors.joining(", ", method.getResultType() + " " + method.getName() + "(", ")"));
   }

@@ -3,20 +3,25 @@ package dev.tenure.server.http;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.request.RequestId;
-import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.value.ExceptionCodec;
 import dev.tenure.core.value.TreeDecoder;
+import dev.tenure.core.value.TreeWriter;
+import dev.tenure.core.value.ValueType;
+import java.io.IOException;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the outcome of an event into an HTTP response. */
+/** Turns the outcome of one request's event into an HTTP response. */
 final class JsonOutcomes {
-  /** A request id as HTTP shows it. The method's id lets a later look-up decode the result. */
-  record LookUpKey(RequestId requestId, int methodId) {
+  private static final String NO_ROOM_REASON =
+      "overloaded: this node has too many large results that clients have yet to read";
+
+  /** A request id as HTTP shows it. The result id lets a later look-up decode the result. */
+  record LookUpKey(RequestId requestId, int resultId) {
     /** Also accepts the id of a Java client's request, which names no method. */
     static LookUpKey parse(String text) {
       String[] parts = text.split("-", 2);
@@ -26,30 +31,95 @@ final class JsonOutcomes {
 
     @Override
     public String toString() {
-      return requestId + "-" + HexFormat.of().toHexDigits(methodId);
+      return requestId + "-" + HexFormat.of().toHexDigits(resultId);
     }
   }
 
-  private JsonOutcomes() {}
+  private final RouteRequest request;
+  private final boolean quotesLongs;
+  private volatile boolean isValueDropped;
 
-  static RouteResponse createResponse(Schema schema, int methodId, Completion completion) {
-    Map<String, @Nullable Object> body = new LinkedHashMap<>();
-    body.put("outcome", completion.status().name().toLowerCase(Locale.ROOT));
+  /** Throws {@link IllegalArgumentException} if {@code request} asks for an unknown format. */
+  JsonOutcomes(RouteRequest request) {
+    String longs = request.findQueryParameter("longs");
+    if (longs != null && !longs.equals("string") && !longs.equals("number")) {
+      throw new IllegalArgumentException("expected longs=string or longs=number, got " + longs);
+    }
+    this.request = request;
+    this.quotesLongs = "string".equals(longs);
+  }
+
+  /** Returns whether {@code completion} has a result or an exception. */
+  static boolean hasValue(Completion completion) {
+    return completion.status() == Completion.Status.COMMITTED
+        || completion.status() == Completion.Status.REJECTED;
+  }
+
+  /**
+   * Returns {@code completion}, or a small substitute if the node has no room for its value. An
+   * event that stored nothing can still be refused. Any other keeps its outcome, and loses its
+   * value.
+   */
+  Completion admitCompletion(Completion completion) {
+    if (!hasValue(completion) || request.tryReserveResultBytes(completion.body().length)) {
+      return completion;
+    } else if (!completion.isStored()) {
+      return Completion.createRefusal(completion.id(), NO_ROOM_REASON);
+    }
+    isValueDropped = true;
+    return new Completion(
+        completion.status(), completion.id(), completion.shardCount(), new byte[0], true);
+  }
+
+  RouteResponse createResponse(Schema schema, int resultId, Completion completion) {
+    if (!hasValue(completion)) {
+      return createSummary(resultId, completion, "reason", completion.getReason());
+    } else if (isValueDropped) {
+      return createUndecodedResponse(resultId, completion, NO_ROOM_REASON);
+    }
     try {
-      switch (completion.status()) {
-        case COMMITTED -> body.put("result", decodeResult(schema, methodId, completion.body()));
-        case REJECTED -> body.put("exception", decodeException(schema, completion.body()));
-        case REFUSED, UNKNOWN -> body.put("reason", completion.getReason());
-      }
-    } catch (MalformedDataException e) {
-      // The outcome stands, although its idempotency key was first used with another method, or
-      // the application has changed since.
-      body.put("decoding_error", e.getMessage());
+      return encodeResponse(
+          resultId, completion, output -> writeValue(schema, resultId, completion, output));
+    } catch (MalformedDataException | IllegalArgumentException | IOException e) {
+      return createUndecodedResponse(resultId, completion, e.getMessage());
     }
-    if (completion.id() != null) {
-      body.put("request_id", new LookUpKey(completion.id(), methodId).toString());
+  }
+
+  /** Returns the outcome of {@code completion}, with {@code reason} in place of its value. */
+  RouteResponse createUndecodedResponse(
+      int resultId, Completion completion, @Nullable String reason) {
+    return createSummary(resultId, completion, "decoding_error", reason);
+  }
+
+  private RouteResponse createSummary(
+      int resultId, Completion completion, String name, @Nullable String text) {
+    try {
+      return encodeResponse(resultId, completion, output -> writeMember(output, name, text));
+    } catch (IOException e) {
+      throw new IllegalStateException("cannot encode the outcome of " + completion.id(), e);
     }
-    return RouteResponse.ofJson(getHttpStatus(completion.status()), body);
+  }
+
+  private RouteResponse encodeResponse(
+      int resultId, Completion completion, Consumer<TreeWriter> details) throws IOException {
+    RequestId id = completion.id();
+    Consumer<TreeWriter> content =
+        output -> {
+          output.beginMap();
+          writeMember(output, "outcome", completion.status().name().toLowerCase(Locale.ROOT));
+          details.accept(output);
+          if (id != null) {
+            writeMember(output, "request_id", new LookUpKey(id, resultId).toString());
+          }
+          output.endMap();
+        };
+    RouteResponse.Producer producer =
+        output -> JsonTreeWriter.writeLine(output, quotesLongs, content);
+    return new RouteResponse(
+        getHttpStatus(completion.status()),
+        RouteResponse.JSON_CONTENT_TYPE,
+        JsonBuffer.createBody(request, producer),
+        Map.of());
   }
 
   private static HttpStatus getHttpStatus(Completion.Status status) {
@@ -58,23 +128,39 @@ final class JsonOutcomes {
       case REJECTED -> HttpStatus.CONFLICT;
       case REFUSED -> HttpStatus.SERVICE_UNAVAILABLE;
       case UNKNOWN -> HttpStatus.GATEWAY_TIMEOUT;
+      case EXPIRED -> HttpStatus.GONE;
+      case KEY_MISMATCH -> HttpStatus.UNPROCESSABLE_CONTENT;
     };
   }
 
-  private static @Nullable Object decodeResult(Schema schema, int methodId, byte[] bytes) {
-    MethodModel method = schema.findMethod(methodId);
-    if (method == null) {
-      throw new MalformedDataException("the request id names no method of the application");
+  private static void writeValue(
+      Schema schema, int resultId, Completion completion, TreeWriter output) {
+    if (completion.status() == Completion.Status.REJECTED) {
+      output.writeName("exception");
+      writeException(schema, completion.body(), output);
+      return;
     }
-    return TreeDecoder.decodeResult(schema.getCodecs(), method.getResultType(), bytes);
+    ValueType resultType = schema.findResultType(resultId);
+    if (resultType == null) {
+      throw new MalformedDataException(
+          "the request id names no method of the application, or one whose result type has changed");
+    }
+    output.writeName("result");
+    TreeDecoder.decodeResult(schema.getCodecs(), resultType, completion.body(), output);
   }
 
-  private static Map<String, @Nullable Object> decodeException(Schema schema, byte[] bytes) {
+  private static void writeException(Schema schema, byte[] bytes, TreeWriter output) {
     ExceptionCodec.Summary summary = ExceptionCodec.readSummary(bytes);
-    Map<String, @Nullable Object> exception = new LinkedHashMap<>();
-    exception.put("type", summary.classNames().getFirst());
-    exception.put("message", summary.message());
-    exception.put("fields", TreeDecoder.decodeExceptionFields(schema.getCodecs(), bytes));
-    return exception;
+    output.beginMap();
+    writeMember(output, "type", summary.classNames().getFirst());
+    writeMember(output, "message", summary.message());
+    output.writeName("fields");
+    TreeDecoder.decodeExceptionFields(schema.getCodecs(), bytes, output);
+    output.endMap();
+  }
+
+  private static void writeMember(TreeWriter output, String name, @Nullable String text) {
+    output.writeName(name);
+    output.writeScalar(text);
   }
 }

@@ -1,112 +1,150 @@
 package dev.tenure.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URLDecoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** An authorized HTTP request that has matched a route. */
-public final class RouteRequest implements AutoCloseable {
+/**
+ * An authorized HTTP request that has matched a route, and the capacity that it holds. One thread
+ * uses it at a time.
+ */
+public final class RouteRequest {
   static final int MAX_BODY_BYTES = 4 << 20;
 
-  private static final int CHUNK_BYTES = 2 << 10;
-
-  private final HttpExchange exchange;
   private final List<String> template;
-  private final List<String> segments;
-  private final Semaphore bodyBytePermits;
-  private int reservedBytes;
-  private long receivedNs = System.nanoTime();
+  private final RequestTarget target;
+  private final HttpHeaders headers;
+  private final HttpCapacity capacity;
+  private byte[] body = {};
+  private int bodyLength;
+  private int reservedRequestBytes;
+  private int reservedResultBytes;
+  private int reservedDocumentBytes;
+  private int reservedJsonBytes;
+  private long receivedNs;
 
   RouteRequest(
-      HttpExchange exchange,
-      List<String> template,
-      List<String> segments,
-      Semaphore bodyBytePermits) {
-    this.exchange = exchange;
+      List<String> template, RequestTarget target, HttpHeaders headers, HttpCapacity capacity) {
     this.template = template;
-    this.segments = segments;
-    this.bodyBytePermits = bodyBytePermits;
+    this.target = target;
+    this.headers = headers;
+    this.capacity = capacity;
   }
 
   /** Returns the decoded path segment that the route's template has as {@code {name}}. */
   public String getPathParameter(String name) {
-    return segments.get(template.indexOf("{" + name + "}"));
+    return target.segments().get(template.indexOf("{" + name + "}"));
   }
 
   public @Nullable String findQueryParameter(String name) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    return Arrays.stream(query.split("&"))
-        .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> decodeComponent(pair.substring(name.length() + 1)))
-        .findFirst()
-        .orElse(null);
+    return target.findQueryParameter(name);
   }
 
-  public @Nullable String findHeader(String name) {
-    String value = exchange.getRequestHeaders().getFirst(name);
-    return value == null ? null : decodeUtf8(value);
-  }
-
-  public byte[] readBody() throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    InputStream input = exchange.getRequestBody();
-    byte[] chunk = new byte[CHUNK_BYTES];
-    for (int length = input.read(chunk); length >= 0; length = input.read(chunk)) {
-      reserveBodyBytes(length);
-      body.write(chunk, 0, length);
+  /** Throws {@link IllegalArgumentException} if the request has several values for the header. */
+  @Nullable String findHeader(String name) {
+    if (headers.getAll(name).stream().distinct().count() > 1) {
+      throw new IllegalArgumentException("the request has more than one " + name + " header");
     }
-    receivedNs = System.nanoTime();
-    return body.toByteArray();
+    return headers.get(name);
   }
 
-  /** Returns when the request, with its body if that was read, had arrived. */
+  byte[] getBody() {
+    return body;
+  }
+
+  /** Returns when the last byte of the request arrived. */
   long getReceivedNs() {
     return receivedNs;
   }
 
-  @Override
-  public void close() {
-    bodyBytePermits.release(reservedBytes);
-    reservedBytes = 0;
-  }
-
-  private void reserveBodyBytes(int byteCount) {
-    if (reservedBytes + byteCount > MAX_BODY_BYTES) {
+  static void checkBodyLength(long length) {
+    if (length > MAX_BODY_BYTES) {
       throw new HttpException(
           HttpStatus.CONTENT_TOO_LARGE,
           "the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
     }
-    if (!bodyBytePermits.tryAcquire(byteCount)) {
-      throw new HttpException(
-          HttpStatus.TOO_MANY_REQUESTS,
-          "overloaded: this node has too many large requests pending");
+  }
+
+  void appendBody(ByteBuf content) {
+    int length = bodyLength + content.readableBytes();
+    checkBodyLength(length);
+    reserveRequestBytes(length);
+    if (length > body.length) {
+      body = Arrays.copyOf(body, Math.clamp(2L * body.length, length, MAX_BODY_BYTES));
     }
-    reservedBytes += byteCount;
+    content.readBytes(body, bodyLength, length - bodyLength);
+    bodyLength = length;
   }
 
-  /** Splits before it decodes, so that a segment may contain {@code %2F}. */
-  static List<String> splitPath(String rawPath) {
-    return Arrays.stream(rawPath.split("/", -1))
-        .map(segment -> decodeComponent(segment.replace("+", "%2B")))
-        .toList();
+  void finishBody() {
+    body = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    receivedNs = System.nanoTime();
   }
 
-  private static String decodeComponent(String component) {
-    return URLDecoder.decode(decodeUtf8(component), UTF_8);
+  /** Raises this request's share of the bytes of all requests to {@code byteCount}, or throws. */
+  void reserveRequestBytes(int byteCount) {
+    if (byteCount > reservedRequestBytes) {
+      if (!capacity.requestBytePermits.tryAcquire(byteCount - reservedRequestBytes)) {
+        throw new HttpException(
+            HttpStatus.TOO_MANY_REQUESTS,
+            "overloaded: this node has too many large requests pending");
+      }
+      reservedRequestBytes = byteCount;
+    }
   }
 
-  /** The JDK's server turns each byte of a request's head into one character. */
-  private static String decodeUtf8(String text) {
-    return new String(text.getBytes(ISO_8859_1), UTF_8);
+  /** Returns whether this request may hold an encoded result of {@code byteCount} bytes. */
+  boolean tryReserveResultBytes(int byteCount) {
+    if (byteCount > HttpCapacity.SMALL_RESPONSE_BYTES) {
+      if (!capacity.resultBytePermits.tryAcquire(byteCount)) {
+        return false;
+      }
+      reservedResultBytes += byteCount;
+    }
+    return true;
+  }
+
+  /** Returns whether this request may hold a complete response of {@code byteCount} bytes. */
+  boolean tryReserveDocumentBytes(int byteCount) {
+    if (byteCount > HttpCapacity.SMALL_RESPONSE_BYTES) {
+      if (!capacity.documentBytePermits.tryAcquire(byteCount)) {
+        return false;
+      }
+      reservedDocumentBytes += byteCount;
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether this request may hold {@code byteCount} bytes of its outcome's JSON in total.
+   */
+  boolean tryReserveJsonBytes(int byteCount) {
+    if (byteCount > Math.max(reservedJsonBytes, HttpCapacity.SMALL_RESPONSE_BYTES)) {
+      if (!capacity.jsonBytePermits.tryAcquire(byteCount - reservedJsonBytes)) {
+        return false;
+      }
+      reservedJsonBytes = byteCount;
+    }
+    return true;
+  }
+
+  void releaseJsonBytes() {
+    capacity.jsonBytePermits.release(reservedJsonBytes);
+    reservedJsonBytes = 0;
+  }
+
+  /** Returns all reserved capacity. Call it once, when the request has ended. */
+  void releaseCapacity() {
+    capacity.requestBytePermits.release(reservedRequestBytes);
+    capacity.resultBytePermits.release(reservedResultBytes);
+    capacity.documentBytePermits.release(reservedDocumentBytes);
+    releaseJsonBytes();
+  }
+
+  @Override
+  public String toString() {
+    return String.join("/", target.segments());
   }
 }

@@ -1,17 +1,37 @@
 package dev.tenure.server.http;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Map;
-import tools.jackson.databind.cfg.DateTimeFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The answer to an HTTP request. */
-public record RouteResponse(HttpStatus status, String contentType, byte[] body) {
-  /** A holder class, so that a node which answers only in text never loads Jackson. */
-  private static final class Json {
-    static final JsonMapper MAPPER =
-        JsonMapper.builder().enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID).build();
+public record RouteResponse(
+    HttpStatus status, String contentType, Body body, Map<String, String> headers) {
+  static final String JSON_CONTENT_TYPE = "application/json";
+
+  /** The content of a response. */
+  public sealed interface Body {}
+
+  /** Content that is complete in memory. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Document(byte[] bytes) implements Body {}
+
+  /** Content that is complete in memory, and whose capacity the request has already reserved. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Chunks(byte[][] chunks) implements Body {}
+
+  /** Content of {@code length} bytes that is produced only as fast as the client reads it. */
+  record Stream(long length, Producer producer) implements Body {}
+
+  /** Writes the same bytes on every call. */
+  @FunctionalInterface
+  interface Producer {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  public RouteResponse(HttpStatus status, String contentType, byte[] body) {
+    this(status, contentType, new Document(body), Map.of());
   }
 
   public static RouteResponse ofText(HttpStatus status, String text) {
@@ -19,15 +39,16 @@ public record RouteResponse(HttpStatus status, String contentType, byte[] body) 
         status, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Encodes {@code value}, which consists of maps, lists, records, scalars and JSON nodes. */
-  public static RouteResponse ofJson(HttpStatus status, Object value) {
-    byte[] json = Json.MAPPER.writeValueAsBytes(value);
-    byte[] line = Arrays.copyOf(json, json.length + 1);
-    line[json.length] = '\n';
-    return new RouteResponse(status, "application/json", line);
+  /** Encodes {@code value}, which consists of maps, lists, records and scalars. */
+  static RouteResponse ofJson(HttpStatus status, Object value) {
+    return new RouteResponse(status, JSON_CONTENT_TYPE, JsonTreeWriter.encodeLine(value));
   }
 
-  static RouteResponse ofError(HttpStatus status, String message) {
+  public static RouteResponse ofError(HttpStatus status, String message) {
     return ofJson(status, Map.of("error", message));
+  }
+
+  RouteResponse withHeaders(Map<String, String> newHeaders) {
+    return new RouteResponse(status, contentType, body, newHeaders);
   }
 }

@@ -4,14 +4,23 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /**
- * The JVM profile of {@code bin/tenure} and the heap limit with which a number of nodes fit on one
- * machine.
+ * The JVM profile of {@code bin/tenure}, the heap limit and the cores of each node with which a
+ * number of nodes fit on one machine. A heap grows to that limit only with its data.
  */
-record JvmSizing(String profile, long maxHeapMib) {
+record JvmSizing(String profile, long maxHeapMib, int coreCount) {
   private static final double MEMORY_SHARE_OF_NODES = 0.75;
-  private static final long LATENCY_HEAP_MIB = 768;
+
+  /** The rest is for code, threads and network buffers. */
+  private static final double HEAP_SHARE_OF_NODE = 0.75;
+
+  /** As in {@code bin/tenure}: above it, references double in size. */
+  private static final long MAX_HEAP_MIB = 30 << 10;
+
   private static final long LATENCY_RESIDENT_MIB = 1024;
-  private static final int MAX_LATENCY_NODES_PER_CORE = 2;
+
+  /** The highest density at which that profile was measured; see journal/event-cost.md. */
+  private static final double MAX_LATENCY_NODES_PER_CORE = 2.5;
+
   private static final long COMPACT_NON_HEAP_MIB = 80;
   private static final long MIN_COMPACT_HEAP_MIB = 160;
 
@@ -24,11 +33,14 @@ record JvmSizing(String profile, long maxHeapMib) {
 
   static JvmSizing chooseForMachine(int nodeCount, int coreCount, long memoryMib) {
     long budgetMib = (long) (MEMORY_SHARE_OF_NODES * memoryMib / nodeCount);
+    int coresPerNode = Math.max(1, coreCount / nodeCount);
+    long heapMib = Math.min((long) (HEAP_SHARE_OF_NODE * budgetMib), MAX_HEAP_MIB);
     if (budgetMib >= LATENCY_RESIDENT_MIB && nodeCount <= MAX_LATENCY_NODES_PER_CORE * coreCount) {
-      return new JvmSizing("latency", LATENCY_HEAP_MIB);
+      return new JvmSizing("latency", heapMib, coresPerNode);
     }
     return new JvmSizing(
         "compact",
-        Math.clamp(budgetMib - COMPACT_NON_HEAP_MIB, MIN_COMPACT_HEAP_MIB, LATENCY_HEAP_MIB));
+        Math.max(MIN_COMPACT_HEAP_MIB, Math.min(budgetMib - COMPACT_NON_HEAP_MIB, heapMib)),
+        coresPerNode);
   }
 }

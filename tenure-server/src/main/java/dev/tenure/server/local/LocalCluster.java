@@ -1,6 +1,7 @@
 package dev.tenure.server.local;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
@@ -33,11 +34,12 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
   private static final String SETTINGS_FILE = "launch.json";
   private static final int MAX_SEED_COUNT = 3;
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
   private final Path directory;
   private final LaunchSettings settings;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+  private volatile long clusterId = ClusterMap.NO_CLUSTER;
 
   private LocalCluster(Path directory, LaunchSettings settings) {
     this.directory = directory.toAbsolutePath().normalize();
@@ -55,7 +57,9 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster open(Path directory, LaunchSettings settings) throws IOException {
     LocalCluster cluster = new LocalCluster(directory, settings);
     if (Files.exists(cluster.getDescriptorFile())) {
-      for (NodeEntry entry : ClusterDescriptor.read(cluster.getDescriptorFile()).nodes()) {
+      ClusterDescriptor descriptor = ClusterDescriptor.read(cluster.getDescriptorFile());
+      cluster.clusterId = descriptor.clusterId();
+      for (NodeEntry entry : descriptor.nodes()) {
         cluster.nodes.add(new LocalNode(cluster.directory, entry));
       }
     } else {
@@ -94,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public ClusterDescriptor getDescriptor() {
     return new ClusterDescriptor(
-        nodes.stream().map(LocalNode::toEntry).toList(), getCredentialsDirectory());
+        nodes.stream().map(LocalNode::toEntry).toList(), getCredentialsDirectory(), clusterId);
   }
 
   /** Returns every node, running or not. A node's id is its index. */
@@ -108,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalNode getNode(Address address) {
     return nodes.stream()
-        .filter(node -> node.getAddress().equals(address))
+        .filter(node -> node.getAddress().sharesProcessWith(address))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException("no node has the address " + address));
   }
@@ -137,6 +141,11 @@ public final class LocalCluster implements AutoCloseable {
     List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
     startNodes(stoppedNodes);
     return stoppedNodes;
+  }
+
+  /** Waits until the nodes have ended their warm-up, or for {@code timeout}. */
+  public void awaitWarmUp(Duration timeout) {
+    ReadinessProbe.awaitWarmUp(getDescriptor(), timeout);
   }
 
   /** Starts a stopped node and waits until it serves. */
@@ -180,8 +189,19 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startNodes(List<LocalNode> stoppedNodes) throws IOException {
     boolean isWholeCluster = nodes.stream().noneMatch(LocalNode::isRunning);
+    if (isWholeCluster
+        && clusterId != ClusterMap.NO_CLUSTER
+        && nodes.stream().noneMatch(LocalNode::hasClusterMap)) {
+      throw new IOException(
+          "no data directory in %s holds cluster %s; put them back, or delete %s to start an empty cluster"
+              .formatted(directory, ClusterMap.formatClusterId(clusterId), directory));
+    }
     try {
       launchNodes(stoppedNodes);
+      if (clusterId == ClusterMap.NO_CLUSTER) {
+        clusterId = ReadinessProbe.awaitFounding(getDescriptor(), stoppedNodes);
+        saveConfiguration();
+      }
       ReadinessProbe.awaitNodes(getDescriptor(), stoppedNodes);
     } catch (IOException | RuntimeException e) {
       if (isWholeCluster) {
@@ -214,7 +234,8 @@ public final class LocalCluster implements AutoCloseable {
     return arguments;
   }
 
-  private void saveConfiguration() throws IOException {
+  /** Writes the descriptor and the launch settings. */
+  public void saveConfiguration() throws IOException {
     getDescriptor().write(getDescriptorFile());
     PrivateFiles.replaceFile(
         directory.resolve(SETTINGS_FILE), JsonMapper.shared().writeValueAsString(settings));

@@ -1,7 +1,10 @@
 package dev.tenure.server.local;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.server.LoopCount;
 import dev.tenure.server.storage.BootMarker;
+import dev.tenure.server.storage.LoopDirectories;
+import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
 import java.io.File;
 import java.io.IOException;
@@ -117,6 +120,10 @@ public final class LocalNode {
     return "node " + id + " (" + address + ")";
   }
 
+  boolean hasClusterMap() {
+    return LoopDirectories.hasMap(getDataDirectory());
+  }
+
   NodeEntry toEntry() {
     return new NodeEntry(id, address, httpAddress, pid, getDataDirectory());
   }
@@ -141,7 +148,7 @@ public final class LocalNode {
             .directory(clusterDirectory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile));
-    setJvmEnvironment(builder.environment(), sizing, settings.jvmOptions());
+    setJvmEnvironment(builder.environment(), sizing, settings);
     logStartOffset = logFile.length();
     Process process = builder.start();
     child = process;
@@ -196,18 +203,18 @@ public final class LocalNode {
 
   /** Later options override earlier ones: the sizing, the inherited environment, the settings. */
   private static void setJvmEnvironment(
-      Map<String, String> environment, JvmSizing sizing, List<String> jvmOptions) {
+      Map<String, String> environment, JvmSizing sizing, LaunchSettings settings) {
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.putIfAbsent("TENURE_JVM_PROFILE", sizing.profile());
+    environment.putIfAbsent("TENURE_MAX_HEAP_MIB", Long.toString(sizing.maxHeapMib()));
+
+    environment.putIfAbsent(LoopCount.CORE_COUNT_VARIABLE, Integer.toString(sizing.coreCount()));
     String inheritedOptions = environment.getOrDefault("TENURE_JAVA_OPTIONS", "");
+    // Nodes that end with their parent, as in a test, are too short-lived to gain from a warm-up.
+    String warmUpOption = settings.isDetached() ? "" : "-D" + WarmUp.EVENT_COUNT_PROPERTY + "=0";
     environment.put(
         "TENURE_JAVA_OPTIONS",
-        "-Xmx"
-            + sizing.maxHeapMib()
-            + "m "
-            + inheritedOptions
-            + " "
-            + String.join(" ", jvmOptions));
+        String.join(" ", warmUpOption, inheritedOptions, String.join(" ", settings.jvmOptions())));
   }
 
   private static Path getLauncher() {

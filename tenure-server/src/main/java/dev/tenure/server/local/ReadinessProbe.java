@@ -4,8 +4,11 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterFounding;
+import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,7 +26,33 @@ final class ReadinessProbe {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** Frequent queries would make a node look busy, which pauses its warm-up. */
+  private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(500);
+
   private ReadinessProbe() {}
+
+  /** Returns the id of the nodes' cluster, which it founds if none of them has one. */
+  static long awaitFounding(ClusterDescriptor descriptor, List<LocalNode> launchedNodes)
+      throws IOException {
+    try (AdminSession session = new AdminSession(descriptor)) {
+      ClusterFounding founding =
+          new ClusterFounding(session, descriptor.getAddresses(), /* requiresAllNodes= */ true);
+      // All processes start at once, and share the machine.
+      Duration timeout = PROGRESS_TIMEOUT.plusSeconds(launchedNodes.size());
+      long startNs = System.nanoTime();
+      while (System.nanoTime() - startNs < timeout.toNanos()) {
+        requireRunning(launchedNodes);
+        long clusterId = founding.tryFoundCluster();
+        if (clusterId != ClusterMap.NO_CLUSTER) {
+          return clusterId;
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+      throw new IOException(
+          "no cluster was founded within %d s: %s"
+              .formatted(timeout.toSeconds(), founding.getProblem()));
+    }
+  }
 
   static void awaitNodes(ClusterDescriptor descriptor, List<LocalNode> nodes) throws IOException {
     try (AdminSession session = new AdminSession(descriptor)) {
@@ -49,6 +78,30 @@ final class ReadinessProbe {
         pendingNodes = List.copyOf(problems.keySet());
       }
     }
+  }
+
+  /** Waits until no node that answers is warming up, or for {@code timeout}. */
+  static void awaitWarmUp(ClusterDescriptor descriptor, Duration timeout) {
+    try (AdminSession session = new AdminSession(descriptor)) {
+      long startNs = System.nanoTime();
+      for (Address node : descriptor.getAddresses()) {
+        while (System.nanoTime() - startNs < timeout.toNanos() && isWarmingUp(session, node)) {
+          LockSupport.parkNanos(WARM_UP_POLL_INTERVAL.toNanos());
+        }
+      }
+    }
+  }
+
+  private static boolean isWarmingUp(AdminSession session, Address node) {
+    AdminResult result =
+        session
+            .sendToNode(node, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, QUERY_TIMEOUT)
+            .join();
+    return result.isSuccess()
+        && NodeStatus.readFrom(new ByteReader(result.body()))
+                .gauges()
+                .getOrDefault(WarmUp.REMAINING_EVENTS_GAUGE, 0L)
+            > 0;
   }
 
   private static void requireRunning(List<LocalNode> nodes) throws IOException {

@@ -2,8 +2,8 @@ package dev.tenure.server.monitor;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.Member;
 import dev.tenure.core.ownership.Neighborhood;
-import dev.tenure.core.placement.Member;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.monitor.HotReport.Claimant;
 import dev.tenure.server.monitor.HotReport.ClaimantGroup;
@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,7 +35,7 @@ public final class ClusterInspector {
     this.session = session;
   }
 
-  /** Profiles all nodes at once. A node that fails to answer is listed as a problem. */
+  /** Profiles all loops at once. A node that fails to answer is listed as a problem. */
   public HotReport profileAccess(ProfileRequest request) throws IOException {
     List<String> problems = new ArrayList<>();
     List<Address> nodes = session.awaitMap().members().stream().map(Member::address).toList();
@@ -85,7 +87,7 @@ public final class ClusterInspector {
     return Neighborhood.decode(result.getBodyOrThrow());
   }
 
-  /** Returns the nodes' answers, and adds each failure to {@code problems}. */
+  /** Returns the nodes' answers, and adds each node's first failure to {@code problems}. */
   private <T> Map<Address, T> queryNodes(
       Collection<Address> nodes,
       String command,
@@ -95,13 +97,14 @@ public final class ClusterInspector {
       List<String> problems) {
     byte[] json = JsonCodec.MAPPER.writeValueAsBytes(argument);
     Map<Address, T> results = new LinkedHashMap<>();
+    Set<Address> failedProcesses = new HashSet<>();
     session
         .runOnNodes(nodes, command, writer -> writer.writeBytes(json), timeout)
         .forEach((node, result) -> {
           if (result.isSuccess()) {
             results.put(node, JsonCodec.MAPPER.readValue(result.body(), resultType));
-          } else {
-            problems.add("node " + node + ": " + result.getText());
+          } else if (failedProcesses.add(node.getProcess())) {
+            problems.add("node " + node.getProcess() + ": " + result.getText());
           }
         });
     return results;

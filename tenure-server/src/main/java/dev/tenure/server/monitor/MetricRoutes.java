@@ -1,18 +1,15 @@
 package dev.tenure.server.monitor;
 
 import dev.tenure.core.environment.Counters;
-import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.node.Node;
+import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
-import dev.tenure.server.http.HttpException;
 import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteResponse;
+import dev.tenure.server.loop.NodeLoops;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 
 /** The routes that machines poll: liveness, readiness and Prometheus metrics of one node. */
 public final class MetricRoutes {
@@ -20,25 +17,38 @@ public final class MetricRoutes {
 
   private MetricRoutes() {}
 
-  public static void addRoutes(HttpEndpoint endpoint, Scheduler loop, Node node) {
-    endpoint.addRoute(
-        "GET",
+  public static void addRoutes(HttpEndpoint endpoint, NodeLoops loops) {
+    endpoint.addHealthCheck(
         "/health",
-        Access.PUBLIC,
-        _ -> callOnLoop(loop, () -> RouteResponse.ofText(HttpStatus.OK, "healthy\n")));
-    endpoint.addRoute(
-        "GET",
+        () ->
+            awaitResponse(
+                loops
+                    .runOnLoops(_ -> {})
+                    .thenApply(_ -> RouteResponse.ofText(HttpStatus.OK, "healthy\n"))));
+    endpoint.addHealthCheck(
         "/ready",
-        Access.PUBLIC,
-        _ ->
-            callOnLoop(loop, node::isReady)
-                ? RouteResponse.ofText(HttpStatus.OK, "ready\n")
-                : RouteResponse.ofText(HttpStatus.SERVICE_UNAVAILABLE, "not ready\n"));
+        () ->
+            awaitResponse(
+                loops
+                    .checkReadiness()
+                    .thenApply(isReady ->
+                        isReady && !endpoint.isStopping()
+                            ? RouteResponse.ofText(HttpStatus.OK, "ready\n")
+                            : RouteResponse.ofText(
+                                HttpStatus.SERVICE_UNAVAILABLE, "not ready\n"))));
     endpoint.addRoute(
         "GET",
         "/metrics",
         Access.CLIENT,
-        _ -> PrometheusEncoder.encodeStatus(callOnLoop(loop, node::getStatus)));
+        _ -> {
+          // Counters that lack a loop would seem to have been reset.
+          NodeStatus status =
+              limitWait(loops.callOnLoops(loop -> loop.node().getStatus()))
+                  .join()
+                  .map(NodeStatus::mergeLoops)
+                  .orElse(null);
+          return status == null ? createTimeoutResponse() : PrometheusEncoder.encodeStatus(status);
+        });
   }
 
   public static void registerHeapGauges(Counters counters) {
@@ -47,18 +57,22 @@ public final class MetricRoutes {
     counters.registerGauge("heap.max_bytes", runtime::maxMemory);
   }
 
-  private static <T> T callOnLoop(Scheduler loop, Supplier<T> task) {
-    try {
-      return CompletableFuture.supplyAsync(task, loop::execute)
-          .orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof TimeoutException) {
-        throw new HttpException(
-            HttpStatus.SERVICE_UNAVAILABLE,
-            "the event loop did not answer within " + LOOP_TIMEOUT_SECONDS + " s");
-      }
-      throw e;
-    }
+  private static CompletableFuture<RouteResponse> awaitResponse(
+      CompletableFuture<RouteResponse> check) {
+    return limitWait(check)
+        .thenApply(response -> response.orElseGet(MetricRoutes::createTimeoutResponse));
+  }
+
+  /** The result is empty if a loop does not answer in time. */
+  private static <T> CompletableFuture<Optional<T>> limitWait(CompletableFuture<T> result) {
+    return result
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static RouteResponse createTimeoutResponse() {
+    return RouteResponse.ofError(
+        HttpStatus.SERVICE_UNAVAILABLE,
+        "the event loop did not answer within " + LOOP_TIMEOUT_SECONDS + " s");
   }
 }

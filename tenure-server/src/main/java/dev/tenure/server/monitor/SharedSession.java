@@ -2,7 +2,6 @@ package dev.tenure.server.monitor;
 
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -25,8 +24,10 @@ final class SharedSession {
   private final Supplier<AdminSession> opener;
   private @Nullable AdminSession session;
 
-  /** The queries that are running, or ended less than the idle timeout ago. */
-  private int referenceCount;
+  private int runningQueryCount;
+
+  /** Closes the session if it completes with true. */
+  private CompletableFuture<Boolean> idleTimeout = new CompletableFuture<>();
 
   SharedSession(Supplier<AdminSession> opener) {
     this.opener = opener;
@@ -37,8 +38,7 @@ final class SharedSession {
     try {
       return query.executeQuery(acquired);
     } finally {
-      CompletableFuture.delayedExecutor(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .execute(this::releaseSession);
+      releaseSession();
     }
   }
 
@@ -46,13 +46,24 @@ final class SharedSession {
     if (session == null) {
       session = opener.get();
     }
-    referenceCount++;
+    runningQueryCount++;
+    idleTimeout.complete(false);
     return session;
   }
 
   private synchronized void releaseSession() {
-    if (--referenceCount == 0) {
-      Objects.requireNonNull(session).close();
+    if (--runningQueryCount == 0) {
+      idleTimeout = new CompletableFuture<>();
+      var _ =
+          idleTimeout
+              .completeOnTimeout(true, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .thenAcceptAsync(this::closeIfIdle);
+    }
+  }
+
+  private synchronized void closeIfIdle(boolean hasTimedOut) {
+    if (hasTimedOut && runningQueryCount == 0 && session != null) {
+      session.close();
       session = null;
     }
   }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The marker of {@link Disk#readMarker}: a mapped file in shared memory, named after the node's
+ * The marker of {@link Disk#readMarker}: a mapped file in shared memory, named after the loop's
  * address. A missing marker is always safe, since the node then asks the other replicas. So on a
  * system without a shared-memory directory, the marker lasts only as long as the process.
  */
@@ -25,9 +25,11 @@ public final class BootMarker implements Closeable {
     this.lock = lock;
   }
 
-  /** Deletes the marker of the stopped node at {@code address}, as a reboot would. */
+  /** Deletes the markers of the stopped node at {@code address}, as a reboot would. */
   public static void delete(Address address) throws IOException {
-    Files.deleteIfExists(getPath(address));
+    for (int loop = 0; loop < Address.MAX_LOOP_COUNT; loop++) {
+      Files.deleteIfExists(getPath(address.withLoop(loop)));
+    }
   }
 
   static BootMarker open(Address address) throws IOException {
@@ -54,6 +56,6 @@ public final class BootMarker implements Closeable {
   }
 
   private static Path getPath(Address address) throws IOException {
-    return RuntimeDirectory.resolveFile("marker-" + address);
+    return RuntimeDirectory.resolveFile("marker-" + address.toString().replace('/', '-'));
   }
 }

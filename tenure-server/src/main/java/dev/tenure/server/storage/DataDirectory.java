@@ -5,7 +5,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -14,39 +19,69 @@ import java.util.stream.Stream;
  * <p>The empty file {@code format-N} is the lock and states the format version. The version is in
  * its name so that no torn write or corrupt block can make a directory unusable.
  */
-final class DataDirectory implements Closeable {
-  private static final String FORMAT_PREFIX = "format-";
-  private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
+public final class DataDirectory implements Closeable {
+  private static final Pattern FORMAT_FILE_PATTERN = Pattern.compile("format-[0-9]+");
+  private static final String FORMAT_FILE = "format-2";
+  private static final String PREVIOUS_FORMAT_FILE = "format-1";
+  private static final Set<String> INTERNAL_FILES =
+      Set.of(FORMAT_FILE, PREVIOUS_FORMAT_FILE, DirectoryMonitor.HEARTBEAT_FILE);
 
   private final Path path;
-  private final FileChannel lock;
+  private final List<FileChannel> locks = new ArrayList<>();
+  private final DirectoryMonitor monitor;
 
   /** Opens or creates the directory. */
   DataDirectory(Path path) throws IOException {
     this.path = path.toAbsolutePath();
     createDurably(this.path);
     for (String name : listFiles()) {
-      if (name.startsWith(FORMAT_PREFIX)) {
+      if (FORMAT_FILE_PATTERN.matcher(name).matches()) {
         throw new IOException(
-            "the data directory %s has %s, and this version reads only %s"
-                .formatted(path, name, FORMAT_FILE));
+            "the data directory %s has %s, and this version reads only %s and %s"
+                .formatted(path, name, PREVIOUS_FORMAT_FILE, FORMAT_FILE));
       }
     }
-    lock = FileLocks.openLocked(resolveFile(FORMAT_FILE), "the data directory " + path);
+    if (Files.exists(resolveFile(PREVIOUS_FORMAT_FILE))) {
+      lockFile(PREVIOUS_FORMAT_FILE, path);
+    }
+    if (locks.isEmpty() || Files.exists(resolveFile(FORMAT_FILE))) {
+      lockFile(FORMAT_FILE, path);
+    }
     syncEntries();
+    monitor = new DirectoryMonitor(this.path);
+  }
+
+  /** Closes the directory to earlier versions. It must precede the first write. */
+  public void upgradeFormat() throws IOException {
+    Path previousFile = resolveFile(PREVIOUS_FORMAT_FILE);
+    if (Files.exists(resolveFile(FORMAT_FILE))) {
+      Files.deleteIfExists(previousFile);
+    } else {
+      // A rename keeps the lock.
+      Files.move(previousFile, resolveFile(FORMAT_FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+    syncEntries();
+  }
+
+  /**
+   * Calls {@code onLoss} if the directory is deleted or replaced, and {@code onSegmentLoss} with
+   * the name of each log segment that is deleted alone. Both run on another thread.
+   */
+  public void startMonitor(Consumer<? super IOException> onLoss, Consumer<String> onSegmentLoss) {
+    monitor.start(onLoss, onSegmentLoss);
   }
 
   Path resolveFile(String name) {
     return path.resolve(name);
   }
 
-  /** Returns the names of all files except the format file. */
+  /** Returns the names of all files except the format and heartbeat files. */
   List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
           .filter(Files::isRegularFile)
           .map(file -> file.getFileName().toString())
-          .filter(name -> !name.equals(FORMAT_FILE))
+          .filter(name -> !INTERNAL_FILES.contains(name))
           .sorted()
           .toList();
     }
@@ -64,7 +99,14 @@ final class DataDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    monitor.stop();
+    for (FileChannel lock : locks) {
+      lock.close();
+    }
+  }
+
+  private void lockFile(String name, Path givenPath) throws IOException {
+    locks.add(FileLocks.openLocked(resolveFile(name), "the data directory " + givenPath));
   }
 
   private static void createDurably(Path directory) throws IOException {

@@ -1,14 +1,12 @@
 package dev.tenure.server.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import dev.tenure.core.client.Completion;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Counters.Counter;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Disk} of a real node. One thread serves the log queue, and another the rest. */
@@ -39,9 +38,13 @@ public final class FileDisk implements Disk, Closeable {
   private final ExecutorService backgroundQueue = createQueue("tenure-disk");
   private final Counter logSyncMicroseconds;
 
-  // The open log segment, which only the log thread uses.
-  private @Nullable FileChannel segment;
-  private String segmentName = "";
+  private final SyncPacer syncPacer = new SyncPacer();
+
+  /** Only the log thread uses it. */
+  private final SegmentWriter segmentWriter;
+
+  /** Only the background thread uses it. */
+  private final UncachedReader uncachedReader = new UncachedReader();
 
   /** Opens and locks {@code path}. */
   public FileDisk(Path path, Address address, Scheduler scheduler, Counters counters)
@@ -49,7 +52,12 @@ public final class FileDisk implements Disk, Closeable {
     this.scheduler = scheduler;
     directory = new DataDirectory(path);
     marker = BootMarker.open(address);
+    segmentWriter = new SegmentWriter(LinuxAio.tryCreate());
     logSyncMicroseconds = counters.getCounter("disk.log_sync_microseconds");
+  }
+
+  public DataDirectory getDirectory() {
+    return directory;
   }
 
   @Override
@@ -61,14 +69,10 @@ public final class FileDisk implements Disk, Closeable {
   public byte[] readBlocking(String file, long offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolveFile(file))) {
       byte[] data = new byte[Math.clamp(channel.size() - offset, 0, length)];
-      for (int position = 0; position < data.length; ) {
-        int byteCount = channel.read(sliceTransfer(data, position, data.length), offset + position);
-        if (byteCount < 0) {
-          throw new EOFException(file + " was truncated during a read at " + (offset + position));
-        }
-        position += byteCount;
-      }
+      readFully(channel, file, offset, data, data.length);
       return data;
+    } catch (IOException e) {
+      throw addFileName(file, e);
     }
   }
 
@@ -77,25 +81,36 @@ public final class FileDisk implements Disk, Closeable {
       String file, long offset, byte[] data, int length, Completion completion) {
     submitOperation(
         logQueue,
+        file,
         completion::onComplete,
         () -> {
+          LogSyncEvent event = new LogSyncEvent();
+          event.begin();
           long startNs = System.nanoTime();
-          writeFully(openSegment(file), offset, data, length);
+          segmentWriter.writeAndSync(directory.resolveFile(file), offset, data, length);
           long durationNs = System.nanoTime() - startNs;
+          event.commit();
           return () -> {
             logSyncMicroseconds.add(durationNs / 1_000);
+            syncPacer.recordSync(durationNs);
             completion.onComplete(null);
           };
         });
   }
 
   @Override
+  public long getSyncPauseNs() {
+    return syncPacer.getPauseNs();
+  }
+
+  @Override
   public void writeFile(String file, long offset, byte[] data, Completion completion) {
     submitOperation(
         backgroundQueue,
+        file,
         completion::onComplete,
         () -> {
-          try (FileChannel channel = FileChannel.open(directory.resolveFile(file), CREATE, WRITE)) {
+          try (FileChannel channel = PrivateFiles.openOrCreateFile(directory.resolveFile(file))) {
             writeFully(channel, offset, data, data.length);
           }
           return () -> completion.onComplete(null);
@@ -106,6 +121,7 @@ public final class FileDisk implements Disk, Closeable {
   public void syncFile(String file, Completion completion) {
     submitOperation(
         backgroundQueue,
+        file,
         completion::onComplete,
         () -> {
           DataDirectory.syncPath(directory.resolveFile(file));
@@ -123,6 +139,7 @@ public final class FileDisk implements Disk, Closeable {
       Consumer<IOException> onFailure) {
     submitOperation(
         backgroundQueue,
+        file,
         onFailure,
         () -> {
           byte[] data = readBlocking(file, offset, length);
@@ -131,14 +148,32 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void readIntoBuffer(
+      String file,
+      long offset,
+      byte[] buffer,
+      int length,
+      IntConsumer onSuccess,
+      Consumer<IOException> onFailure) {
+    submitOperation(
+        backgroundQueue,
+        file,
+        onFailure,
+        () -> {
+          int byteCount =
+              uncachedReader.readRange(directory.resolveFile(file), offset, buffer, length);
+          return () -> onSuccess.accept(byteCount);
+        });
+  }
+
+  @Override
   public void deleteFile(String file, Completion completion) {
     submitOperation(
         backgroundQueue,
+        file,
         completion::onComplete,
         () -> {
           Files.deleteIfExists(directory.resolveFile(file));
-          // A later file may have the same name, so the open segment must not be reused.
-          logQueue.execute(() -> segmentName = "");
           return () -> completion.onComplete(null);
         });
   }
@@ -158,43 +193,44 @@ public final class FileDisk implements Disk, Closeable {
   public void close() throws IOException {
     backgroundQueue.close();
     logQueue.close();
-    closeSegment();
+    segmentWriter.close();
     marker.close();
     directory.close();
   }
 
   private void submitOperation(
-      ExecutorService queue, Consumer<IOException> onFailure, Operation operation) {
+      ExecutorService queue, String file, Consumer<IOException> onFailure, Operation operation) {
     queue.execute(() -> {
       try {
         scheduler.execute(operation.performOperation());
       } catch (IOException e) {
-        scheduler.execute(() -> onFailure.accept(e));
+        scheduler.execute(() -> onFailure.accept(addFileName(file, e)));
       }
     });
   }
 
-  /** With {@code DSYNC}, one system call has the effect of a write and an {@code fdatasync}. */
-  private FileChannel openSegment(String file) throws IOException {
-    if (segment == null || !file.equals(segmentName)) {
-      closeSegment();
-      segment = FileChannel.open(directory.resolveFile(file), WRITE, DSYNC);
-      segmentName = file;
-    }
-    return segment;
-  }
-
-  private void closeSegment() throws IOException {
-    segmentName = "";
-    if (segment != null) {
-      segment.close();
-    }
+  /** The error of a read, write or sync has only the system's description of its code. */
+  private static IOException addFileName(String file, IOException failure) {
+    return String.valueOf(failure.getMessage()).contains(file)
+        ? failure
+        : new IOException(file + ": " + failure.getMessage(), failure);
   }
 
   private static void writeFully(FileChannel channel, long offset, byte[] data, int length)
       throws IOException {
     for (int position = 0; position < length; ) {
       position += channel.write(sliceTransfer(data, position, length), offset + position);
+    }
+  }
+
+  private static void readFully(
+      FileChannel channel, String file, long offset, byte[] data, int length) throws IOException {
+    for (int position = 0; position < length; ) {
+      int byteCount = channel.read(sliceTransfer(data, position, length), offset + position);
+      if (byteCount < 0) {
+        throw new EOFException(file + " was truncated during a read at " + (offset + position));
+      }
+      position += byteCount;
     }
   }
 

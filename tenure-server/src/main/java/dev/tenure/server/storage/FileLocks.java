@@ -1,9 +1,6 @@
 package dev.tenure.server.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import dev.tenure.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -21,7 +18,7 @@ public final class FileLocks {
 
   /** Opens or creates {@code file}, and locks it until the returned channel is closed. */
   public static FileChannel openLocked(Path file, String resourceDescription) throws IOException {
-    FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
+    FileChannel channel = PrivateFiles.openOrCreateFile(file);
     long startNs = System.nanoTime();
     while (channel.tryLock() == null) {
       if (System.nanoTime() - startNs > TIMEOUT_NS) {

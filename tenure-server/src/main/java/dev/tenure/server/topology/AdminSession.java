@@ -2,12 +2,15 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.placement.FoundingStatus;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.ClusterDialer;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
 import dev.tenure.transport.Role;
@@ -20,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,49 +31,63 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A connection to a cluster with the administrator's credential. Thread-safe. */
 public final class AdminSession implements AutoCloseable {
-  private static final long MAP_TIMEOUT_SECONDS = 10;
+  private static final Duration DIAGNOSIS_TIMEOUT = Duration.ofSeconds(1);
 
   private final CompletableFuture<AdminResult> loopFailure = new CompletableFuture<>();
   private final CompletableFuture<Boolean> mapArrival = new CompletableFuture<>();
   private final List<Address> seeds;
   private final EventLoop loop;
   private final AdminClient client;
+  private final ClusterDialer dialer;
   private final ClusterRouter router;
 
   /** Starts to connect, without waiting. */
   public AdminSession(ClusterDescriptor descriptor) {
-    this(descriptor.getAddresses(), descriptor.loadCredentials(Role.ADMIN));
+    this(descriptor.getAddresses(), descriptor.clusterId(), descriptor.loadCredentials(Role.ADMIN));
   }
 
+  /** Starts to connect to the cluster of whichever of {@code seeds} answers first. */
   public AdminSession(List<Address> seeds, Credentials credentials) {
+    this(seeds, ClusterMap.NO_CLUSTER, credentials);
+  }
+
+  private AdminSession(List<Address> seeds, long clusterId, Credentials credentials) {
     SecureRandom random = new SecureRandom();
     this.seeds = seeds;
     loop = new EventLoop("tenure-admin", loopFailure::completeExceptionally);
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, new Counters());
-    network.setRejectionListener((node, reason) ->
-        mapArrival.completeExceptionally(
-            new IOException("the handshake with " + node + " failed: " + reason)));
+    Consumer<String> onRejection =
+        reason -> mapArrival.completeExceptionally(new IOException(reason));
     client = loop.callAndWait(() -> new AdminClient(loop, network, random));
-    router = loop.callAndWait(() -> ClusterRouter.connectToSeeds(loop, network, random, seeds));
+    dialer =
+        loop.callAndWait(() -> new ClusterDialer(network, random, seeds, clusterId, onRejection));
+    router = dialer.getRouter();
     loop.execute(() -> router.runWhenReady(() -> mapArrival.complete(true)));
   }
 
   /** Returns the newest map that this session has seen, waiting for the first one. */
   public ClusterMap awaitMap() throws IOException {
     try {
-      mapArrival.copy().orTimeout(MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      mapArrival.copy().orTimeout(ClusterDialer.TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
       String reason =
           e.getCause() instanceof IOException rejection
               ? rejection.getMessage()
-              : "none of its %d nodes answered within %d s"
-                  .formatted(seeds.size(), MAP_TIMEOUT_SECONDS);
+              : explainMissingMap();
       throw new IOException("cannot connect to the cluster: " + reason, e);
     }
     return loop.callAndWait(router::getMap);
+  }
+
+  /** Returns why the handshake with {@code node} has recently failed, or null if it has not. */
+  public @Nullable String describeHandshakeFailure(Address node) {
+    return loop.callAndWait(
+            () -> Optional.ofNullable(router.describeHandshakeFailure(List.of(node))))
+        .orElse(null);
   }
 
   public CompletableFuture<AdminResult> sendToNode(
@@ -121,6 +139,20 @@ public final class AdminSession implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+  }
+
+  private String explainMissingMap() {
+    for (var answer :
+        runOnNodes(seeds, FoundingStatus.QUERY_COMMAND, AdminClient.NO_ARGUMENTS, DIAGNOSIS_TIMEOUT)
+            .entrySet()) {
+      if (answer.getValue().isSuccess()) {
+        FoundingStatus status = FoundingStatus.readFrom(new ByteReader(answer.getValue().body()));
+        if (status.clusterId() == ClusterMap.NO_CLUSTER) {
+          return "node " + answer.getKey() + " belongs to no cluster: " + status.problem();
+        }
+      }
+    }
+    return loop.callAndWait(dialer::describeFailure);
   }
 
   private CompletableFuture<AdminResult> startCall(Consumer<Consumer<AdminResult>> call) {

@@ -6,12 +6,11 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
-import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.core.placement.Member;
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,27 +41,22 @@ public final class ClusterOperator {
 
   public ClusterStatus fetchStatus() throws IOException {
     ClusterMap knownMap = session.awaitMap();
-    Map<Address, NodeStatus> nodes = queryMembers(knownMap.members());
+    Map<Address, NodeStatus> nodes = queryNodes(knownMap.getProcesses());
     ClusterMap map = fetchNewestMap(knownMap, nodes.values());
     nodes.putAll(
-        queryMembers(
-            map.members().stream()
-                .filter(member -> knownMap.findMember(member.address()) == null)
+        queryNodes(
+            map.getProcesses().stream()
+                .filter(node -> knownMap.findMember(node) == null)
                 .toList()));
     nodes.values().removeIf(node -> map.findMember(node.address()) == null);
-    nodes.replaceAll((address, node) ->
-        node.clusterId() == 0 || node.clusterId() == map.clusterId()
-            ? node
-            : new NodeStatus(
-                address,
-                "its data directory belongs to another cluster",
-                node.clusterId(),
-                0,
-                List.of(),
-                node.counters(),
-                node.gauges(),
-                node.requestLatency()));
-    return new ClusterStatus(map, nodes);
+    Map<Address, String> handshakeFailures = new TreeMap<>();
+    for (Address node : map.getProcesses()) {
+      String failure = nodes.containsKey(node) ? null : session.describeHandshakeFailure(node);
+      if (failure != null) {
+        handshakeFailures.put(node, failure);
+      }
+    }
+    return new ClusterStatus(map, nodes, handshakeFailures);
   }
 
   /**
@@ -129,9 +123,22 @@ public final class ClusterOperator {
             plan.survivor().node(), ClusterCommands.RECOVER_SHARD, shard, COMMAND_TIMEOUT));
   }
 
-  private Map<Address, NodeStatus> queryMembers(List<Member> members) {
-    Duration timeout = QUERY_TIMEOUT.plus(QUERY_TIMEOUT_PER_NODE.multipliedBy(members.size()));
-    List<Address> addresses = members.stream().map(Member::address).toList();
+  /**
+   * Declares that the replica of {@code shard} on {@code node} holds all that it ever acknowledged.
+   *
+   * @throws IOException if the node does not answer, or the replica is empty or damaged
+   */
+  public void declareIntact(int shard, Address node) throws IOException {
+    awaitSuccess(
+        session.sendToNode(
+            node,
+            ClusterCommands.DECLARE_INTACT,
+            writer -> writer.writeInt(shard),
+            COMMAND_TIMEOUT));
+  }
+
+  private Map<Address, NodeStatus> queryNodes(List<Address> addresses) {
+    Duration timeout = QUERY_TIMEOUT.plus(QUERY_TIMEOUT_PER_NODE.multipliedBy(addresses.size()));
     Map<Address, NodeStatus> nodes = new TreeMap<>();
     session
         .runOnNodes(addresses, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, timeout)

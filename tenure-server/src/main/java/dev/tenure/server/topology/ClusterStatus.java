@@ -1,10 +1,12 @@
 package dev.tenure.server.topology;
 
+import dev.tenure.core.backup.BackupService;
+import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.ClusterClock;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeStatus;
-import dev.tenure.core.placement.Assignment;
-import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.core.placement.Member;
 import dev.tenure.core.placement.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,20 +20,23 @@ import org.jspecify.annotations.Nullable;
  * The state of a cluster, gathered from its nodes directly, so it needs no metadata leader.
  *
  * @param map the newest map that any of them has
- * @param nodes the status of each member that answered
+ * @param nodes the status of each node process that answered
+ * @param handshakeFailures the reason for each node that runs, but failed the handshake
  */
-public record ClusterStatus(ClusterMap map, Map<Address, NodeStatus> nodes) {
+public record ClusterStatus(
+    ClusterMap map, Map<Address, NodeStatus> nodes, Map<Address, String> handshakeFailures) {
   /** Returns the reports of the reachable replicas of {@code shard}. */
   public List<ReplicaReport> getReplicas(int shard) {
     return map.getAssignment(shard).getHosts().stream()
-        .flatMap(host -> getNodeReplicas(host).stream())
+        .flatMap(
+            host -> getNodeReplicas(host).stream().filter(replica -> replica.node().equals(host)))
         .filter(replica -> replica.shard() == shard)
         .toList();
   }
 
-  /** Returns the reports of {@code node}, which are none if it is unreachable. */
+  /** Returns the reports of all loops of {@code node}, which are none if it is unreachable. */
   public List<ReplicaReport> getNodeReplicas(Address node) {
-    NodeStatus status = nodes.get(node);
+    NodeStatus status = nodes.get(node.getProcess());
     return status == null ? List.of() : status.replicas();
   }
 
@@ -58,24 +63,57 @@ public record ClusterStatus(ClusterMap map, Map<Address, NodeStatus> nodes) {
   /** Returns why {@code node} is not ready, or the empty string if it is. */
   public String getNodeProblem(Address node) {
     NodeStatus status = nodes.get(node);
-    return status == null ? "unreachable" : status.problem();
+    return status == null ? handshakeFailures.getOrDefault(node, "unreachable") : status.problem();
   }
 
-  /** Returns one line for each shard that has no leader and each node that is not ready. */
+  /**
+   * Returns one line for each shard that lacks a leader or a current voter, and for each node that
+   * is not ready, is degraded, has a skewed clock or refuses events for its regional rules.
+   */
   public List<String> getProblems() {
     List<String> problems = new ArrayList<>();
     for (int shard : map.getShardIds()) {
+      long voterCount = countCurrentVoters(shard);
+      int expectedCount = map.getAssignment(shard).replicas().size();
       if (findLeader(shard) == null) {
         problems.add("shard " + getShardName(shard) + " has no leader");
+      } else if (voterCount < expectedCount) {
+        problems.add(
+            "shard %s has %d of %d current voters"
+                .formatted(getShardName(shard), voterCount, expectedCount));
       }
     }
-    for (Member member : map.members()) {
-      String problem = getNodeProblem(member.address());
+    for (Address node : map.getProcesses()) {
+      String problem = getNodeProblem(node);
       if (!problem.isEmpty()) {
-        problems.add("node " + member.address() + ": " + problem);
+        problems.add("node " + node + ": " + problem);
       }
+      NodeStatus status = nodes.get(node);
+      if (status != null && !status.degradation().isEmpty()) {
+        problems.add("node " + node + " is degraded: " + status.degradation());
+      }
+      long skewMs = status == null ? 0 : status.gauges().getOrDefault(ClusterClock.SKEW_GAUGE, 0L);
+      if (skewMs != 0) {
+        problems.add("node %s: its clock differs from its peers' by %d ms".formatted(node, skewMs));
+      }
+      if (status != null
+          && status.gauges().getOrDefault(DeploymentService.RULES_MISMATCH_GAUGE, 0L) != 0) {
+        problems.add(
+            "node %s: it refuses events because its JDK has other time zone rules or currency data than the cluster"
+                .formatted(node));
+      }
+    }
+    if (sumGauges().getOrDefault(BackupService.FENCED_SHARDS_GAUGE, 0L) > 0) {
+      problems.add("a restore is running or was interrupted; if so, run it again");
     }
     return problems;
+  }
+
+  /** Returns the number of reachable replicas of {@code shard} that vote. */
+  public long countCurrentVoters(int shard) {
+    return getReplicas(shard).stream()
+        .filter(replica -> replica.role() != ReplicaReport.Role.CATCHING_UP)
+        .count();
   }
 
   /** Returns the sum of each counter over the reachable nodes. */

@@ -33,10 +33,7 @@ public record RecoveryPlan(
           "no replica of shard %s answers; restore a backup, or start an empty node at one of %s to recover the shard without its data"
               .formatted(name, hosts));
     }
-    long voterCount =
-        replicas.stream()
-            .filter(replica -> replica.role() != ReplicaReport.Role.CATCHING_UP)
-            .count();
+    long voterCount = status.countCurrentVoters(shard);
     if (2 * voterCount > hosts.size()) {
       throw new IllegalArgumentException(
           "shard %s has not lost its majority: %d of its %d replicas answer and vote"

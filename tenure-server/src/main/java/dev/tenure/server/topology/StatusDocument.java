@@ -2,10 +2,10 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Member;
 import dev.tenure.core.node.NodeStatus;
-import dev.tenure.core.placement.Assignment;
-import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.core.placement.Member;
 import dev.tenure.core.placement.ReplicaReport;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,12 +32,13 @@ public record StatusDocument(
     SortedMap<String, Long> counters,
     SortedMap<String, Long> gauges,
     List<Double> latencyBoundsSeconds) {
-  /** One member. Its counts leave out the metadata group. */
+  /** One node, with all its loops. Its counts leave out the metadata group. */
   public record NodeRow(
       String address,
       String state,
       String zone,
       String machine,
+      int loopCount,
       String problem,
       long leaderCount,
       int replicaCount,
@@ -51,6 +53,7 @@ public record StatusDocument(
   public record ShardRow(
       int id,
       @Nullable String leader,
+      int leaderLoop,
       boolean settled,
       long term,
       long commitIndex,
@@ -59,7 +62,7 @@ public record StatusDocument(
 
   /** One replica. {@code lagEntries} is null if no leader tracks it. */
   public record ReplicaRow(
-      String address, String role, boolean retiring, @Nullable Long lagEntries) {}
+      String address, int loop, String role, boolean retiring, @Nullable Long lagEntries) {}
 
   public static StatusDocument of(ClusterStatus status) {
     ClusterMap map = status.map();
@@ -68,8 +71,9 @@ public record StatusDocument(
         map.version(),
         formatEnum(map.policy()),
         map.replicationFactor(),
-        status.getProblems(),
+        Stream.concat(status.getProblems().stream(), findFullNodes(status)).toList(),
         map.members().stream()
+            .filter(member -> member.address().loop() == 0)
             .sorted(Comparator.comparing(Member::address))
             .map(member -> createNodeRow(status, member))
             .toList(),
@@ -87,6 +91,16 @@ public record StatusDocument(
         .writeValueAsString(this);
   }
 
+  /** A full node stays ready, so that it serves deletions and can be restarted with more memory. */
+  private static Stream<String> findFullNodes(ClusterStatus status) {
+    return status.nodes().values().stream()
+        .filter(node ->
+            node.gauges().getOrDefault("store.used_bytes", 0L)
+                >= node.gauges().getOrDefault("store.limit_bytes", Long.MAX_VALUE))
+        .map(node -> "node " + node.address() + ": its storage is full")
+        .sorted();
+  }
+
   private static NodeRow createNodeRow(ClusterStatus status, Member member) {
     NodeStatus node = status.nodes().get(member.address());
     List<ReplicaReport> replicas =
@@ -98,6 +112,7 @@ public record StatusDocument(
         formatEnum(member.state()),
         member.zone(),
         member.machine(),
+        status.map().getLoops(member.address()).size(),
         status.getNodeProblem(member.address()),
         replicas.stream().filter(ReplicaReport::isLeader).count(),
         replicas.size(),
@@ -118,16 +133,18 @@ public record StatusDocument(
         assignment.getHosts().stream()
             .map(host ->
                 new ReplicaRow(
-                    host.toString(),
+                    host.getProcess().toString(),
+                    host.loop(),
                     roles.getOrDefault(host, "unreachable"),
                     assignment.retiring().contains(host),
                     leader == null ? null : leader.lagByFollower().get(host)))
             .toList();
     return leader == null
-        ? new ShardRow(shard, null, false, 0, 0, 0, replicas)
+        ? new ShardRow(shard, null, 0, false, 0, 0, 0, replicas)
         : new ShardRow(
             shard,
-            leader.node().toString(),
+            leader.node().getProcess().toString(),
+            leader.node().loop(),
             status.isSettled(shard),
             leader.term(),
             leader.commitIndex(),

@@ -114,7 +114,6 @@ class TenureCommandIT {
         "cluster start --nodes 3 --app missing.jar --data data | 1 | missing.jar",
         "cluster start --nodes 0 --app application.jar --data data | 1 | must be positive, got 0",
         START + " --disable escro | 1 | escro",
-        START + " --batching-delay-us=-1 | 1 | --batching-delay-us must be from 0",
         START + " --placement random | 2 | --placement",
         "cluster stop --data data | 1 | is not the directory of a cluster",
         "node --app application.jar --data data --credentials absent | 1 | credentials from absent",

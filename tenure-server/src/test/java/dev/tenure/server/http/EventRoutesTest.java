@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +12,15 @@ import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
@@ -39,6 +43,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -63,6 +68,15 @@ class EventRoutesTest {
               Color.class,
               Sample.class,
               Times.class,
+              Repository.class,
+              Option.class,
+              Some.class,
+              Money.class,
+              Price.class,
+              Percentage.class,
+              Profile.class,
+              Token.class,
+              Name.class,
               LimitException.class));
 
   interface Shape {}
@@ -94,8 +108,93 @@ class EventRoutesTest {
     }
   }
 
+  sealed interface Option<T> {}
+
+  record Some<T>(T value) implements Option<T> {}
+
+  record Name(String text) {
+    Name {
+      text = text.strip();
+    }
+  }
+
+  record Percentage(int value) {
+    Percentage {
+      if (value > 100) {
+        throw new IllegalArgumentException("above 100");
+      }
+    }
+  }
+
+  @SuppressWarnings("UnusedVariable")
+  static class Money {
+    private final long cents;
+    private final boolean isZero;
+
+    Money(long cents) {
+      if (cents < 0) {
+        throw new IllegalArgumentException("negative amount");
+      }
+      this.cents = cents;
+      this.isZero = cents == 0;
+    }
+  }
+
+  @SuppressWarnings({"UnusedVariable", "UnusedMethod"})
+  static final class Price {
+    private final long cents;
+
+    Price(long dollars) {
+      this.cents = dollars * 100;
+    }
+  }
+
+  @SuppressWarnings({"UnusedVariable", "UnusedMethod"})
+  static final class Profile {
+    String name;
+    private int age;
+
+    void setAge(int age) {
+      if (age < 0) {
+        throw new IllegalArgumentException("negative age");
+      }
+      this.age = age;
+    }
+  }
+
+  @SuppressWarnings({"UnusedVariable", "UnusedMethod"})
+  static final class Token {
+    private final String text;
+
+    private Token(String text) {
+      this.text = text;
+    }
+  }
+
+  abstract static class Repository<K, V> {
+    public String describeKey(K key) {
+      return key.getClass().getSimpleName() + " " + key;
+    }
+
+    public String describeKeys(List<? extends K> keys) {
+      return describeKey(keys.getFirst());
+    }
+
+    public String describeArray(K[] keys) {
+      return describeKey(keys[0]);
+    }
+
+    public String describeOption(Option<K> key) {
+      return describeKey(((Some<K>) key).value());
+    }
+
+    public String describeEntries(Map<K, V> entries) {
+      return describeKey(entries.keySet().iterator().next()) + " " + entries.values();
+    }
+  }
+
   @Context
-  public static class Echo implements Shape {
+  public static class Echo extends Repository<Long, SortedSet<LocalDate>> implements Shape {
     @Id final String id;
 
     public Echo(String id) {
@@ -154,6 +253,58 @@ class EventRoutesTest {
       return "long";
     }
 
+    public Instant echoInstant(Instant value) {
+      return value;
+    }
+
+    public UUID echoUuid(UUID value) {
+      return value;
+    }
+
+    public double echoDouble(double value) {
+      return value;
+    }
+
+    public float echoFloat(float value) {
+      return value;
+    }
+
+    public boolean echoBoolean(boolean value) {
+      return value;
+    }
+
+    public List<Long> echoLongs(List<Long> value) {
+      return value;
+    }
+
+    public int countEntries(SortedMap<BigDecimal, String> value) {
+      return value.size();
+    }
+
+    public List<Money> echoMoney(List<Money> value) {
+      return value;
+    }
+
+    public Price echoPrice(Price value) {
+      return value;
+    }
+
+    public Percentage echoPercentage(Percentage value) {
+      return value;
+    }
+
+    public Profile echoProfile(Profile value) {
+      return value;
+    }
+
+    public int countNames(Map<Name, Integer> value) {
+      return value.size();
+    }
+
+    public Token echoToken(Token value) {
+      return value;
+    }
+
     public void exceedLimit() {
       throw new LimitException(30);
     }
@@ -164,6 +315,13 @@ class EventRoutesTest {
   private final class DirectConnection implements Connection, ContextResolver {
     @Override
     public void submit(Submission submission, Consumer<Completion> callback) {
+      if (VersionPin.isQuery(submission.payload())) {
+        callback.accept(
+            isVersionQueryRefused
+                ? Completion.createRefusal(REQUEST_ID, "deadline exceeded")
+                : new Completion(Completion.Status.COMMITTED, REQUEST_ID, 1, new byte[0]));
+        return;
+      }
       submissions.add(submission);
       lastCompletion = runInvocation(Invocation.decode(submission.payload()));
       callback.accept(
@@ -174,8 +332,8 @@ class EventRoutesTest {
 
     private Completion runInvocation(Invocation invocation) {
       MethodModel method = SCHEMA.findMethod(invocation.methodId());
-      Object[] arguments = method.decodeArguments(invocation.arguments(), this);
       try {
+        Object[] arguments = method.decodeArguments(invocation.arguments(), this);
         Object result = method.invoke(new Echo(invocation.target().getId()), arguments);
         Object value = method.isConstructor() ? Ref.of(Echo.class, ((Echo) result).id) : result;
         return new Completion(
@@ -203,6 +361,11 @@ class EventRoutesTest {
     }
 
     @Override
+    public boolean isClientInput() {
+      return true;
+    }
+
+    @Override
     public void close() {}
   }
 
@@ -213,13 +376,17 @@ class EventRoutesTest {
   private volatile Completion lastCompletion;
   private volatile Completion.Status forcedStatus;
   private volatile boolean isClusterReachable = true;
+  private volatile boolean isVersionQueryRefused;
 
   @BeforeEach
   void startEndpoint() throws IOException {
     CredentialsGenerator.createCredentials(credentials, List.of());
     endpoint =
         new HttpEndpoint(new Address("127.0.0.1", 0), Credentials.load(credentials, Role.NODE));
-    EventRoutes.addRoutes(endpoint, () -> SCHEMA, this::openConnection);
+    EventRoutes.addRoutes(
+        endpoint,
+        new SchemaCache(() -> new PinnedSchema(new VersionPin(1), SCHEMA), null),
+        this::openConnection);
     endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
     endpoint.start();
   }
@@ -233,6 +400,12 @@ class EventRoutesTest {
           echoSample  | {"count":0,"level":0,"isOpen":false,"price":null,"note":null,"data":null,"weights":[]}
           echoTimes   | {"instant":"2027-01-08T09:00:00Z","duration":"PT1H","offset":"2027-01-08T09:00:00+02:00","zoned":"2027-01-08T09:00:00+01:00[Europe/Paris]"}
           echoDate    | "2027-01-08"
+          echoDouble  | -0.0
+          echoDouble  | "-Infinity"
+          echoFloat   | 0.1
+          echoUuid    | "00000000-0000-0002-0000-000000000003"
+          echoMoney   | [{"cents":5,"isZero":false}]
+          echoProfile | {"age":30,"name":"Ada"}
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"RED"},{"@type":"Echo","@value":"e2"},null]
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"GREEN"},{"@type":"Circle","radius":3}]
           echoMap     | {"7":["RED","GREEN"]}
@@ -258,6 +431,8 @@ class EventRoutesTest {
           Echo/a%2Fb+%C3%A9/getId | ''                           | "a/b+é"
           Echo/e1/getKind      | [5000000000]                    | "long"
           Echo/e1/getKind(int) | [5]                             | "int"
+          Echo/e1/echoMoney    | [[{"cents": 0}]]                | [{"cents":0,"isZero":true}]
+          Echo/e1/echoLongs?longs=string | [["9007199254740993", 1]] | ["9007199254740993","1"]
           """)
   void selectsTargetAndMethodByPath(String path, String body, String result) throws Exception {
     assertResponse(postJson(path, body), 200, "\"result\":" + result + ",");
@@ -276,6 +451,30 @@ class EventRoutesTest {
           Echo/e1/subtract   | [1, 2] [3]                             | 400 | not valid JSON
           Echo/e1/getKind    | [5]                                    | 400 | several overloads
           Echo/e1/echoDate   | [20270108]                             | 400 | expected LocalDate
+          Echo/e1/echoDate   | ["2027-01-08T23:00:00-05:00"]          | 400 | expected LocalDate
+          Echo/e1/echoDate   | ["2027-02-30"]                         | 400 | expected LocalDate
+          Echo/e1/echoDate   | [""]                                   | 400 | expected LocalDate
+          Echo/e1/echoInstant | ["20270108"]                          | 400 | expected Instant
+          Echo/e1/echoInstant | ["2027-01-08T09:00:00"]               | 400 | expected Instant
+          Echo/e1/echoInstant | ["2027-06-30T23:59:60Z"]              | 400 | expected Instant
+          Echo/e1/echoTimes  | [{"instant":null,"duration":null,"offset":null,"zoned":"2027-01-08T09:00:00+05:00[Europe/Paris]"}] | 400 | expected ZonedDateTime
+          Echo/e1/echoUuid   | ["1-2-3-4-5"]                          | 400 | expected UUID
+          Echo/e1/echoDouble | [1e400]                                | 400 | expected double
+          Echo/e1/echoDouble | ["1e400"]                              | 400 | expected double
+          Echo/e1/echoDouble | [1e-400]                               | 400 | expected double
+          Echo/e1/echoDouble | ["1.5f"]                               | 400 | expected double
+          Echo/e1/echoFloat  | [1e39]                                 | 400 | expected float
+          Echo/e1/echoBoolean | [""]                                  | 400 | expected boolean
+          Echo/e1/echoLongs  | [[1e999999999]]                        | 400 | expected Long
+          Echo/e1/echoLongs  | [[""]]                                 | 400 | expected Long
+          Echo/e1/echoLongs?longs=text | [[1]]                        | 400 | expected longs=string
+          Echo/e1/echoMap    | [{"1": [], "01": []}]                  | 400 | expected Integer
+          Echo/e1/echoMap    | [[[1, []], ["1", []]]]                 | 400 | each key once
+          Echo/e1/countEntries | [{"1.0": "a", "1.00": "b"}]          | 400 | each key once
+          Echo/e1/describeKey | ["five"]                              | 400 | expected Long
+          Echo/e1/echoToken  | [{"text": "unchecked"}]                | 400 | cannot be built from input
+          Echo/caf%E9/getId  | []                                     | 400 | not percent-encoded UTF-8
+          Echo/a%ED%A0%BD/getId | []                                  | 400 | not percent-encoded UTF-8
           Echo/e1/echoMap    | [{"1": ["BLUE"]}]                      | 400 | value.1[0]: expected one of [RED, GREEN]
           Echo/e1/echoShapes | [[{"@type": "Circle"}]]                | 400 | is missing
           Echo/e1/echoShapes | [[{"@type": "Circle", "radios": 1}]]   | 400 | only the members [radius]
@@ -289,6 +488,83 @@ class EventRoutesTest {
       throws Exception {
     assertResponse(postJson(path, body), status, error);
     assertThat(submissions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          describeKey     | 5                                   | Long 5
+          describeKeys    | [5]                                 | Long 5
+          describeArray   | ["5"]                               | Long 5
+          describeOption  | {"@type": "Some", "value": 5}       | Long 5
+          describeEntries | {"5": ["2027-02-01", "2027-01-08"]} | Long 5 [[2027-01-08, 2027-02-01]]
+          """)
+  void resolvesTypeVariablesAgainstTarget(String method, String json, String description)
+      throws Exception {
+    assertResponse(postJson("Echo/e1/" + method, "[" + json + "]"), 200, '"' + description + '"');
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          echoMoney      | [{"cents": -1000}]               | negative amount
+          echoObject     | {"@type": "Money", "cents": -1}  | negative amount
+          echoMoney      | [{"cents": 5, "isZero": true}]   | another value than the input
+          echoPrice      | {"cents": 5}                     | another value than the input
+          echoPercentage | {"value": 101}                   | above 100
+          echoProfile    | {"name": "Ada", "age": -1}       | negative age
+          countNames     | [[{"text": "a"}, 1], [{"text": " a"}, 2]] | are equal
+          """)
+  void rejectsObjectThatItsClassWouldNotBuild(String method, String json, String message)
+      throws Exception {
+    assertResponse(postJson("Echo/e1/" + method, "[" + json + "]"), 409, message);
+  }
+
+  @Test
+  void refusesBodyThatIsNotUtf8() throws Exception {
+    HttpRequest.Builder request =
+        startClientRequest("/v1/contexts/Echo")
+            .POST(BodyPublishers.ofString("[\"café\"]", ISO_8859_1));
+    assertResponse(sendRequest(request), 400, "not UTF-8");
+  }
+
+  @Test
+  void readsBodyWithByteOrderMark() throws Exception {
+    assertResponse(postJson("Echo", "\ufeff[\"café\"]"), 200, "\"café\"");
+  }
+
+  @Test
+  void streamsLargeResult() throws Exception {
+    String text = "é".repeat(500_000);
+    assertResponse(postJson("Echo/e1/echoObject", "[\"" + text + "\"]"), 200, '"' + text + '"');
+  }
+
+  @Test
+  void preservesUnpairedSurrogateInId() throws Exception {
+    String body = postJson("Echo/e1/echoContext", "[\"a\\ud83d\"]").body();
+    assertThat(JsonMapper.shared().readTree(body).path("result").asString()).isEqualTo("a\ud83d");
+  }
+
+  @Test
+  void mapsAndSetsInAnyOrderAreOneCall() throws Exception {
+    postJson("Echo/e1/echoMap", "[{\"1\": [\"RED\", \"GREEN\"], \"2\": []}]");
+    postJson("Echo/e1/echoMap", "[{\"2\": [], \"1\": [\"GREEN\", \"RED\"]}]");
+    assertThat(CallFingerprint.computeFingerprint(submissions.get(0).payload()))
+        .isEqualTo(CallFingerprint.computeFingerprint(submissions.get(1).payload()));
+  }
+
+  @Test
+  void refusesTwoIdempotencyKeys() throws Exception {
+    HttpRequest.Builder request =
+        startClientRequest("/v1/contexts/Echo/e1/getId")
+            .header("Idempotency-Key", "first")
+            .header("Idempotency-Key", "second")
+            .POST(BodyPublishers.noBody());
+    assertResponse(sendRequest(request), 400, "more than one Idempotency-Key");
   }
 
   @Test
@@ -336,6 +612,22 @@ class EventRoutesTest {
     assertResponse(
         sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID)), 200, "decoding_error");
     assertResponse(sendRequest(startClientRequest("/v1/outcomes/xyz")), 400, "is not a request id");
+  }
+
+  @Test
+  void lookUpReportsOutcomeWithoutResultIfApplicationIsUnconfirmed() throws Exception {
+    HttpResponse<String> response = postJson("Echo/e1/subtract", "[9, 2]");
+    String path =
+        "/v1/outcomes/"
+            + JsonMapper.shared().readTree(response.body()).get("request_id").asString();
+
+    isVersionQueryRefused = true;
+    HttpResponse<String> lookUp = sendRequest(startClientRequest(path));
+    assertResponse(lookUp, 200, "\"outcome\":\"committed\",\"decoding_error\":");
+    assertThat(lookUp.body()).contains("deadline exceeded").doesNotContain("\"result\"");
+
+    isVersionQueryRefused = false;
+    assertResponse(sendRequest(startClientRequest(path)), 200, "\"result\":7");
   }
 
   @Test

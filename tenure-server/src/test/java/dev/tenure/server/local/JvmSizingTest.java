@@ -8,14 +8,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class JvmSizingTest {
   @ParameterizedTest
   @CsvSource({
-    "40, 32, 128, latency, 768",
-    "400, 32, 128, compact, 165",
-    "6, 2, 24, compact, 768",
-    "40, 32, 4, compact, 160"
+    "40, 32, 128, latency, 1842, 1",
+    "40, 16, 128, latency, 1842, 1",
+    "3, 2, 4, latency, 768, 1",
+    "1, 32, 128, latency, 30720, 32",
+    "3, 32, 128, latency, 24576, 10",
+    "400, 32, 128, compact, 165, 1",
+    "6, 2, 24, compact, 2304, 1",
+    "40, 32, 4, compact, 160, 1"
   })
   void fitsNodesToMachine(
-      int nodeCount, int coreCount, long memoryGib, String profile, long heapMib) {
+      int nodeCount,
+      int coreCount,
+      long memoryGib,
+      String profile,
+      long heapMib,
+      int coresPerNode) {
     assertThat(JvmSizing.chooseForMachine(nodeCount, coreCount, memoryGib << 10))
-        .isEqualTo(new JvmSizing(profile, heapMib));
+        .isEqualTo(new JvmSizing(profile, heapMib, coresPerNode));
   }
 }

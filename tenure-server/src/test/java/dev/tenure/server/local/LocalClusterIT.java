@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminClient;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.Account;
 import dev.tenure.server.TestApplication;
@@ -45,6 +46,19 @@ class LocalClusterIT {
 
       assertThat(cluster.addNodes(1)).singleElement().matches(LocalNode::isRunning);
       assertThat(client.call(account, Account::deposit, 1L)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void foundsNoSecondClusterWhenEveryDataDirectoryIsGone() throws IOException {
+    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
+      cluster.getNode(0).wipeData();
+
+      assertThatIOException()
+          .isThrownBy(() -> LocalCluster.start(directory, settings))
+          .withMessageContaining(
+              "holds cluster " + ClusterMap.formatClusterId(cluster.getDescriptor().clusterId()));
     }
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.placement.Member;
+import dev.tenure.core.map.Member;
 import dev.tenure.server.Account;
 import dev.tenure.server.TestApplication;
 import dev.tenure.server.local.LaunchSettings;
@@ -89,7 +89,10 @@ class SecureClusterIT {
   @Test
   void refusesClientAndAdministratorWithInvalidToken() throws IOException {
     ClusterDescriptor descriptor =
-        new ClusterDescriptor(cluster.getDescriptor().nodes(), invalidCredentials);
+        new ClusterDescriptor(
+            cluster.getDescriptor().nodes(),
+            invalidCredentials,
+            cluster.getDescriptor().clusterId());
     Path descriptorFile = invalidCredentials.resolve(ClusterDescriptor.FILE_NAME);
     descriptor.write(descriptorFile);
     assertThatIOException()

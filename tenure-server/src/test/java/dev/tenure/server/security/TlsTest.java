@@ -3,6 +3,7 @@ package dev.tenure.server.security;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -55,6 +56,23 @@ class TlsTest {
     CredentialsGenerator.createCredentials(callerFiles, HOSTS);
     copyToCaller("client.token", "admin.token", "node.token", "ca.crt");
     assertThat(callNode(Role.NODE)).contains("the NODE role requires a certificate");
+  }
+
+  @Test
+  void rejectsNodeWhoseClientTokenNoClientHas() throws Exception {
+    CredentialsGenerator.createCredentials(callerFiles, List.of());
+    copyToCaller("admin.token", "node.token", "ca.crt", "node.crt", "node.key");
+    assertThat(callNode(Role.NODE)).contains("invalid credentials", "client.token");
+  }
+
+  @Test
+  void nodeRejectsItsOwnCertificateFromAnotherAuthority() throws Exception {
+    Address address = new Address("127.0.0.1", 7400);
+    CredentialsGenerator.createCredentials(callerFiles, HOSTS);
+    Credentials.load(callerFiles, Role.NODE).verifyOwnCertificate(address);
+    copyToCaller("ca.crt");
+    assertThatThrownBy(() -> Credentials.load(callerFiles, Role.NODE).verifyOwnCertificate(address))
+        .hasMessageContaining("clients would reject node.crt");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -50,8 +51,9 @@ class FileDiskTest {
     disk.close();
     openDisk();
     assertThat(disk.listFiles()).containsExactly("log-0");
-    assertThat(disk.readBlocking("log-0", 0, 100)).containsExactly(1, 2, 3, 0);
-    assertThat(disk.readBlocking("log-0", 50, 100)).isEmpty();
+    assertThat(disk.readBlocking("log-0", 0, 5_000))
+        .isEqualTo(Arrays.copyOf(new byte[] {1, 2, 3}, 4_096));
+    assertThat(disk.readBlocking("log-0", 4_096, 100)).isEmpty();
   }
 
   @Test
@@ -75,6 +77,19 @@ class FileDiskTest {
         disk.readFile(
             "snapshot-0", 7, Integer.MAX_VALUE, content::complete, content::completeExceptionally));
     assertThat(content.get(30, TimeUnit.SECONDS)).isEqualTo(data);
+
+    byte[] buffer = new byte[data.length + 10];
+    CompletableFuture<Integer> byteCount = new CompletableFuture<>();
+    loop.execute(() ->
+        disk.readIntoBuffer(
+            "snapshot-0",
+            7,
+            buffer,
+            buffer.length,
+            byteCount::complete,
+            byteCount::completeExceptionally));
+    assertThat(byteCount.get(30, TimeUnit.SECONDS)).isEqualTo(data.length);
+    assertThat(buffer).startsWith(data);
   }
 
   @Test
@@ -99,10 +114,10 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-2"));
+    Files.createFile(directory.resolve("format-3"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
-        .withMessageContaining("has format-2, and this version reads only format-1");
+        .withMessageContaining("has format-3, and this version reads only format-1 and format-2");
   }
 
   private void createSegment() throws Exception {

@@ -48,7 +48,9 @@ class BackupIT {
         "--warmup-seconds=0",
         directory);
     try (LocalCluster original =
-        LocalCluster.start(directory.resolve("original"), LaunchSettings.of(3, REGISTRATION_JAR))) {
+        LocalCluster.start(
+            directory.resolve("original"),
+            LaunchSettings.of(3, REGISTRATION_JAR).withNodeOption("--shards", "6"))) {
       backUpUnderLoad(original.getDescriptorFile(), backup);
       assertThat(runTenure(1, "backup", "--cluster", original.getDescriptorFile(), backup))
           .contains("already exists");

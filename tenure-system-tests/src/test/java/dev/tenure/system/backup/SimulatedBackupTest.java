@@ -18,8 +18,11 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.commit.Stage;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
@@ -28,6 +31,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -154,7 +158,13 @@ class SimulatedBackupTest {
               .isInstanceOf(Outcome.Refused.class);
         }
       }
+      if (failingStep > 1) {
+        assertThatThrownBy(() -> takeBackup(restored, new SimulatedConnection(restored)))
+            .hasMessageContaining("a restore is running or was interrupted");
+        assertThat(getProblems(restored)).anyMatch(problem -> problem.contains("restore"));
+      }
       restoreBackup(restored, new SimulatedConnection(restored), backup);
+      assertThat(getProblems(restored)).noneMatch(problem -> problem.contains("restore"));
       load.checkCut(restored, expectedIds);
     }
   }
@@ -208,6 +218,26 @@ class SimulatedBackupTest {
           return connection.runCommand(name, commands);
         }));
     cluster.runUntil(() -> hasStagedPlan(cluster), "a plan is staged again");
+  }
+
+  @Test
+  void restoreStopsAtTheStorageLimitAndSucceedsWithMoreMemory() throws IOException {
+    SimulatedCluster original = startCluster(Bank.class, 3, 1);
+    original.getClient().create(Bank::new, "bank", 10_000);
+    byte[] backup = takeBackup(original, new SimulatedConnection(original));
+    long usedBytes =
+        original.getNodes().getFirst().getCounters().readGauges().get("store.used_bytes");
+    SimulatedCluster restored = startEmptyCluster(3, 2);
+
+    // The storage limit is a quarter of a small heap.
+    restartWithHeap(restored, usedBytes);
+    assertThatThrownBy(() -> restoreBackup(restored, new SimulatedConnection(restored), backup))
+        .hasMessageContaining("storage full: the backup does not fit");
+
+    restartWithHeap(restored, 8 * usedBytes);
+    restoreBackup(restored, new SimulatedConnection(restored), backup);
+    assertThat(restored.getClient().call(TransferLoad.getAccount(9_999), Bank.Account::getId))
+        .isEqualTo(TransferLoad.getAccount(9_999).getId());
   }
 
   @Test
@@ -326,5 +356,20 @@ class SimulatedBackupTest {
       }
       return connection.runCommand(name, commands);
     });
+  }
+
+  private static List<String> getProblems(SimulatedCluster cluster) {
+    Map<Address, NodeStatus> nodes = new TreeMap<>();
+    cluster.getNodes().forEach(node -> nodes.put(node.getAddress(), node.getNode().getStatus()));
+    return new ClusterStatus(cluster.awaitLeader(0).getNode().getMap(), nodes, Map.of())
+        .getProblems();
+  }
+
+  private static void restartWithHeap(SimulatedCluster cluster, long heapBytes) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setHeapBytes(heapBytes);
+      node.restart();
+    }
+    cluster.runFor(Duration.ofSeconds(5));
   }
 }

@@ -6,7 +6,7 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.system.deployment.ApplicationJars;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.testkit.SimulatedCluster;
@@ -39,7 +39,12 @@ final class SimulatedBackups {
   static byte[] takeBackup(SimulatedCluster cluster, ClusterConnection connection)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    BackupHeader header = new BackupHeader(SHARD_COUNT, PlacementPolicy.SCATTER, cluster.getTime());
+    BackupHeader header =
+        new BackupHeader(
+            cluster.getNodes().getFirst().getNode().getStatus().clusterId(),
+            SHARD_COUNT,
+            PlacementPolicy.SCATTER,
+            cluster.getTime());
     new BackupClient(
             connection, header, output, createId(cluster), BackupClient.DEFAULT_MAX_PAUSE_MS)
         .writeBackup();

@@ -4,16 +4,21 @@ import static dev.tenure.system.backup.SimulatedBackups.restoreNewCluster;
 import static dev.tenure.system.backup.SimulatedBackups.startCluster;
 import static dev.tenure.system.backup.SimulatedBackups.startEmptyCluster;
 import static dev.tenure.system.backup.SimulatedBackups.takeBackup;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
+import dev.tenure.system.deployment.ApplicationJars;
+import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.PacketFilter;
@@ -22,6 +27,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +71,35 @@ class StoredFormatTest {
   @MethodSource("listFixtures")
   void clusterIsRestoredFromTheBackup(Path fixture) throws IOException {
     checkState(restoreNewCluster(Files.readAllBytes(fixture.resolve(BACKUP_FILE)), 4), fixture);
+  }
+
+  /**
+   * The stored descriptor of format 1 has no methods, and the stored timers have no fingerprint.
+   */
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void deploymentIsCheckedAgainstTheStoredCode(Path fixture) throws IOException {
+    SimulatedCluster cluster = startEmptyCluster(NODE_COUNT, 2);
+    DiskArchives.importDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
+    cluster.addClient(); // The first client has the map of the cluster that the disks replaced.
+    Deployer deployer =
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount());
+    Map<String, byte[]> classFiles = ApplicationJars.readClassFiles(Archive.class);
+
+    Map<String, byte[]> renamed = new TreeMap<>(classFiles);
+    renamed.replaceAll((_, bytes) ->
+        new String(bytes, ISO_8859_1).replace("addAmount", "addNumber").getBytes(ISO_8859_1));
+    Throwable refusal =
+        cluster.await(
+            deployer
+                .deployBundle(CodeBundle.of(renamed), List.of())
+                .handle((_, failure) -> failure));
+    assertThat(refusal).hasMessageContaining("Archive.addAmount was removed");
+
+    classFiles.putAll(ApplicationJars.readClassFiles(Journal.class));
+    assertThat(cluster.await(deployer.deployBundle(CodeBundle.of(classFiles), List.of())).number())
+        .isEqualTo(2);
+    checkState(cluster, fixture);
   }
 
   /** The implementation of {@code scripts/write-format-fixture}. */

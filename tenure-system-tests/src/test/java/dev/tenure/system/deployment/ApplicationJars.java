@@ -1,9 +1,12 @@
 package dev.tenure.system.deployment;
 
+import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.SimulatedCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -31,6 +35,15 @@ public final class ApplicationJars {
                 _ -> ApplicationLoader.loadClassFiles(classFiles)));
   }
 
+  /** Returns a sender that uses the newest client of {@code cluster}. */
+  public static Deployer.CommandSender createCommandSender(SimulatedCluster cluster) {
+    return (shard, command, arguments) -> {
+      CompletableFuture<AdminResult> result = new CompletableFuture<>();
+      cluster.getClients().getLast().sendAdminCommand(shard, command, arguments, result::complete);
+      return result;
+    };
+  }
+
   public static Map<String, byte[]> readClassFiles(Class<?> outerClass) {
     Map<String, byte[]> classFiles = new TreeMap<>();
     for (Class<?> type : outerClass.getNestMembers()) {
@@ -44,7 +57,7 @@ public final class ApplicationJars {
     return classFiles;
   }
 
-  static Path writeJar(Class<?> outerClass, Path directory) throws IOException {
+  public static Path writeJar(Class<?> outerClass, Path directory) throws IOException {
     Path jarFile = directory.resolve(outerClass.getSimpleName() + ".jar");
     try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile))) {
       for (Map.Entry<String, byte[]> classFile : readClassFiles(outerClass).entrySet()) {

@@ -3,7 +3,6 @@ package dev.tenure.system.deployment;
 import static dev.tenure.system.deployment.ApplicationJars.createRunner;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.client.Completion;
@@ -13,9 +12,10 @@ import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.VersionedRunner;
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.system.deployment.first.Journal;
 import dev.tenure.system.deployment.second.Logbook;
@@ -82,6 +82,33 @@ class SimulatedDeploymentTest {
           .isCompletedWithValue(new ApplicationVersion(2, SECOND.getDigest()));
       history.checkHistory(cluster.getClient(), cluster::await);
     }
+  }
+
+  @Test
+  void versionQueryIsAnsweredWhileTheShardShedsEvents() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(() -> createRunner(FIRST))
+            .configureNodes(config -> config.setShardCount(1))
+            .start();
+    cluster.getNodes().forEach(node -> node.getDisk().setLatencyFactor(100));
+    JournalHistory history = new JournalHistory(cluster.getClient(), new SplittableRandom(1));
+    byte[] query = VersionPin.ofDigest(FIRST.getDigest()).pinPayload(new byte[0]);
+    List<Completion> answers = new ArrayList<>();
+
+    for (int round = 0; round < 100; round++) {
+      for (int count = 0; count < 200; count++) {
+        history.sendEvent(cluster.getClient());
+      }
+      cluster
+          .getClients()
+          .getFirst()
+          .submit(new Submission(SystemContexts.APPLICATION, query, false, null, 0), answers::add);
+      cluster.runFor(Duration.ofMillis(20));
+    }
+    cluster.runUntil(() -> answers.size() == 100, "every query is answered");
+
+    assertThat(cluster.getCounters().get("admission.overload_refusals")).isPositive();
+    assertThat(answers).extracting(Completion::status).containsOnly(Completion.Status.COMMITTED);
   }
 
   @Test
@@ -187,16 +214,7 @@ class SimulatedDeploymentTest {
   private static CompletableFuture<ApplicationVersion> startDeployment(
       SimulatedCluster cluster, JournalHistory history) {
     Deployer deployer =
-        new Deployer(
-            (shard, command, arguments) -> {
-              CompletableFuture<AdminResult> result = new CompletableFuture<>();
-              cluster
-                  .getClients()
-                  .getFirst()
-                  .sendAdminCommand(shard, command, arguments, result::complete);
-              return result;
-            },
-            cluster.getShardCount());
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount());
     CompletableFuture<ApplicationVersion> deployment = deployer.deployBundle(SECOND, List.of());
     deployment.thenAccept(version -> history.recordVersion(version.number()));
     return deployment;

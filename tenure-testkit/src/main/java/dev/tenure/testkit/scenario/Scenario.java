@@ -88,6 +88,7 @@ public final class Scenario<C> {
         SimulatedCluster.builder(() -> runnerFactory.apply(application))
             .setSeed(seed)
             .setNodeCount(settings.nodeCount())
+            .setLoopCount(settings.loopCount())
             .configureNodes(settings::configureNode)
             .start();
     while (cluster.getClients().size() < CLIENT_COUNT) {

@@ -1,8 +1,9 @@
 package dev.tenure.testkit.scenario;
 
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.node.NodeConfig;
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.store.StoreLayout;
 import dev.tenure.testkit.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,8 @@ record ScenarioSettings(
     double exclusiveShare,
     List<Fault> faults,
     int maxFaultsPerBurst,
-    Duration maxFaultDuration) {
+    Duration maxFaultDuration,
+    int loopCount) {
   /** The most with which the search of {@code SerialModelChecker} stays fast. */
   private static final int MAX_SESSION_COUNT = 10;
 
@@ -48,7 +50,8 @@ record ScenarioSettings(
         random.nextBoolean() ? 0 : random.nextDouble(0.5),
         drawFaults(random),
         1 << random.nextInt(4),
-        Duration.ofSeconds(random.nextInt(4) == 0 ? 30 : 3));
+        Duration.ofSeconds(random.nextInt(4) == 0 ? 30 : 3),
+        random.nextBoolean() ? 1 : random.nextInt(2, 4));
   }
 
   void configureNode(NodeConfig.Builder config) {
@@ -69,7 +72,9 @@ record ScenarioSettings(
         /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
         ProtocolOptions.DEFAULT.maxEventsInFlight(),
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
-        ProtocolOptions.DEFAULT.spreadsLoad());
+        ProtocolOptions.DEFAULT.heapBytes(),
+        ProtocolOptions.DEFAULT.spreadsLoad(),
+        StoreLayout.SMALL);
   }
 
   private static List<Fault> drawFaults(RandomGenerator random) {

@@ -1,5 +1,6 @@
 package dev.tenure.testkit.simulation;
 
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -7,6 +8,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,11 @@ final class Endpoint implements Network {
   @Override
   public Address getLocalAddress() {
     return address;
+  }
+
+  @Override
+  public boolean isReceivingFrom(Address sender) {
+    return network.isTransmitting(sender, address);
   }
 
   @Override
@@ -76,7 +83,10 @@ final class Endpoint implements Network {
       process.chargeForMessage();
       Handler handler = handlers.get(packet.channel());
       if (handler != null) {
-        handler.handleMessage(packet.sender(), packet.openPayload());
+        byte[] buffer = packet.payload().clone();
+        handler.handleMessage(packet.sender(), new ByteReader(buffer));
+        // A real connection reuses its buffer, which corrupts what a handler has not copied.
+        Arrays.fill(buffer, (byte) -1);
       }
     });
   }

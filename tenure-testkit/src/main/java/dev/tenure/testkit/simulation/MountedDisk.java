@@ -49,7 +49,7 @@ final class MountedDisk implements Disk {
 
   @Override
   public byte[] readBlocking(String file, long offset, int length) throws IOException {
-    return disk.openFile(file).readRange(offset, length);
+    return disk.readFile(file, offset, length);
   }
 
   @Override
@@ -65,6 +65,11 @@ final class MountedDisk implements Disk {
           }
         };
     logQueue.addOperation(completion, write, () -> disk.syncFile(file));
+  }
+
+  @Override
+  public long getSyncPauseNs() {
+    return disk.getSyncPauseNs();
   }
 
   @Override

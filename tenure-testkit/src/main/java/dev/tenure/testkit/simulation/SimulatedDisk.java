@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,11 @@ public final class SimulatedDisk {
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> unsyncedDeletions = new TreeMap<>();
+  private Predicate<String> isUnreadable = _ -> false;
+  private Predicate<String> isUnwritable = _ -> false;
   private Health health = Health.WORKING;
   private int latencyFactor = 1;
+  private long syncPauseNs;
   private byte @Nullable [] marker;
 
   public SimulatedDisk(Simulation simulation) {
@@ -61,6 +65,21 @@ public final class SimulatedDisk {
   /** Makes every operation take {@code latencyFactor} times as long as on a healthy disk. */
   public void setLatencyFactor(int latencyFactor) {
     this.latencyFactor = latencyFactor;
+  }
+
+  /** Makes reads fail for exactly the files whose names satisfy {@code condition}. */
+  public void setUnreadableFiles(Predicate<String> condition) {
+    isUnreadable = condition;
+  }
+
+  /** Makes writes and syncs fail for exactly the files whose names satisfy {@code condition}. */
+  public void setUnwritableFiles(Predicate<String> condition) {
+    isUnwritable = condition;
+  }
+
+  /** Sets the pause between log syncs that the disk asks for, as a shared device does. */
+  public void setSyncPauseNs(long syncPauseNs) {
+    this.syncPauseNs = syncPauseNs;
   }
 
   /** Loses the boot marker, and a random part of everything that was not synced. */
@@ -100,12 +119,40 @@ public final class SimulatedDisk {
     }
   }
 
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Returns the contents of the file {@code name}, which are none if it is absent. */
+  public byte[] getContents(String name) {
+    SimulatedFile file = files.get(name);
+    return file == null ? new byte[0] : file.readRange(0, file.getLength());
+  }
+
+  /** Creates or replaces the file {@code name}, durably. */
+  public void setContents(String name, byte[] contents) {
+    SimulatedFile file = new SimulatedFile();
+    file.writeRange(0, contents, contents.length);
+    file.syncContents();
+    files.put(name, file);
+  }
+
+  /** Deletes the file {@code name}, durably. */
+  public void eraseFile(String name) {
+    files.remove(name);
+  }
+
+  long getSyncPauseNs() {
+    return syncPauseNs;
+  }
+
   int getLatencyFactor() {
     return latencyFactor;
   }
 
-  List<String> listFiles() {
-    return List.copyOf(files.keySet());
+  byte[] readFile(String name, long offset, int length) throws IOException {
+    failIf(isUnreadable.test(name), name);
+    return openFile(name).readRange(offset, length);
   }
 
   SimulatedFile openFile(String name) throws IOException {
@@ -117,6 +164,7 @@ public final class SimulatedDisk {
   }
 
   void writeFile(String name, long offset, byte[] data, int length) throws IOException {
+    failIf(isUnwritable.test(name), name);
     SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
     boolean isOutOfSpace = health == Health.FULL && offset + length > file.getLength();
     file.writeRange(
@@ -127,9 +175,7 @@ public final class SimulatedDisk {
   }
 
   void syncFile(String name) throws IOException {
-    if (health == Health.FAILING_SYNCS) {
-      throw new IOException("Input/output error");
-    }
+    failIf(health == Health.FAILING_SYNCS || isUnwritable.test(name), name);
     openFile(name).syncContents();
     unsyncedDeletions.remove(name);
   }
@@ -147,5 +193,11 @@ public final class SimulatedDisk {
 
   void writeMarker(byte[] newMarker) {
     marker = newMarker.clone();
+  }
+
+  private static void failIf(boolean isFailing, String name) throws IOException {
+    if (isFailing) {
+      throw new IOException(name + ": Input/output error");
+    }
   }
 }

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -21,19 +23,27 @@ import java.util.random.RandomGenerator;
  *
  * <p>A flushed packet passes the filters, the partitions and the random {@link NetworkConditions},
  * in that order. It is delivered to whichever process has the destination address when it arrives,
- * so a restarted node can receive what was sent to its previous process.
+ * so a restarted node can receive what was sent to its previous process. Packets between the loops
+ * of one process pass only the filters.
  */
 public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_TIMEOUT_NS = 200_000_000;
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Map<Route, Link> links = new LinkedHashMap<>();
+  private final Set<Route> blockedRoutes = new HashSet<>();
   private final List<PacketFilter> filters = new CopyOnWriteArrayList<>();
   private final List<ExtraConditions> extraConditions = new ArrayList<>();
   private final List<Redirection> redirections = new ArrayList<>();
+  private final List<SegmentLoss> segmentLosses = new ArrayList<>();
   private NetworkConditions baseConditions = NetworkConditions.RELIABLE;
+  private long linkBytesPerSecond;
 
   private record ExtraConditions(Predicate<Packet> predicate, NetworkConditions conditions) {}
+
+  private record SegmentLoss(Address address, double probability) {}
 
   private record Redirection(Predicate<Packet> predicate, Address destination) {}
 
@@ -42,7 +52,9 @@ public final class SimulatedNetwork {
   /** One direction between two addresses. */
   private static final class Link {
     long lastArrivalNs;
-    boolean isBlocked;
+    long transmissionEndNs;
+    long retransmissionNs;
+    long sentBytes;
   }
 
   public SimulatedNetwork(Simulation simulation) {
@@ -61,11 +73,31 @@ public final class SimulatedNetwork {
     baseConditions = conditions;
   }
 
+  /** Limits each direction between two addresses to {@code bytesPerSecond}; 0 is no limit. */
+  public void limitBandwidth(long bytesPerSecond) {
+    linkBytesPerSecond = bytesPerSecond;
+  }
+
+  /** Returns the payload bytes that have been transmitted in order, or are queued for that. */
+  public long getSentBytes(Address sender, Address destination) {
+    return getLink(sender, destination).sentBytes;
+  }
+
   /** Applies the faults of {@code conditions} to matching packets too, until the result is run. */
   public Runnable addConditions(Predicate<Packet> predicate, NetworkConditions conditions) {
     ExtraConditions extra = new ExtraConditions(predicate, conditions);
     extraConditions.add(extra);
     return () -> extraConditions.remove(extra);
+  }
+
+  /**
+   * Loses each write from or to {@code address} with {@code probability}, until the result is run.
+   * As in TCP, it is retransmitted after 200 ms, and later writes on its link wait for it.
+   */
+  public Runnable loseSegments(Address address, double probability) {
+    SegmentLoss loss = new SegmentLoss(address, probability);
+    segmentLosses.add(loss);
+    return () -> segmentLosses.remove(loss);
   }
 
   /**
@@ -75,7 +107,7 @@ public final class SimulatedNetwork {
   public void partitionOneWay(Collection<Address> senders, Collection<Address> destinations) {
     for (Address sender : senders) {
       for (Address destination : destinations) {
-        getLink(sender, destination).isBlocked = true;
+        blockedRoutes.add(new Route(sender.getProcess(), destination.getProcess()));
       }
     }
   }
@@ -87,7 +119,7 @@ public final class SimulatedNetwork {
   }
 
   public void healPartitions() {
-    links.values().forEach(link -> link.isBlocked = false);
+    blockedRoutes.clear();
   }
 
   /** Withholds matching packets until the filter releases them. Never releasing them drops them. */
@@ -133,17 +165,56 @@ public final class SimulatedNetwork {
   /** Sends {@code packets}, which one process has flushed to one destination in a single write. */
   void transmitPackets(List<Packet> packets) {
     Packet first = packets.getFirst();
-    boolean isLoopback = first.sender().equals(first.destination());
+    boolean isLoopback = first.sender().sharesProcessWith(first.destination());
+    boolean isBlocked =
+        blockedRoutes.contains(
+            new Route(first.sender().getProcess(), first.destination().getProcess()));
     Link link = getLink(first.sender(), first.destination());
     List<Packet> inOrder = new ArrayList<>(packets.size());
     for (Packet packet : packets) {
-      if (passFilters(packet) && (isLoopback || (!link.isBlocked && passConditions(packet)))) {
+      if (passFilters(packet) && (isLoopback || (!isBlocked && passConditions(packet)))) {
         inOrder.add(packet);
       }
     }
+    inOrder.forEach(packet -> link.sentBytes += packet.payload().length);
     long nowNs = simulation.getNowNs();
-    link.lastArrivalNs = Math.max(link.lastArrivalNs, nowNs + (isLoopback ? 0 : drawLatencyNs()));
-    simulation.schedule(link.lastArrivalNs - nowNs, () -> inOrder.forEach(this::injectPacket));
+    // The writes that wait for a retransmission leave with it.
+    if (!isLoopback && link.retransmissionNs <= nowNs && isSegmentLost(first)) {
+      link.retransmissionNs = nowNs + RETRANSMISSION_TIMEOUT_NS;
+      link.lastArrivalNs = Math.max(link.lastArrivalNs, link.retransmissionNs);
+    }
+    if (linkBytesPerSecond == 0 || isLoopback) {
+      deliverInOrder(link, inOrder, nowNs + (isLoopback ? 0 : drawLatencyNs()));
+      return;
+    }
+    for (Packet packet : inOrder) {
+      link.transmissionEndNs =
+          Math.max(link.transmissionEndNs, nowNs)
+              + packet.payload().length * 1_000_000_000L / linkBytesPerSecond;
+      deliverInOrder(link, List.of(packet), link.transmissionEndNs + drawLatencyNs());
+    }
+  }
+
+  boolean isTransmitting(Address sender, Address destination) {
+    return linkBytesPerSecond > 0
+        && getLink(sender, destination).transmissionEndNs > simulation.getNowNs();
+  }
+
+  private boolean isSegmentLost(Packet packet) {
+    for (SegmentLoss loss : segmentLosses) {
+      if ((loss.address().sharesProcessWith(packet.sender())
+              || loss.address().sharesProcessWith(packet.destination()))
+          && random.nextDouble() < loss.probability()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deliverInOrder(Link link, List<Packet> packets, long earliestArrivalNs) {
+    link.lastArrivalNs = Math.max(link.lastArrivalNs, earliestArrivalNs);
+    simulation.schedule(
+        link.lastArrivalNs - simulation.getNowNs(), () -> packets.forEach(this::injectPacket));
   }
 
   private boolean passFilters(Packet packet) {

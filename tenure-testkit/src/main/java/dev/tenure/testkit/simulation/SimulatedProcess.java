@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The event loop, clocks and workers of one process, from its start to its crash.
+ * One event loop of a process, with its clocks and workers, from its start to its crash.
  *
  * <p>The loop wakes a short random time after its first input arrives, so that several inputs can
  * share an iteration, as they do on a real loop. A paused process queues its input. A crashed one
@@ -23,6 +23,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private static final long MIN_WAKE_UP_NS = 1_000;
   private static final long MAX_WAKE_UP_NS = 100_000;
   private static final long MAX_WORKER_DELAY_NS = 2_000_000;
+  private static final long MAX_REORDERING_DELAY_NS = 20_000_000;
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -35,6 +36,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
 
   /** The CPU time of the current iteration. */
   private long iterationCostNs;
+
+  private long cpuTimeNs;
+  private Cancellable throttleStep = () -> {};
+  private Runnable iterationListener = () -> {};
 
   private boolean isIterationScheduled;
   private boolean isPaused;
@@ -52,8 +57,13 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   @Override
-  public long getWallClockMs() {
-    return START_TIME.toEpochMilli() + simulation.getNowNs() / 1_000_000 + wallClockOffsetMs;
+  public long getWallClockUs() {
+    return (START_TIME.toEpochMilli() + wallClockOffsetMs) * 1_000 + simulation.getNowNs() / 1_000;
+  }
+
+  @Override
+  public long getCpuTimeNs() {
+    return cpuTimeNs;
   }
 
   @Override
@@ -67,6 +77,12 @@ public final class SimulatedProcess implements Scheduler, Workers {
   @Override
   public Cancellable schedule(long delayNs, Runnable task) {
     return new ScheduledTask(delayNs, task);
+  }
+
+  /** Most tasks get no delay, so that a long sequence of them takes little simulated time. */
+  @Override
+  public long drawReorderingDelayNs() {
+    return random.nextInt(8) == 0 ? random.nextLong(MAX_REORDERING_DELAY_NS) : 0;
   }
 
   @Override
@@ -105,6 +121,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
     messageCostNs = cost.toNanos();
   }
 
+  /** Runs {@code listener} at the end of each iteration, to check invariants. */
+  public void setIterationListener(Runnable listener) {
+    iterationListener = listener;
+  }
+
   /** Stops the process as SIGSTOP does. Its clocks keep running. */
   public void pause() {
     isPaused = true;
@@ -113,6 +134,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
   public void resume() {
     isPaused = false;
     wakeUp();
+  }
+
+  /** Pauses for {@code pausedNs} after each {@code runningNs}, until the result is run. */
+  public Runnable throttle(long runningNs, long pausedNs) {
+    scheduleThrottleStep(runningNs, pausedNs);
+    return () -> {
+      throttleStep.cancel();
+      resume();
+    };
   }
 
   /** Ends the process as SIGKILL does. Messages that it has not flushed are lost. */
@@ -141,6 +171,17 @@ public final class SimulatedProcess implements Scheduler, Workers {
     iterationCostNs += messageCostNs;
   }
 
+  private void scheduleThrottleStep(long runningNs, long pausedNs) {
+    throttleStep =
+        simulation.schedule(
+            isPaused ? pausedNs : runningNs,
+            () -> {
+              isPaused = !isPaused;
+              wakeUp();
+              scheduleThrottleStep(runningNs, pausedNs);
+            });
+  }
+
   private void wakeUp() {
     if (!isIterationScheduled && !isPaused && !isCrashed) {
       isIterationScheduled = true;
@@ -155,13 +196,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
       finishIteration();
     } else {
       simulation.schedule(iterationCostNs, this::finishIteration);
-      iterationCostNs = 0;
     }
   }
 
   private void finishIteration() {
+    cpuTimeNs += iterationCostNs;
+    iterationCostNs = 0;
     runTasks(beforeFlush, Integer.MAX_VALUE);
     runTasks(flushes, Integer.MAX_VALUE);
+    iterationListener.run();
     isIterationScheduled = false;
     if (!input.isEmpty()) {
       wakeUp();

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy of all units of one replica of a shard, by context and in key order. */
 public record ShardImage(Map<ContextKey, List<Unit>> contexts) {
+  /** Copies {@code store}, and throws if its internal structures are inconsistent. */
   public static ShardImage copyOf(UnitStore store) {
+    store.checkInvariants();
     Map<ContextKey, List<Unit>> contexts = new TreeMap<>();
     store
         .getContexts()

@@ -19,7 +19,7 @@ final class SharedLogTest {
   private final List<String> appended = new ArrayList<>();
   private final List<String> acknowledged = new ArrayList<>();
   private DiskFixture fixture = new DiskFixture(0);
-  private int syncPausePercent;
+  private long syncPauseNs;
 
   @Test
   void recordsOfOneIterationShareOneSync() throws IOException {
@@ -37,11 +37,36 @@ final class SharedLogTest {
   void pauseAfterEachSyncPutsMoreRecordsInTheNext() throws IOException {
     writeRandomLog(0);
     long unpacedSyncCount = fixture.environment.counters().getCounter("log.syncs").getValue();
-    syncPausePercent = 1_000;
+    syncPauseNs = 5_000_000;
     writeRandomLog(0);
 
     assertThat(fixture.environment.counters().getCounter("log.syncs").getValue())
         .isLessThan(unpacedSyncCount / 2);
+  }
+
+  @Test
+  void idleLogPreallocatesInProportionToItsFramesUpToItsWorkingSize() throws IOException {
+    SharedLog log = openLog();
+    appendRecords(log, 5);
+    assertThat(preallocateRepeatedly(log, 12)).isEqualTo(12);
+    assertThat(preallocateRepeatedly(log, 1_000)).isBetween(19, 20);
+
+    appendRecords(log, 12);
+    assertThat(fixture.disk.listFiles()).hasSizeLessThanOrEqualTo(20);
+    assertThat(readRecords()).hasSize(17).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void busyLogPreallocatesOnlyItsSpareSegments() throws IOException {
+    SharedLog log = openLog();
+    for (int count = 0; count < 10; count++) {
+      appendRecord(log, 900);
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      log.preallocateIfIdle(Long.MAX_VALUE);
+    }
+    fixture.completeOperations();
+
+    assertThat(fixture.disk.listFiles()).hasSize(10 + 2);
   }
 
   @Test
@@ -55,7 +80,7 @@ final class SharedLogTest {
       assertThat(recovered)
           .containsAll(acknowledged)
           .isEqualTo(appended.subList(0, recovered.size()));
-      assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isFalse();
+      assertThat(RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES).isProvenComplete()).isFalse();
     }
   }
 
@@ -64,7 +89,7 @@ final class SharedLogTest {
     for (int seed = 0; seed < 100; seed++) {
       writeRandomLog(seed);
       fixture.restartProcess();
-      assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isTrue();
+      assertThat(RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES).isProvenComplete()).isTrue();
       List<String> recovered = readRecords();
       appendRecord(openLog(), 0);
       fixture.completeOperations();
@@ -97,7 +122,7 @@ final class SharedLogTest {
       List<String> recovered = readRecords();
       assertThat(recovered).isEqualTo(appended.stream().filter(recovered::contains).toList());
       if (!recovered.equals(appended)) {
-        assertThat(RecoveredLog.readFrom(fixture.disk).isProvenComplete()).isFalse();
+        assertThat(RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES).isProvenComplete()).isFalse();
         lossCount++;
       }
     }
@@ -166,12 +191,29 @@ final class SharedLogTest {
   }
 
   private SharedLog openLog() throws IOException {
+    fixture.device.setSyncPauseNs(syncPauseNs);
     return new SharedLog(
         fixture.environment,
         fixture.disk,
         SEGMENT_BYTES,
-        syncPausePercent,
-        RecoveredLog.readFrom(fixture.disk));
+        RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES));
+  }
+
+  /** Each record fills most of a segment. */
+  private void appendRecords(SharedLog log, int recordCount) {
+    for (int count = 0; count < recordCount; count++) {
+      appendRecord(log, 950);
+      fixture.completeOperations();
+    }
+  }
+
+  /** Returns the resulting number of files. */
+  private int preallocateRepeatedly(SharedLog log, int workingSegmentCount) throws IOException {
+    for (int count = 0; count < 50; count++) {
+      log.preallocateIfIdle((long) workingSegmentCount * SEGMENT_BYTES);
+      fixture.completeOperations();
+    }
+    return fixture.disk.listFiles().size();
   }
 
   private void appendRecord(SharedLog log, int paddingBytes) {
@@ -183,8 +225,8 @@ final class SharedLogTest {
 
   private List<String> readRecords() throws IOException {
     List<String> records = new ArrayList<>();
-    RecoveredLog.readFrom(fixture.disk)
-        .replayFrames((_, reader) -> {
+    RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES)
+        .replayFrames((_, _, reader) -> {
           while (reader.hasRemaining()) {
             records.add(reader.readString());
           }

@@ -47,8 +47,8 @@ final class CheckedStateMachine implements StateMachine {
 
   void proposeValue(long value, int paddingBytes) {
     proposedValues.add(value);
-    replica.appendEntry(
-        new ByteWriter().writeLong(value).writeRaw(new byte[paddingBytes]).toByteArray());
+    ByteWriter entry = new ByteWriter().writeLong(value).writeRaw(new byte[paddingBytes]);
+    replica.appendEntry(entry.getBuffer(), entry.getSize());
   }
 
   void startRead() {
@@ -72,8 +72,8 @@ final class CheckedStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyEntry(byte[] entry) {
-    long value = new ByteReader(entry).readLong();
+  public void applyEntry(ByteReader entry) {
+    long value = entry.readLong();
     if (appliedCount == history.values.size()) {
       history.values.add(value);
     }
@@ -105,7 +105,7 @@ final class CheckedStateMachine implements StateMachine {
   public SnapshotCursor openSnapshot() {
     int startCount = appliedCount;
     Iterator<Integer> indexes = IntStream.range(0, CELL_COUNT).iterator();
-    return () -> {
+    return _ -> {
       if (!indexes.hasNext()) {
         return null;
       }

@@ -31,10 +31,12 @@ final class DecoderFuzzTest {
       Function<ByteReader, T> decoder, Function<T, Class<?>> getType) {
     RandomGenerator random = new SplittableRandom(1);
     Set<Class<?>> decodedTypes = new HashSet<>();
-    for (int trial = 0; trial < 50_000; trial++) {
+    for (int trial = 0; trial < 100_000; trial++) {
       byte[] input = new byte[random.nextInt(64)];
       for (int index = 0; index < input.length; index++) {
-        input[index] = (byte) random.nextInt(2 << random.nextInt(8));
+        // Zeros are empty lists, without which a message with many lists is never decoded.
+        boolean isZero = random.nextInt(4) < trial % 4;
+        input[index] = (byte) (isZero ? 0 : random.nextInt(2 << random.nextInt(8)));
       }
       T decoded;
       try {

@@ -113,6 +113,34 @@ final class ElectionTest extends ThreeVoterScenario {
     assertThat(leader.isLeader(GROUP)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesThatAllStallRepeatedlyKeepTheirLeader(boolean isLeaderSlowest) {
+    stallNodes(voters, 200);
+    stallNodes(voters, 200);
+    for (int round = 0; round < 10; round++) {
+      stallNodes(voters, 200);
+      stallNodes(isLeaderSlowest ? List.of(leader) : List.of(second, third), 800);
+    }
+
+    assertThat(cluster.getCount("replication.leader_timeouts")).isZero();
+    assertThat(cluster.getCount("replication.majorities_lost")).isZero();
+
+    cluster.runForMs(5_000);
+    cluster.commitValue(GROUP);
+    leader.process.crash();
+    cluster.runForMs(500);
+    assertThat(cluster.findLeader(GROUP)).as("the leader, once the stalls have ended").isPresent();
+  }
+
+  private void stallNodes(List<RaftNode> nodes, long durationMs) {
+    cluster.commitValue(GROUP);
+    nodes.forEach(node -> node.process.pause());
+    cluster.runForMs(durationMs);
+    nodes.forEach(node -> node.process.resume());
+    cluster.runForMs(10);
+  }
+
   @Test
   void pausedNodesDoNotSuspectEachOther() {
     voters.forEach(node -> node.process.pause());

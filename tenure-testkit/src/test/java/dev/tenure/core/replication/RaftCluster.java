@@ -115,6 +115,10 @@ final class RaftCluster {
         .max(Comparator.comparingLong(node -> node.host.getStatus(group).term()));
   }
 
+  void setNextValue(long value) {
+    nextValue = value;
+  }
+
   long proposeValue(RaftNode leader, int group, int paddingBytes) {
     leader.getStateMachine(group).proposeValue(nextValue, paddingBytes);
     return nextValue++;

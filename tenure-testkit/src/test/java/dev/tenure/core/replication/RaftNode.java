@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One simulated machine that runs only a {@link ReplicationHost}. */
@@ -13,6 +14,8 @@ final class RaftNode implements ReplicationHost.Listener {
   final SimulatedDisk disk;
   SimulatedProcess process;
   ReplicationHost host;
+  List<Address> mappedHosts = List.of();
+  List<Address> seeds = List.of();
 
   private final RaftCluster cluster;
   private final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
@@ -60,6 +63,16 @@ final class RaftNode implements ReplicationHost.Listener {
   public StateMachine createStateMachine(int group) {
     stateMachines.put(group, new CheckedStateMachine(cluster.getHistory(group)));
     return getStateMachine(group);
+  }
+
+  @Override
+  public List<Address> getHosts(int group) {
+    return mappedHosts;
+  }
+
+  @Override
+  public List<Address> getSeeds() {
+    return seeds;
   }
 
   @Override

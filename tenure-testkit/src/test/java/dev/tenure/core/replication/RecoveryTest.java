@@ -257,8 +257,7 @@ final class RecoveryTest extends ThreeVoterScenario {
             cluster.network.attachProcess(process, spare.address),
             disk,
             1_024,
-            0,
-            RecoveredLog.readFrom(disk));
+            RecoveredLog.readFrom(disk, 1_024));
     log.appendRecord(
         new LogRecord.State(
             GROUP, 2, null, true, new Checkpoint(LogPosition.START, Membership.UNKNOWN, null, 1)));

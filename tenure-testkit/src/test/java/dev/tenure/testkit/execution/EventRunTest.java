@@ -16,6 +16,7 @@ import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
@@ -253,16 +254,13 @@ class EventRunTest {
   @Test
   void corruptPayloadIsRejected() {
     byte[] arguments = {0};
-    int methodId =
+    MethodModel cancelTransfer =
         CODE.getSchema().getClasses().getFirst().getMethods().stream()
             .filter(method -> method.getName().equals("cancelTransfer"))
             .findFirst()
-            .orElseThrow()
-            .getId();
+            .orElseThrow();
     byte[] payload =
-        new Invocation(
-                Invocation.Kind.CALL, StoredNames.getContextKey(account), methodId, arguments)
-            .encode();
+        Invocation.ofCall(StoredNames.getContextKey(account), cancelTransfer, arguments).encode();
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 3_000; trial++) {
       byte[] corrupt = Arrays.copyOf(payload, random.nextInt(1, payload.length + 12));

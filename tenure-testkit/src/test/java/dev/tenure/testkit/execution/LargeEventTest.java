@@ -28,11 +28,53 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeEventTest {
   private static final int BLOCK_BYTES = 100_000;
 
+  /** Has 26 counters, whose values a run does not buffer and a log entry holds. */
+  @Context
+  @SuppressWarnings({"MultiVariableDeclaration", "UnusedVariable"})
+  public static class Tally {
+    @Id final String id;
+    private long a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z;
+
+    Tally(String id) {
+      this.id = id;
+    }
+
+    void addToAll(long amount) {
+      a += amount;
+      b += amount;
+      c += amount;
+      d += amount;
+      e += amount;
+      f += amount;
+      g += amount;
+      h += amount;
+      i += amount;
+      j += amount;
+      k += amount;
+      l += amount;
+      m += amount;
+      n += amount;
+      o += amount;
+      p += amount;
+      q += amount;
+      r += amount;
+      s += amount;
+      t += amount;
+      u += amount;
+      v += amount;
+      w += amount;
+      x += amount;
+      y += amount;
+      z += amount;
+    }
+  }
+
   @Context
   public static class Archive {
     @Id final String id;
     private final List<byte[]> blocks = new ArrayList<>();
     private final List<Archive> members = new ArrayList<>();
+    private final List<Tally> tallies = new ArrayList<>();
 
     public Archive(String id) {
       this.id = id;
@@ -44,6 +86,17 @@ class LargeEventTest {
         blocks.add(new byte[BLOCK_BYTES]);
       }
       return new byte[ValueCodec.MAX_BYTES - 16];
+    }
+
+    public void addTallies(int tallyCount) {
+      for (int index = 0; index < tallyCount; index++) {
+        tallies.add(new Tally("t" + tallies.size()));
+      }
+    }
+
+    public byte[] addCountsAndBlocks(int blockCount) {
+      tallies.forEach(tally -> tally.addToAll(1L << 60));
+      return addBlocks(blockCount);
     }
 
     public void addMembersWithLongIds(int memberCount) {
@@ -124,6 +177,16 @@ class LargeEventTest {
     assertThat(cluster.await(deletion)).isInstanceOf(Outcome.Committed.class);
     assertThat(followers.getFirst().getCounters().getValues())
         .containsKey("replication.snapshots_installed");
+    assertThat(client.call(archive, Archive::countBlocks)).isZero();
+  }
+
+  @Test
+  void counterValuesCountAgainstTheSizeOfALogEntry() {
+    IntStream.range(0, 4).forEach(_ -> client.call(archive, Archive::addTallies, 4_000));
+
+    assertThatThrownBy(() -> client.call(archive, Archive::addCountsAndBlocks, 215))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("too large");
     assertThat(client.call(archive, Archive::countBlocks)).isZero();
   }
 

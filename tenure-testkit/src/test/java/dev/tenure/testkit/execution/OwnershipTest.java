@@ -111,6 +111,29 @@ class OwnershipTest {
   }
 
   @Test
+  void edgeChangeExcludesOnlyReadersOfThatEdge() {
+    createChain("root", "first");
+    createChain("second");
+    addEdge("root", "second");
+    Node.Leaf leaf = asContext(client.create(Node.Leaf::new, "leaf"));
+    client.call(getRef("first"), Node::toggleLeaf, leaf);
+    cluster.advanceTime(Duration.ZERO);
+    for (int change = 0; change < 2; change++) {
+      client.call(getRef("second"), Node::toggleLeaf, leaf);
+      List<String> claims = cluster.describeLastClaims();
+      assertThat(claims)
+          .filteredOn(claim -> claim.endsWith("EXCLUSIVE"))
+          .filteredOn(claim -> !claim.startsWith("Node/second leaves["))
+          .containsExactlyInAnyOrder(
+              "Leaf/leaf (owner Node/second) EXCLUSIVE", "Leaf/leaf (dominance) EXCLUSIVE");
+      assertThat(claims)
+          .filteredOn(claim -> claim.endsWith("SHARED"))
+          .allMatch(claim -> claim.contains("(header)") || claim.contains("(owners)"));
+    }
+    cluster.checkOwnershipGraph();
+  }
+
+  @Test
   void cachedFinalFieldDoesNotSurviveRecreation() {
     createChain("a", "b");
     repeatOnEveryCoordinator(() -> assertThat(incrementCounts("a", "b")).isEqualTo("original"));

@@ -91,6 +91,8 @@ final class SerialCluster implements Connection {
   Completion runEvent(int coordinator, EventInput.Origin origin, byte[] payload) {
     long seed = eventCount++;
     boolean isOnEventLoop = true;
+    long workerStepBudget =
+        origin == EventInput.Origin.FOLLOW_UP ? EventInput.MAX_FOLLOW_UP_STEPS : 20_000_000;
     for (lastRunCount = 1; lastRunCount <= MAX_RUN_COUNT; lastRunCount++) {
       PlanningView view = createView(coordinator);
       RunResult result =
@@ -98,9 +100,9 @@ final class SerialCluster implements Connection {
               new EventInput(
                   origin,
                   payload,
-                  timeMs,
+                  timeMs * 1_000,
                   seed,
-                  isOnEventLoop ? 20_000 : 20_000_000,
+                  isOnEventLoop ? 20_000 : workerStepBudget,
                   isOnEventLoop),
               view);
       if (result instanceof RunResult.Planned planned
@@ -243,7 +245,10 @@ final class SerialCluster implements Connection {
   }
 
   private void fetchRanges(int coordinator, int shard, List<RangeRead> reads) {
-    SliceReader.readSlices(stores.get(shard), reads)
-        .forEach(slice -> nodes.get(coordinator).getCache().putSlice(shard, slice));
+    SliceReader.Answer answer = SliceReader.answerReads(stores.get(shard), reads);
+    answer.slices().forEach(slice -> nodes.get(coordinator).getCache().putSlice(shard, slice));
+    if (!answer.remainingReads().isEmpty()) {
+      fetchRanges(coordinator, shard, answer.remainingReads());
+    }
   }
 }

@@ -2,7 +2,7 @@ package dev.tenure.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;

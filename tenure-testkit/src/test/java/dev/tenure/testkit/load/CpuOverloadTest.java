@@ -2,7 +2,7 @@ package dev.tenure.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
@@ -10,10 +10,18 @@ import dev.tenure.testkit.load.OpenLoad.Phase;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
-/** Every event adds to one counter, so the CPU of that counter's leader is saturated first. */
-@TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
+/**
+ * Every event adds to one counter, so the CPU of that counter's leader is saturated first. Its
+ * capacity is fixed only without the balancer.
+ */
+@TenureTest(
+    value = CounterGroup.class,
+    nodeCount = 8,
+    placement = PlacementPolicy.SCATTER,
+    isBalancerEnabled = false)
 class CpuOverloadTest {
   private static final Duration MESSAGE_COST = Duration.ofNanos(100_000);
 
@@ -41,7 +49,7 @@ class CpuOverloadTest {
                         CounterGroup::incrementBoth,
                         OpenLoad.getCounter(1 + index % (OpenLoad.COUNTER_COUNT - 1)),
                         OpenLoad.getCounter(0)));
-    // The controller balances the leaders in the first seconds.
+    // Each shard reaches its preferred leader in the first seconds.
     cluster.runFor(Duration.ofSeconds(3));
     hotNode = cluster.awaitLeader(OpenLoad.getCounterRef(0));
     hotNode.setMessageCost(MESSAGE_COST);
@@ -50,7 +58,24 @@ class CpuOverloadTest {
 
   @Test
   void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
-    long initialElectionCount = countElections();
+    assertThreefoldLoadKeepsGoodput(CAPACITY * 11 / 10, /* expectedHandoverCount= */ 0);
+  }
+
+  @Nested
+  @TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
+  class WithBalancer {
+    /** The node that leads only the counter's shard handles a prepare and a commit per event. */
+    private static final int RELIEVED_CAPACITY = 5_000;
+
+    @Test
+    void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
+      assertThreefoldLoadKeepsGoodput(RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
+    }
+  }
+
+  private void assertThreefoldLoadKeepsGoodput(int maxGoodput, int expectedHandoverCount) {
+    List<Long> initialFailureCounts = countLeaderFailures();
+    long initialHandoverCount = getCount("placement.leaders_balanced");
     Phase onset = load.runPhase(3 * CAPACITY, 2_000, 5);
     Phase overload = load.runPhase(3 * CAPACITY, 4_000, 5);
     Phase recovery = load.runPhase(NORMAL_RATE, 2_000);
@@ -61,9 +86,12 @@ class CpuOverloadTest {
         .flatMap(phase -> phase.failureReasons.stream().distinct().toList())
         .isNotEmpty()
         .allMatch(reason -> reason.toString().startsWith("overloaded"));
-    assertThat(countElections()).isEqualTo(initialElectionCount);
+    assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
+
+    assertThat(getCount("placement.leaders_balanced") - initialHandoverCount)
+        .isEqualTo(expectedHandoverCount);
     assertThat(onset.commitCount / 2).isGreaterThan(NORMAL_RATE);
-    assertThat(overload.commitCount / 4).isBetween(NORMAL_RATE, CAPACITY * 11 / 10);
+    assertThat(overload.commitCount / 4).isBetween(NORMAL_RATE, maxGoodput);
     assertThat(overload.maxLatencyMs).isLessThan(1_000);
     assertThat(load.getMaxPendingCount()).isLessThan(4 * CAPACITY);
     assertThat(recovered.failureReasons).isEmpty();
@@ -96,7 +124,15 @@ class CpuOverloadTest {
     assertThat(drained.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
   }
 
-  private long countElections() {
-    return cluster.getCounters().get("replication.elections_started");
+  /** Returns the counts of unplanned elections, of leader timeouts and of lost majorities. */
+  private List<Long> countLeaderFailures() {
+    return List.of(
+        getCount("replication.elections_started") - getCount("placement.leaders_balanced"),
+        getCount("replication.leader_timeouts"),
+        getCount("replication.majorities_lost"));
+  }
+
+  private long getCount(String name) {
+    return cluster.getCounters().getOrDefault(name, 0L);
   }
 }

@@ -23,6 +23,11 @@ final class OpenLoad {
     int commitCount;
 
     long maxLatencyMs;
+    private final List<Long> latenciesMs = new ArrayList<>();
+
+    long getP99LatencyMs() {
+      return latenciesMs.stream().sorted().toList().get(latenciesMs.size() * 99 / 100);
+    }
   }
 
   private final SimulatedCluster cluster;
@@ -67,6 +72,10 @@ final class OpenLoad {
     cluster.runUntil(() -> pendingCount == 0, "every request has an outcome");
   }
 
+  int getRequestCount() {
+    return requestCount;
+  }
+
   int getMaxPendingCount() {
     return maxPendingCount;
   }
@@ -79,10 +88,9 @@ final class OpenLoad {
             .apply(index)
             .thenAccept(outcome -> {
               pendingCount--;
-              phase.maxLatencyMs =
-                  Math.max(
-                      phase.maxLatencyMs,
-                      (cluster.getSimulation().getNowNs() - sentNs) / 1_000_000);
+              long latencyMs = (cluster.getSimulation().getNowNs() - sentNs) / 1_000_000;
+              phase.maxLatencyMs = Math.max(phase.maxLatencyMs, latencyMs);
+              phase.latenciesMs.add(latencyMs);
               if (outcome instanceof Outcome.Committed) {
                 currentPhase.commitCount++;
               } else if (outcome instanceof Outcome.Refused<?> refused) {

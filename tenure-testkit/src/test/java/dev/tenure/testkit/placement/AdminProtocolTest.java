@@ -2,12 +2,17 @@ package dev.tenure.testkit.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.Ref;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminRegistry;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.node.ContextMoveRequest;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.NetworkConditions;
 import dev.tenure.testkit.simulation.SimulatedNetwork;
 import dev.tenure.testkit.simulation.SimulatedProcess;
@@ -28,7 +33,7 @@ class AdminProtocolTest {
   private final Environment node = network.attachProcess(new SimulatedProcess(simulation), NODE);
   private final Environment operator =
       network.attachProcess(new SimulatedProcess(simulation), new Address("operator", 0));
-  private final AdminRegistry registry = new AdminRegistry(node.network());
+  private final AdminRegistry registry = new AdminRegistry(node.network(), () -> null);
   private final AdminClient client =
       new AdminClient(operator.scheduler(), operator.network(), operator.random());
 
@@ -67,6 +72,29 @@ class AdminProtocolTest {
         .isEqualTo("unknown command 'ehco'; this node has [echo]");
     assertThat(runCommand("echo", AdminClient.NO_ARGUMENTS).status())
         .isEqualTo(AdminResult.Status.FAILED);
+  }
+
+  @Test
+  void commandForALeaderSkipsANodeThatHasNotJoined() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    Ref<TreeNode> context = Clusters.createOnShard(cluster, 1);
+    Clusters.createOnShard(cluster, 0);
+    SimulatedNode formerLeader = cluster.awaitLeader(0);
+    formerLeader.isolate();
+    Clusters.restartEmpty(formerLeader);
+
+    AdminResult result =
+        Clusters.runOnLeader(
+            cluster,
+            0,
+            ContextMoveRequest.COMMAND,
+            new ContextMoveRequest(StoredNames.getContextKey(context), 0, 0));
+
+    assertThat(result.status()).as(result.getText()).isEqualTo(AdminResult.Status.SUCCEEDED);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.findHomeShard(context)).isZero();
+    assertThat(Clusters.recoverShard(cluster, formerLeader, 0).getText())
+        .startsWith("the node has not joined a cluster: ");
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.tenure.testkit.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.testkit.SimulatedCluster;
@@ -49,7 +51,8 @@ class BootstrapTest {
       NodeConfig config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(3).build();
       List<Node> restartedNodes = new ArrayList<>();
       for (Address address : List.of(SEED, new Address("second", 1), new Address("third", 1))) {
-        StandaloneNode node = new StandaloneNode(attempt, attemptNetwork, address, config);
+        StandaloneNode node =
+            new StandaloneNode(attempt, attemptNetwork, address, config).foundCluster();
         attempt.schedule(
             TimeUnit.MILLISECONDS.toNanos(delayMs), () -> restartedNodes.add(node.cyclePower()));
       }
@@ -74,9 +77,83 @@ class BootstrapTest {
 
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(seed.getStatus().problem()).contains("1 of 2 initial nodes");
-    assertThat(other.getStatus().problem()).contains("9 shards", "differ", "4 shards");
+    assertThat(seed.getStatus().problem())
+        .contains("other:1 has 9 shards", "seed:1 has 2 shards per loop");
+    assertThat(seed.tryFoundCluster().isRefused()).isTrue();
+    assertThat(other.getStatus().problem()).contains("9 shards", "differ", "2 shards per loop");
     assertThat(joiner.getMap()).isNull();
+  }
+
+  @Test
+  void foundsOnlyWhenAskedAndAllInitialNodesRun() {
+    NodeConfig.Builder config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(2);
+    Node seed = startNode(SEED, config);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(seed.tryFoundCluster().problem()).contains("1 of 2 initial nodes");
+
+    Node other = startNode(new Address("other", 1), config);
+    other.tryFoundCluster();
+    simulation.runFor(Duration.ofSeconds(60));
+    assertThat(List.of(seed, other))
+        .allMatch(
+            node -> node.getMap() == null && node.getStatus().problem().contains("tenure found"));
+
+    seed.tryFoundCluster();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(List.of(seed, other)).allMatch(Node::isReady);
+  }
+
+  @Test
+  void refusesToFoundWithDifferentApplications() {
+    NodeConfig config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(2).build();
+    Node seed =
+        new StandaloneNode(simulation, network, SEED, config.withApplicationDigest("old"))
+            .foundCluster()
+            .getNode();
+    Node other =
+        new StandaloneNode(
+                simulation, network, new Address("other", 1), config.withApplicationDigest("new"))
+            .getNode();
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(seed.getMap()).isNull();
+    assertThat(other.getStatus().problem())
+        .contains("other:1 has application jar new", "seed:1 has application jar old");
+  }
+
+  @Test
+  void replacementWithoutSeedsRejoins() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    Address address = cluster.getNodes().getLast().getAddress();
+    cluster.getNodes().getLast().crash();
+    NodeConfig config = NodeConfig.builder(List.of(address)).setInitialNodeCount(1).build();
+    Node replacement =
+        new StandaloneNode(cluster.getSimulation(), cluster.getNetwork(), address, config)
+            .getNode();
+
+    cluster.runUntil(replacement::isReady, "the replacement is ready");
+
+    assertThat(replacement.getMap().clusterId()).isEqualTo(Clusters.getMap(cluster).clusterId());
+  }
+
+  @Test
+  void stopsOnTheDirectoryOfAnotherClusterThanThatOfItsSeeds() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    List<Address> seeds = cluster.getNodes().stream().map(SimulatedNode::getAddress).toList();
+    cluster.getNodes().getLast().crash();
+    NodeConfig config = NodeConfig.builder(List.of(seeds.getLast())).setInitialNodeCount(1).build();
+    StandaloneNode node =
+        new StandaloneNode(cluster.getSimulation(), cluster.getNetwork(), seeds.getLast(), config)
+            .foundCluster();
+    cluster.runUntil(node.getNode()::isReady, "the second cluster is founded");
+    long foreignId = node.getNode().getMap().clusterId();
+
+    node.restart(seeds.getLast(), NodeConfig.builder(seeds).build());
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(5)))
+        .hasStackTraceContaining(ClusterMap.formatClusterId(foreignId))
+        .hasStackTraceContaining(ClusterMap.formatClusterId(Clusters.getMap(cluster).clusterId()));
   }
 
   @Test
@@ -98,7 +175,7 @@ class BootstrapTest {
   @Test
   void wipedOnlySeedLearnsOfItsClusterFromItsPeers() {
     NodeConfig config = NodeConfig.builder(List.of(SEED)).setInitialNodeCount(3).build();
-    StandaloneNode seed = new StandaloneNode(simulation, network, SEED, config);
+    StandaloneNode seed = new StandaloneNode(simulation, network, SEED, config).foundCluster();
     Node peer = new StandaloneNode(simulation, network, new Address("second", 1), config).getNode();
     Node otherPeer =
         new StandaloneNode(simulation, network, new Address("third", 1), config).getNode();
@@ -122,6 +199,7 @@ class BootstrapTest {
     Node foreignNode =
         new StandaloneNode(
                 cluster.getSimulation(), cluster.getNetwork(), member.getAddress(), config)
+            .foundCluster()
             .getNode();
     IncrementLoad load = IncrementLoad.startOnShards(cluster, IntStream.of(0, 1));
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.node.MapEditRequest;
-import dev.tenure.core.placement.ClusterMap;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
@@ -120,6 +122,16 @@ final class Clusters {
     node.losePower();
     node.getDisk().eraseFiles();
     node.restart();
+  }
+
+  static AdminResult recoverShard(SimulatedCluster cluster, SimulatedNode node, int shard) {
+    CompletableFuture<AdminResult> result = new CompletableFuture<>();
+    byte[] arguments = new ByteWriter().writeInt(shard).toByteArray();
+    node.execute(() ->
+        node.getNode()
+            .getAdminRegistry()
+            .executeCommand(ClusterCommands.RECOVER_SHARD, arguments, result::complete));
+    return cluster.await(result);
   }
 
   static AdminResult editMap(SimulatedCluster cluster, MapEditRequest edit) {

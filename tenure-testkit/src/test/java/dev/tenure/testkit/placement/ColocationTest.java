@@ -6,7 +6,7 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;

@@ -3,16 +3,12 @@ package dev.tenure.testkit.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
-import dev.tenure.core.admin.AdminResult;
-import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.node.ClusterCommands;
-import dev.tenure.core.placement.ClusterMap;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +99,7 @@ class NodeLossTest {
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(cluster.findLeader(1)).isEmpty();
 
-    recoverShard(replicas.getFirst(), 1);
+    Clusters.recoverShard(cluster, replicas.getFirst(), 1);
     assertThat(cluster.awaitLeader(1)).isEqualTo(replicas.getFirst());
   }
 
@@ -114,12 +110,12 @@ class NodeLossTest {
     cluster.runUntilSettled();
     List<SimulatedNode> replicas = Clusters.getReplicas(cluster, ClusterMap.METADATA_SHARD);
     SimulatedNode survivor = replicas.getLast();
-    assertThat(recoverShard(survivor, 0).getText()).contains("needs no recovery");
+    assertThat(Clusters.recoverShard(cluster, survivor, 0).getText()).contains("needs no recovery");
     replicas.subList(0, 2).forEach(SimulatedNode::crash);
     cluster.runFor(Duration.ofSeconds(20));
 
     for (int shard : survivor.getNode().getReplicationHost().getGroups()) {
-      assertThat(recoverShard(survivor, shard).getText()).isEmpty();
+      assertThat(Clusters.recoverShard(cluster, survivor, shard).getText()).isEmpty();
     }
     Clusters.waitUntil(
         cluster,
@@ -130,15 +126,5 @@ class NodeLossTest {
 
     assertThat(cluster.getClient().call(counter, TreeNode::getCount)).isEqualTo(1);
     cluster.checkInvariants();
-  }
-
-  private AdminResult recoverShard(SimulatedNode node, int shard) {
-    CompletableFuture<AdminResult> result = new CompletableFuture<>();
-    byte[] arguments = new ByteWriter().writeInt(shard).toByteArray();
-    node.execute(() ->
-        node.getNode()
-            .getAdminRegistry()
-            .executeCommand(ClusterCommands.RECOVER_SHARD, arguments, result::complete));
-    return cluster.await(result);
   }
 }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.placement.Assignment;
-import dev.tenure.core.placement.ClusterMap;
-import dev.tenure.core.placement.Member;
-import dev.tenure.core.placement.PlacementPolicy;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Member;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.testkit.simulation.PacketFilter;
@@ -125,8 +125,10 @@ class RoutingTest {
 
   private static ClusterMap createMap(long version, List<Address> replicas) {
     List<Member> members =
-        NODES.stream().map(node -> new Member(node, "", node.host(), Member.State.ACTIVE)).toList();
-    Assignment assignment = new Assignment(replicas, List.of(), version, version);
+        NODES.stream()
+            .map(node -> new Member(node, "", node.host(), "", Member.State.ACTIVE))
+            .toList();
+    Assignment assignment = new Assignment(replicas, List.of(), version, version, 0);
     return new ClusterMap(
         7, version, PlacementPolicy.OWNERSHIP, 3, members, List.of(assignment, assignment));
   }

@@ -8,14 +8,15 @@ import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedNetwork;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import dev.tenure.testkit.simulation.Simulation;
+import java.util.concurrent.TimeUnit;
 
 /** A simulated node with its own settings, which no simulated cluster waits for. */
 final class StandaloneNode {
   private final Simulation simulation;
   private final SimulatedNetwork network;
-  private final Address address;
-  private final NodeConfig config;
   private final SimulatedDisk disk;
+  private Address address;
+  private NodeConfig config;
   private SimulatedProcess process;
   private Node node;
 
@@ -31,6 +32,27 @@ final class StandaloneNode {
 
   Node getNode() {
     return node;
+  }
+
+  /** Starts a process with other options on the same disk. */
+  void restart(Address newAddress, NodeConfig newConfig) {
+    crash();
+    address = newAddress;
+    config = newConfig;
+    startProcess();
+  }
+
+  /** Asks the node to found a cluster every few milliseconds, as an operator's command does. */
+  StandaloneNode foundCluster() {
+    simulation.schedule(
+        TimeUnit.MILLISECONDS.toNanos(2),
+        () -> {
+          if (node.getMap() == null) {
+            process.execute(node::tryFoundCluster);
+            foundCluster();
+          }
+        });
+    return this;
   }
 
   void crash() {

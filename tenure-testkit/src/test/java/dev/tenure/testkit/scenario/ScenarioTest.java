@@ -41,6 +41,7 @@ class ScenarioTest {
           "operator.moves_committed",
           "outcome.expired_units",
           "participant.recovered_grants",
+          "placement.avoidances",
           "placement.members_failed",
           "placement.members_removed",
           "replication.conflicts_truncated",

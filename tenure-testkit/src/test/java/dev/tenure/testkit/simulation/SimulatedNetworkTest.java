@@ -28,11 +28,17 @@ class SimulatedNetworkTest {
     final SimulatedProcess process = new SimulatedProcess(simulation);
     final List<Integer> received = new ArrayList<>();
     final Network endpoint;
+    byte[] lastBuffer;
 
     Peer(Address address) {
       endpoint = network.attachProcess(process, address).network();
       for (Channel channel : Channel.values()) {
-        endpoint.registerHandler(channel, (_, reader) -> received.add(reader.readVarInt()));
+        endpoint.registerHandler(
+            channel,
+            (_, reader) -> {
+              received.add(reader.readVarInt());
+              lastBuffer = reader.getBuffer();
+            });
       }
     }
 
@@ -57,6 +63,15 @@ class SimulatedNetworkTest {
     assertThat(left.received)
         .doesNotHaveDuplicates()
         .isNotEqualTo(left.received.stream().sorted().toList());
+  }
+
+  @Test
+  void bufferOfMessageIsOverwrittenAfterItsHandler() {
+    left.sendNumbers(RIGHT, Channel.COMMIT, 1);
+    simulation.runFor(SECOND);
+
+    assertThat(right.received).containsExactly(0);
+    assertThat(right.lastBuffer).containsExactly(-1);
   }
 
   @Test

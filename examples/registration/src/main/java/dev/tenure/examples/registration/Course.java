@@ -5,6 +5,7 @@ import dev.tenure.Id;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A course, which owns its sections and limits their total enrollment. */
 @Context
@@ -16,15 +17,20 @@ public class Course {
   private final String title;
   private final int capacity;
   private final Map<String, Section> sections = new HashMap<>();
+
+  /** The enrollments, and the seats that are held for offers. */
   private int enrolled;
+
+  private int heldSeatCount;
 
   Course(String departmentId, Definition course, List<Section.Definition> sectionDefinitions) {
     this.id = course.id();
     this.title = course.title();
-    this.capacity = course.capacity();
+    this.capacity = Limits.requireNonNegative("capacity", course.capacity());
+    int credits = Limits.requireNonNegative("credits", course.credits());
     for (Section.Definition section : sectionDefinitions) {
-      Listing listing =
-          new Listing(section.id(), id, departmentId, course.credits(), section.meeting());
+      section.meeting().requireValid();
+      Listing listing = new Listing(section.id(), id, departmentId, credits, section.meeting());
       sections.put(section.id(), new Section(listing, section.capacity()));
     }
   }
@@ -34,7 +40,7 @@ public class Course {
   }
 
   public int getEnrolled() {
-    return enrolled;
+    return enrolled - heldSeatCount;
   }
 
   public List<String> getSectionIds() {
@@ -43,7 +49,7 @@ public class Course {
 
   void enroll(Section section, String studentId) {
     section.addStudent(studentId);
-    if (enrolled >= capacity) {
+    if (!hasFreeSeats(1)) {
       throw new RegistrationException(Reason.COURSE_FULL);
     }
     enrolled++;
@@ -52,6 +58,19 @@ public class Course {
   void drop(Section section, String studentId) {
     section.removeStudent(studentId);
     enrolled--;
+  }
+
+  boolean hasFreeSeats(int seatCount) {
+    return enrolled <= capacity - seatCount;
+  }
+
+  void addHeldSeats(int seatCount) {
+    enrolled += seatCount;
+    heldSeatCount += seatCount;
+  }
+
+  Section getSection(String sectionId) {
+    return Objects.requireNonNull(sections.get(sectionId), sectionId);
   }
 
   int sumRosterSizes() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -27,6 +28,11 @@ public class Department {
   private final Map<String, Course> courses = new HashMap<>();
   private final NavigableMap<String, Student> students = new TreeMap<>();
   private final Map<String, Section> crossListedSections = new HashMap<>();
+
+  /**
+   * The sections whose waiting students lack only a seat in the course or the quota, oldest first.
+   */
+  private final List<Listing> blockedSections = new ArrayList<>();
 
   public Department(String id, String name, int quotaLimit) {
     this.id = id;
@@ -86,6 +92,40 @@ public class Department {
     return new Audit(quota.getUsed(), courseTotal, sectionTotal);
   }
 
+  /** Makes the seats held for a section match its offers. The section's follow-up calls this. */
+  public void updateOffers(String courseId, String sectionId) {
+    Course course = getCourse(courseId);
+    boolean wasQuotaExhausted = !quota.hasFreeSeats(1);
+    holdSeatsForOffers(course, course.getSection(sectionId));
+    offerToBlockedSections(course, wasQuotaExhausted);
+  }
+
+  /** Offers the seat that a student has left in {@code section}, or else the one in its course. */
+  void offerFreedSeat(Course course, Section section) {
+    if (section.hasWaitingStudents()) {
+      holdSeatsForOffers(course, section);
+    }
+    // No section is blocked by a limit that had a free seat before this one.
+    boolean wasQuotaExhausted = !quota.hasFreeSeats(2);
+    if (wasQuotaExhausted || !course.hasFreeSeats(2)) {
+      offerToBlockedSections(course, wasQuotaExhausted);
+    }
+  }
+
+  void joinWaitlist(Course course, Section section, String studentId) {
+    section.joinWaitlist(studentId, course.hasFreeSeats(1) && quota.hasFreeSeats(1));
+    holdSeatsForOffers(course, section);
+  }
+
+  /**
+   * Takes a student off the waitlist, and frees the seats of the student's offer for the student.
+   */
+  void removeCandidate(Course course, Section section, String studentId) {
+    if (section.removeCandidate(studentId) && section.countUnheldOffers() < 0) {
+      addHeldSeats(course, section, -1);
+    }
+  }
+
   void enroll(Course course, Section section, String studentId) {
     course.enroll(section, studentId);
     quota.addEnrollment();
@@ -111,5 +151,46 @@ public class Department {
   boolean listsSection(Listing listing) {
     return listing.departmentId().equals(id)
         || crossListedSections.containsKey(listing.sectionId());
+  }
+
+  /** Offers the free seats of {@code section}, as far as the course and the quota have seats. */
+  private void holdSeatsForOffers(Course course, Section section) {
+    section.offerFreeSeats();
+    while (section.countUnheldOffers() < 0) {
+      addHeldSeats(course, section, -1);
+    }
+    while (section.countUnheldOffers() > 0) {
+      if (course.hasFreeSeats(1) && quota.hasFreeSeats(1)) {
+        addHeldSeats(course, section, 1);
+      } else {
+        section.revokeNewestOffer();
+        if (!blockedSections.contains(section.getListing())) {
+          blockedSections.add(section.getListing());
+        }
+      }
+    }
+  }
+
+  private void offerToBlockedSections(Course freedCourse, boolean wasQuotaExhausted) {
+    for (Listing listing : List.copyOf(blockedSections)) {
+      if (!quota.hasFreeSeats(1)) {
+        return;
+      }
+      Course course = getCourse(listing.courseId());
+      if ((wasQuotaExhausted || course.equals(freedCourse)) && course.hasFreeSeats(1)) {
+        blockedSections.remove(listing);
+        holdSeatsForOffers(course, course.getSection(listing.sectionId()));
+      }
+    }
+  }
+
+  private void addHeldSeats(Course course, Section section, int seatCount) {
+    section.addHeldSeats(seatCount);
+    course.addHeldSeats(seatCount);
+    quota.addHeldSeats(seatCount);
+  }
+
+  private Course getCourse(String courseId) {
+    return Objects.requireNonNull(courses.get(courseId), courseId);
   }
 }

@@ -8,11 +8,15 @@ import dev.tenure.Id;
 public class Quota {
   @Id private final String id;
   private final int limit;
+
+  /** The enrollments, and the seats that are held for offers. */
   private int used;
+
+  private int heldSeatCount;
 
   Quota(String id, int limit) {
     this.id = id;
-    this.limit = limit;
+    this.limit = Limits.requireNonNegative("quotaLimit", limit);
   }
 
   public String getId() {
@@ -20,11 +24,11 @@ public class Quota {
   }
 
   public int getUsed() {
-    return used;
+    return used - heldSeatCount;
   }
 
   void addEnrollment() {
-    if (used >= limit) {
+    if (!hasFreeSeats(1)) {
       throw new RegistrationException(Reason.QUOTA_EXHAUSTED);
     }
     used++;
@@ -32,5 +36,14 @@ public class Quota {
 
   void removeEnrollment() {
     used--;
+  }
+
+  boolean hasFreeSeats(int seatCount) {
+    return used <= limit - seatCount;
+  }
+
+  void addHeldSeats(int seatCount) {
+    used += seatCount;
+    heldSeatCount += seatCount;
   }
 }

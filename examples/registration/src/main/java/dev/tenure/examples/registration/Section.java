@@ -2,6 +2,7 @@ package dev.tenure.examples.registration;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.Timer;
 import java.time.Duration;
@@ -16,7 +17,8 @@ import java.util.Set;
  * The seats of one section: its roster and its waitlist.
  *
  * <p>A seat that becomes free is offered to the first student on the waitlist, and is reserved
- * until that student accepts, declines or lets the offer expire.
+ * until that student accepts, declines or lets the offer expire. An offer also needs a seat in the
+ * course and in the quota, which the {@link Department} holds for it.
  */
 @Context
 public class Section {
@@ -42,10 +44,13 @@ public class Section {
   /** The capacity, less one seat for each offer. */
   private int unreservedCapacity;
 
+  /** The seats that the course and the quota hold for this section's offers. */
+  private int heldSeatCount;
+
   Section(Listing listing, int capacity) {
     this.id = listing.sectionId();
     this.listing = listing;
-    this.unreservedCapacity = capacity;
+    this.unreservedCapacity = Limits.requireNonNegative("capacity", capacity);
   }
 
   public String getId() {
@@ -72,33 +77,33 @@ public class Section {
    * Sets the capacity. If that removes reserved seats, the newest offers return to the waitlist.
    */
   public void setCapacity(int capacity) {
-    if (capacity < 0) {
-      throw new IllegalArgumentException("capacity must not be negative, got " + capacity);
-    }
-    if (roster.size() > capacity) {
+    if (roster.size() > Limits.requireNonNegative("capacity", capacity)) {
       throw new RegistrationException(Reason.BELOW_ENROLLMENT);
     }
     unreservedCapacity = capacity - offers.size();
     while (roster.size() > unreservedCapacity) {
-      String studentId = offers.lastEntry().getKey();
-      withdrawOffer(studentId);
-      waitlist.addFirst(studentId);
+      revokeNewestOffer();
     }
-    offerFreeSeats();
+    passOnFreeSeats();
   }
 
   /** Removes a student from the waitlist, and passes on the seat if one was offered. */
   public void leaveWaitlist(String studentId) {
-    if (!withdrawOffer(studentId) && !waitlist.remove(studentId)) {
+    if (!removeCandidate(studentId)) {
       throw new RegistrationException(Reason.NOT_WAITLISTED);
     }
-    offerFreeSeats();
+    passOnFreeSeats();
   }
 
   /** Passes on the seat of an offer that was not accepted in time. The offer's timer calls this. */
   public void expireOffer(String studentId) {
+    Timer expiry = offers.get(studentId);
+    // Only a timer that has not fired can be cancelled, and the rejection undoes that.
+    if (expiry != null && Tenure.cancelTimer(expiry)) {
+      throw new RegistrationException(Reason.OFFER_NOT_EXPIRED);
+    }
     withdrawOffer(studentId);
-    offerFreeSeats();
+    passOnFreeSeats();
   }
 
   int getRosterSize() {
@@ -116,17 +121,48 @@ public class Section {
     roster.remove(studentId);
   }
 
-  void joinWaitlist(String studentId) {
+  /**
+   * Queues a student. {@code hasCourseSeat} is whether the course and the quota would admit one.
+   */
+  void joinWaitlist(String studentId, boolean hasCourseSeat) {
     if (roster.contains(studentId)) {
       throw new RegistrationException(Reason.ALREADY_ENROLLED);
     }
     if (offers.containsKey(studentId) || waitlist.contains(studentId)) {
       throw new RegistrationException(Reason.ALREADY_WAITLISTED);
     }
-    if (!isFull()) {
+    if (!isFull() && hasCourseSeat) {
       throw new RegistrationException(Reason.SECTION_NOT_FULL);
     }
     waitlist.add(studentId);
+  }
+
+  boolean hasWaitingStudents() {
+    return !waitlist.isEmpty();
+  }
+
+  boolean hasOffer(String studentId) {
+    return offers.containsKey(studentId);
+  }
+
+  /** Removes a student's offer or entry in the waitlist, and returns whether there was one. */
+  boolean removeCandidate(String studentId) {
+    return withdrawOffer(studentId) || waitlist.remove(studentId);
+  }
+
+  /** Returns the offers for which no seat is held, or the negated number of seats without one. */
+  int countUnheldOffers() {
+    return offers.size() - heldSeatCount;
+  }
+
+  void addHeldSeats(int seatCount) {
+    heldSeatCount += seatCount;
+  }
+
+  void revokeNewestOffer() {
+    String studentId = offers.lastEntry().getKey();
+    withdrawOffer(studentId);
+    waitlist.addFirst(studentId);
   }
 
   void offerFreeSeats() {
@@ -140,8 +176,20 @@ public class Section {
     }
   }
 
+  /** An event that enters here cannot reach the course or the quota, so a follow-up does. */
+  private void passOnFreeSeats() {
+    offerFreeSeats();
+    if (countUnheldOffers() != 0) {
+      Tenure.sendEvent(
+          Ref.of(Department.class, listing.departmentId()),
+          Department::updateOffers,
+          listing.courseId(),
+          id);
+    }
+  }
+
   /** Frees the seat that is reserved for a student, and returns whether there was one. */
-  boolean withdrawOffer(String studentId) {
+  private boolean withdrawOffer(String studentId) {
     Timer expiry = offers.remove(studentId);
     if (expiry == null) {
       return false;

@@ -23,9 +23,15 @@ public class Student {
   private final Map<String, Listing> listingsBySectionId = new HashMap<>();
   private int version;
 
+  /**
+   * The sections whose waitlist the student has joined, and may have left. Enrolling in any other
+   * section does not read its waitlist.
+   */
+  private final Set<String> waitlistedSectionIds = new HashSet<>();
+
   public Student(String id, int maxCredits) {
     this.id = id;
-    this.maxCredits = maxCredits;
+    this.maxCredits = Limits.requireNonNegative("maxCredits", maxCredits);
   }
 
   public String getId() {
@@ -75,6 +81,15 @@ public class Student {
     if (listingsBySectionId.remove(sectionId) == null) {
       throw new RegistrationException(Reason.NOT_ENROLLED);
     }
+  }
+
+  void addWaitlist(String sectionId) {
+    waitlistedSectionIds.add(sectionId);
+  }
+
+  /** Returns whether the student had joined the waitlist of {@code sectionId}. */
+  boolean removeWaitlist(String sectionId) {
+    return waitlistedSectionIds.remove(sectionId);
   }
 
   void addDepartment(String departmentId) {

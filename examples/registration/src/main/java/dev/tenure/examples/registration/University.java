@@ -43,14 +43,14 @@ public class University {
 
   public int drop(Student student, Section section) {
     removeEnrollment(student, section);
-    section.offerFreeSeats();
+    offerFreedSeat(section);
     return student.incrementVersion();
   }
 
   public int swap(Student student, Section from, Section to) {
     removeEnrollment(student, from);
     addEnrollment(student, to);
-    from.offerFreeSeats();
+    offerFreedSeat(from);
     return student.incrementVersion();
   }
 
@@ -62,16 +62,33 @@ public class University {
     return student.incrementVersion();
   }
 
-  /** Queues for a seat in a full section. The other rules apply when the offer is accepted. */
+  /**
+   * Queues for a seat in a section that is full, or whose course or quota is. The rules about the
+   * student's schedule apply when the offer is accepted.
+   */
   public void joinWaitlist(Student student, Section section) {
-    requireMembership(student, section.getListing());
-    section.joinWaitlist(student.getId());
+    Listing listing = section.getListing();
+    requireMembership(student, listing);
+    findDepartment(listing.departmentId())
+        .joinWaitlist(findCourse(listing.courseId()), section, student.getId());
+    student.addWaitlist(listing.sectionId());
   }
 
-  /** Enrolls in the seat that the waitlist offered. If that is rejected, the offer stays open. */
+  /**
+   * Enrolls in the seat that the waitlist offered, in exchange for any other section of its course.
+   * If that is rejected, the offer stays open.
+   */
   public int acceptOffer(Student student, Section section) {
-    if (!section.withdrawOffer(student.getId())) {
+    if (!section.hasOffer(student.getId())) {
       throw new RegistrationException(Reason.NO_OFFER);
+    }
+    Listing offered = section.getListing();
+    Course course = findCourse(offered.courseId());
+    findDepartment(offered.departmentId()).removeCandidate(course, section, student.getId());
+    for (Listing enrolled : student.getListings()) {
+      if (enrolled.courseId().equals(offered.courseId())) {
+        return swap(student, course.getSection(enrolled.sectionId()), section);
+      }
     }
     return enroll(student, section);
   }
@@ -147,8 +164,17 @@ public class University {
     Listing listing = section.getListing();
     requireMembership(student, listing);
     student.addSection(listing);
-    findDepartment(listing.departmentId())
-        .enroll(findCourse(listing.courseId()), section, student.getId());
+    Department department = findDepartment(listing.departmentId());
+    Course course = findCourse(listing.courseId());
+    if (student.removeWaitlist(listing.sectionId())) {
+      department.removeCandidate(course, section, student.getId());
+    }
+    department.enroll(course, section, student.getId());
+  }
+
+  private static void offerFreedSeat(Section section) {
+    Listing listing = section.getListing();
+    findDepartment(listing.departmentId()).offerFreedSeat(findCourse(listing.courseId()), section);
   }
 
   private void removeEnrollment(Student student, Section section) {

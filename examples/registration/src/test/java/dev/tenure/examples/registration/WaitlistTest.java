@@ -99,12 +99,102 @@ class WaitlistTest extends RegistrationFixture {
     assertRejected(Reason.NOT_WAITLISTED, () -> client.call(SECTION, Section::leaveWaitlist, "s1"));
   }
 
+  @Test
+  void acceptedOfferReplacesAnotherSectionOfTheCourse() {
+    enroll("s2", "algebra-2");
+    drop("s1", "algebra-1");
+    acceptOffer("s2");
+    assertThat(getSchedule("s2").sectionIds()).containsExactly("algebra-1");
+    assertWaitlist(List.of(), List.of("s3"));
+    enroll("s1", "algebra-2");
+  }
+
+  @Test
+  void swapTakesTheOfferedSeat() {
+    enroll("s2", "logic-1");
+    drop("s1", "algebra-1");
+    swap("s2", "logic-1", "algebra-1");
+    assertThat(client.call(SECTION, Section::getRoster)).containsExactly("s2");
+    assertWaitlist(List.of(), List.of("s3"));
+  }
+
+  @Test
+  void enrollmentBesideAFreeSeatUsesTheOffer() {
+    client.call(SECTION, Section::leaveWaitlist, "s3");
+    client.call(SECTION, Section::setCapacity, 5);
+    enroll("s2", "algebra-1");
+    assertWaitlist(List.of(), List.of());
+    assertThat(client.call(SECTION, Section::getSeats)).isEqualTo(new Section.Seats(2, 5));
+  }
+
+  @Test
+  void offerHoldsItsSeatInTheCourseUntilItIsDeclined(SimulatedCluster cluster) {
+    client.call(SECTION, Section::leaveWaitlist, "s3");
+    drop("s1", "algebra-1");
+    enroll("s1", "algebra-2");
+    assertRejected(Reason.COURSE_FULL, () -> enroll("s3", "algebra-2"));
+    assertThat(client.call(Ref.of(Course.class, "algebra"), Course::getEnrolled)).isEqualTo(1);
+    client.call(SECTION, Section::leaveWaitlist, "s2");
+    cluster.runUntilSettled();
+    enroll("s3", "algebra-2");
+  }
+
+  @Test
+  void studentWaitsForASeatInAFullCourse() {
+    client.call(SECTION, Section::leaveWaitlist, "s2");
+    client.call(SECTION, Section::leaveWaitlist, "s3");
+    enroll("s2", "algebra-2");
+    assertRejected(Reason.COURSE_FULL, () -> enroll("s3", "algebra-2"));
+    joinWaitlist("s3", "algebra-2");
+    assertRejected(Reason.NO_OFFER, () -> acceptOffer("s3", "algebra-2"));
+    drop("s1", "algebra-1");
+    assertRejected(Reason.COURSE_FULL, () -> enroll("s1", "algebra-1"));
+    acceptOffer("s3", "algebra-2");
+  }
+
+  @Test
+  void studentWaitsForASeatInAnExhaustedQuota() {
+    enroll("s2", "optics-1");
+    joinWaitlist("physicist", "optics-1");
+    drop("s2", "optics-1");
+    assertRejected(Reason.QUOTA_EXHAUSTED, () -> enroll("s3", "optics-1"));
+    acceptOffer("physicist", "optics-1");
+  }
+
+  @Test
+  void offerBeyondTheCourseCapacityReturnsToTheWaitlist(SimulatedCluster cluster) {
+    client.call(SECTION, Section::setCapacity, 3);
+    cluster.runUntilSettled();
+    assertWaitlist(List.of("s2"), List.of("s3"));
+    drop("s1", "algebra-1");
+    acceptOffer("s3");
+    acceptOffer("s2");
+  }
+
+  @Test
+  void offerCannotBeExpiredEarly(SimulatedCluster cluster) {
+    drop("s1", "algebra-1");
+    assertRejected(
+        Reason.OFFER_NOT_EXPIRED, () -> client.call(SECTION, Section::expireOffer, "s2"));
+    assertWaitlist(List.of("s2"), List.of("s3"));
+    cluster.advanceClock(Section.OFFER_DURATION);
+    assertWaitlist(List.of("s3"), List.of());
+  }
+
   private void joinWaitlist(String studentId) {
-    client.call(university, University::joinWaitlist, asStudent(studentId), asSection("algebra-1"));
+    joinWaitlist(studentId, "algebra-1");
+  }
+
+  private void joinWaitlist(String studentId, String sectionId) {
+    client.call(university, University::joinWaitlist, asStudent(studentId), asSection(sectionId));
+  }
+
+  private void acceptOffer(String studentId, String sectionId) {
+    client.call(university, University::acceptOffer, asStudent(studentId), asSection(sectionId));
   }
 
   private void acceptOffer(String studentId) {
-    client.call(university, University::acceptOffer, asStudent(studentId), asSection("algebra-1"));
+    acceptOffer(studentId, "algebra-1");
   }
 
   private void assertWaitlist(List<String> expectedOffered, List<String> expectedWaiting) {

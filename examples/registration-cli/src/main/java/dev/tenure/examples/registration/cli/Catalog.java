@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The rows of a catalog's files, by id and in file order. */
-record Catalog(
+public record Catalog(
     Map<String, DepartmentRow> departments,
     Map<String, CourseRow> courses,
     Map<String, SectionRow> sections,
@@ -28,15 +28,15 @@ record Catalog(
       List.of("student_id", "max_credits", "department_ids");
   static final List<String> ENROLLMENT_COLUMNS = List.of("student_id", "section_id");
 
-  record DepartmentRow(String id, String name, int quota) {}
+  public record DepartmentRow(String id, String name, int quota) {}
 
-  record CourseRow(String departmentId, Course.Definition definition) {}
+  public record CourseRow(String departmentId, Course.Definition definition) {}
 
-  record SectionRow(Listing listing, int capacity) {}
+  public record SectionRow(Listing listing, int capacity) {}
 
-  record StudentRow(String id, int maxCredits, List<String> departmentIds) {}
+  public record StudentRow(String id, int maxCredits, List<String> departmentIds) {}
 
-  record EnrollmentRow(String studentId, String sectionId) {}
+  public record EnrollmentRow(String studentId, String sectionId) {}
 
   Catalog() {
     this(

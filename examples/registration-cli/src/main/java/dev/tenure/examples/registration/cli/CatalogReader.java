@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Reads a catalog directory, and checks that its files are well-formed and consistent. */
-final class CatalogReader {
+public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
   /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
@@ -33,18 +33,23 @@ final class CatalogReader {
   /**
    * Returns the catalog, or throws {@link InputException} with the errors of the first bad file.
    */
-  static Catalog readCatalog(Path directory) {
+  public static Catalog readCatalog(Path directory) {
     CatalogReader reader = new CatalogReader();
     CsvTable.readRows(
-        directory.resolve("departments.csv"), Catalog.DEPARTMENT_COLUMNS, reader::readDepartment);
-    CsvTable.readRows(directory.resolve("courses.csv"), Catalog.COURSE_COLUMNS, reader::readCourse);
+        CsvTable.findFile(directory, "departments.csv"),
+        Catalog.DEPARTMENT_COLUMNS,
+        reader::readDepartment);
     CsvTable.readRows(
-        directory.resolve("sections.csv"), Catalog.SECTION_COLUMNS, reader::readSection);
+        CsvTable.findFile(directory, "courses.csv"), Catalog.COURSE_COLUMNS, reader::readCourse);
     CsvTable.readRows(
-        directory.resolve("students.csv"), Catalog.STUDENT_COLUMNS, reader::readStudent);
-    Path enrollments = directory.resolve("enrollments.csv");
+        CsvTable.findFile(directory, "sections.csv"), Catalog.SECTION_COLUMNS, reader::readSection);
+    CsvTable.readRows(
+        CsvTable.findFile(directory, "students.csv"), Catalog.STUDENT_COLUMNS, reader::readStudent);
+    Path enrollments = CsvTable.findFile(directory, "enrollments.csv");
     if (Files.exists(enrollments)) {
       CsvTable.readRows(enrollments, Catalog.ENROLLMENT_COLUMNS, reader::readEnrollment);
+    } else {
+      requireNoMisnamedEnrollments(directory);
     }
     return reader.catalog;
   }
@@ -64,6 +69,16 @@ final class CatalogReader {
       }
     }
     return resolved;
+  }
+
+  /** The file is optional, so a name such as {@code enrollments.csv.txt} would drop it silently. */
+  private static void requireNoMisnamedEnrollments(Path directory) {
+    for (Path file : CsvTable.listFiles(directory)) {
+      if (file.getFileName().toString().toLowerCase(Locale.ROOT).startsWith("enrol")) {
+        throw new InputException(
+            file + " is not read; save it as enrollments.csv, or move it out of the directory");
+      }
+    }
   }
 
   private void readDepartment(CsvRow row) {

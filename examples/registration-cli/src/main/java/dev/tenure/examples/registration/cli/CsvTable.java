@@ -2,7 +2,9 @@ package dev.tenure.examples.registration.cli;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +28,7 @@ import java.util.zip.GZIPInputStream;
  * <p>The header is the first row that names every expected column, in any order and letter case. It
  * also determines the separator. Rows above it, blank rows and other columns are ignored.
  */
-final class CsvTable {
+public final class CsvTable {
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int MAX_HEADER_LINE = 20;
   private static final int MAX_ERROR_COUNT = 20;
@@ -54,8 +57,31 @@ final class CsvTable {
     }
   }
 
+  /**
+   * Returns the file of {@code directory} that has {@code name} in any letter case, or the path at
+   * which it is missing.
+   */
+  static Path findFile(Path directory, String name) {
+    List<Path> matches =
+        listFiles(directory).stream()
+            .filter(file -> file.getFileName().toString().equalsIgnoreCase(name))
+            .toList();
+    if (matches.size() > 1) {
+      throw new InputException(matches + " differ only in letter case; keep one of them");
+    }
+    return matches.isEmpty() ? directory.resolve(name) : matches.getFirst();
+  }
+
+  static List<Path> listFiles(Path directory) {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    } catch (IOException e) {
+      throw new InputException(directory + ": cannot list the directory: " + e, e);
+    }
+  }
+
   /** Writes a header and {@code rows} to {@code file}, in the format of RFC 4180. */
-  static void writeRows(Path file, List<String> columns, Stream<? extends List<?>> rows)
+  public static void writeRows(Path file, List<String> columns, Stream<? extends List<?>> rows)
       throws IOException {
     try (CsvWriter writer = CsvWriter.builder().build(OutputFiles.createStream(file))) {
       writer.writeRecord(columns);
@@ -74,14 +100,19 @@ final class CsvTable {
       Path file, Header header, List<String> columns, Consumer<CsvRow> handler) throws IOException {
     Map<String, Integer> columnIndexes = findColumnIndexes(file, header, columns);
     List<String> errors = new ArrayList<>();
-    try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
+    int rowSeparatorCount = Collections.max(columnIndexes.values());
+    try (CsvReader<CsvRecord> reader =
+        openReader(file, configureReader(header.separator()).allowUnclosedQuote(false))) {
       for (CsvRecord record : reader) {
-        if (record.getStartingLineNumber() <= header.line() || isBlankFrom(record, 0)) {
+        if (record.getStartingLineNumber() < header.line() || isBlankFrom(record, 0)) {
           continue;
         }
         try {
-          checkFieldCount(record, header);
-          handler.accept(new CsvRow(record, columnIndexes, header.separator()));
+          checkQuotedLines(record, header.separator(), rowSeparatorCount);
+          if (record.getStartingLineNumber() > header.line()) {
+            checkFieldCount(record, header);
+            handler.accept(new CsvRow(record, columnIndexes, header.separator()));
+          }
         } catch (InputException e) {
           errors.add(file + ":" + record.getStartingLineNumber() + ": " + e.getMessage());
         }
@@ -98,7 +129,7 @@ final class CsvTable {
     List<String> fewestMissing = columns;
     long closestLine = 1;
     for (char separator : SEPARATORS) {
-      try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+      try (CsvReader<CsvRecord> reader = openReader(file, configureReader(separator))) {
         for (CsvRecord record : reader.stream().limit(MAX_HEADER_LINE).toList()) {
           List<String> names = record.getFields().stream().map(CsvTable::normalizeName).toList();
           List<String> missing =
@@ -137,6 +168,23 @@ final class CsvTable {
     return columnIndexes;
   }
 
+  /** A stray quote that a later one closes makes the rows between them part of one field. */
+  private static void checkQuotedLines(CsvRecord record, char separator, int rowSeparatorCount) {
+    for (int index = 0; index < record.getFieldCount(); index++) {
+      String field = record.getField(index);
+      if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+          && field
+              .lines()
+              .skip(1)
+              .anyMatch(
+                  line -> line.chars().filter(c -> c == separator).count() >= rowSeparatorCount)) {
+        throw new InputException(
+            "field %d opens a quote that includes later rows; close it, or remove its line breaks"
+                .formatted(index + 1));
+      }
+    }
+  }
+
   private static void checkFieldCount(CsvRecord record, Header header) {
     if (!isBlankFrom(record, header.names().size())) {
       throw new InputException(
@@ -163,16 +211,24 @@ final class CsvTable {
     return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\h_-]", "");
   }
 
-  private static CsvReader<CsvRecord> openReader(Path file, char separator) throws IOException {
+  private static CsvReader<CsvRecord> openReader(Path file, CsvReaderBuilder builder)
+      throws IOException {
     InputStream stream = Files.newInputStream(file);
+    return builder.ofCsvRecord(
+        file.toString().endsWith(".gz") ? new GZIPInputStream(stream, 1 << 16) : stream);
+  }
+
+  @SuppressWarnings({
+    "deprecation",
+    "removal"
+  }) // allowExtraCharsAfterClosingQuote has no successor.
+  private static CsvReaderBuilder configureReader(char separator) {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .detectBomHeader(true)
-        .allowExtraFields(true)
-        .allowMissingFields(true)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         // A file with quoted fields must survive being tried with the wrong separator.
-        .allowExtraCharsAfterClosingQuote(true)
-        .ofCsvRecord(
-            file.toString().endsWith(".gz") ? new GZIPInputStream(stream, 1 << 16) : stream);
+        .allowExtraCharsAfterClosingQuote(true);
   }
 }

@@ -58,15 +58,21 @@ public final class Trace implements Workload {
 
   @Override
   public String describeRejection(Throwable exception) {
-    return switch (exception) {
-      case RegistrationException rejection -> rejection.getReason().name();
-      case ContextNotFoundException _ -> Reason.NOT_FOUND.name();
-      default -> exception.toString();
-    };
+    // A pattern switch would link its call site on the client's network thread, during the run.
+    if (exception instanceof RegistrationException rejection) {
+      return rejection.getReason().name();
+    }
+    return exception instanceof ContextNotFoundException
+        ? Reason.NOT_FOUND.name()
+        : exception.toString();
   }
 
   Operation getOperation(int index) {
     return OPERATIONS[operations[index]];
+  }
+
+  public int getArgumentCount(int index) {
+    return getOperation(index).getArgumentCount();
   }
 
   public String getArgument(int index, int position) {

@@ -39,6 +39,46 @@ class CatalogReaderTest {
     assertThat(catalog.enrollments()).containsExactly(new Catalog.EnrollmentRow("s1", "algebra-1"));
   }
 
+  @Test
+  void readsFilesWhoseNamesHaveCapitals() throws IOException {
+    Catalog expected = CatalogReader.readCatalog(directory);
+    Files.move(directory.resolve("enrollments.csv"), directory.resolve("Enrollments.csv"));
+    Files.move(directory.resolve("courses.csv"), directory.resolve("COURSES.CSV"));
+    assertThat(CatalogReader.readCatalog(directory)).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesToSkipAMisnamedOptionalFile() throws IOException {
+    Files.move(directory.resolve("enrollments.csv"), directory.resolve("enrollments.csv.txt"));
+    assertThatThrownBy(() -> CatalogReader.readCatalog(directory))
+        .hasMessageContaining("enrollments.csv.txt is not read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 'line 2'",
+    "'s4,10,math,needs a 12\" ruler', 'students.csv:2: field 4 opens a quote'",
+    "'s4,10,math,\"late, again\"', 'students.csv:2: field 4 opens a quote'"
+  })
+  void reportsAnUnclosedQuoteInAnExtraColumn(String lastRow, String expectedMessage)
+      throws IOException {
+    Files.writeString(
+        directory.resolve("students.csv"),
+        "student_id,max_credits,department_ids,note\ns1,10,math,\"transfer\ns2,10,math\n"
+            + lastRow);
+    assertThatThrownBy(() -> CatalogReader.readCatalog(directory))
+        .hasMessageContaining("students.csv")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsANoteOfSeveralLines() throws IOException {
+    Files.writeString(
+        directory.resolve("students.csv"),
+        "student_id,max_credits,department_ids,note\ns1,10,math,\"first\nsecond, last\"\ns2,10,math\n");
+    assertThat(CatalogReader.readCatalog(directory).students()).containsOnlyKeys("s1", "s2");
+  }
+
   static List<String> listSpreadsheetVariants() {
     return List.of(
         "\uFEFF" + SECTIONS.replace("\n", "\r\n"),

@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""Write a catalog and a trace, and print the statistics of the trace as JSON."""
+
+import gc
+import json
+
+from workload.opening import create_opening_traffic
+from workload.options import create_parser
+from workload.real_shape import create_real_shape_traffic
+from workload.trace_writer import write_workload
+
+
+def main() -> None:
+    parser = create_parser(__doc__, ["opening", "real-shape"])
+    parser.add_argument(
+        "--hot-share", type=float, default=0.3, help="share of the requests for opening's hot department"
+    )
+    options = parser.parse_args()
+    if not 0 <= options.hot_share <= 1:
+        parser.error(f"--hot-share must be between 0 and 1, got {options.hot_share}")
+    if not options.warmup_seconds >= 0:
+        parser.error(f"--warmup-seconds must not be negative, got {options.warmup_seconds}")
+    gc.disable()  # Generation creates no cyclic garbage, and full collections dominate the run time.
+    if options.name == "opening":
+        traffic = create_opening_traffic(options.seed, options.scale, options.hot_share)
+    else:
+        traffic = create_real_shape_traffic(options.seed, options.scale)
+    statistics = write_workload(
+        traffic, options.rate, -options.warmup_seconds, options.seconds, options.output_directory
+    )
+    print(json.dumps(statistics))
+
+
+if __name__ == "__main__":
+    main()

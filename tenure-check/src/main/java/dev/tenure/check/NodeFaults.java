@@ -1,0 +1,184 @@
+package dev.tenure.check;
+
+import dev.tenure.check.history.History.Outage;
+import dev.tenure.check.history.Interval;
+import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Fails several nodes at once. Any number may pause, crash or reboot, but only one loses data
+ * before the cluster is healthy again, because the promises cover the loss of a minority of three
+ * replicas.
+ */
+final class NodeFaults {
+  private static final int MAX_START_DELAY_MS = 2500;
+  private static final int MIN_DURATION_MS = 500;
+
+  enum Fault {
+    PAUSE,
+    KILL,
+    TERMINATE,
+    REBOOT,
+    EMPTY_DISK,
+    OLD_DISK,
+    DAMAGED_FILE
+  }
+
+  private record Injection(LocalNode node, Fault fault, long startUs) {}
+
+  private final LocalCluster cluster;
+  private final Recorder recorder;
+  private final Map<LocalNode, Map<Path, byte[]>> diskCopies = new ConcurrentHashMap<>();
+  private final List<Injection> openInjections = new CopyOnWriteArrayList<>();
+
+  NodeFaults(LocalCluster cluster, Recorder recorder) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+  }
+
+  /** Injects each fault into another node, and returns when all nodes have been launched again. */
+  void injectFaults(List<Fault> faults, Duration maxDuration, SplittableRandom random) {
+    List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, random);
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (Fault fault : faults) {
+      LocalNode node = nodes.removeLast();
+      Duration delay = Duration.ofMillis(random.nextInt(MAX_START_DELAY_MS));
+      Duration duration =
+          Duration.ofMillis(random.nextLong(MIN_DURATION_MS, maxDuration.toMillis()));
+      SplittableRandom taskRandom = random.split();
+      tasks.add(Threads.startTask(() -> injectFault(node, fault, delay, duration, taskRandom)));
+    }
+    CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)).join();
+  }
+
+  /** Copies the data directory of every node, for a later {@link Fault#OLD_DISK}. */
+  void copyDisks() throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      Map<Path, byte[]> copy = new HashMap<>();
+      node.pause();
+      try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          try {
+            copy.put(file, Files.readAllBytes(file));
+          } catch (NoSuchFileException _) {
+            // A deletion was in progress when the signal arrived.
+          }
+        }
+      } finally {
+        node.resume();
+      }
+      diskCopies.put(node, copy);
+    }
+  }
+
+  /** Records the faults injected so far as ending now. */
+  void endOutages() {
+    for (Injection injection : openInjections) {
+      recorder.outages.add(
+          new Outage(
+              injection.node().getId(),
+              injection.fault().name(),
+              Interval.measureSince(injection.startUs())));
+    }
+    openInjections.clear();
+  }
+
+  void requireRunningNodes() throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      requireRunning(node);
+    }
+  }
+
+  private static void requireRunning(LocalNode node) throws IOException {
+    if (!node.isRunning()) {
+      throw new IOException(node + " exited by itself; see " + node.getLogFile());
+    }
+  }
+
+  private void injectFault(
+      LocalNode node, Fault fault, Duration delay, Duration duration, SplittableRandom random)
+      throws IOException {
+    Threads.sleepFor(delay);
+    requireRunning(node);
+    openInjections.add(new Injection(node, fault, Interval.getNowUs()));
+    recorder.logEvent(fault + " of " + node + " for " + duration.toMillis() + " ms");
+    switch (fault) {
+      case PAUSE -> node.pause();
+      case KILL -> node.kill();
+      case TERMINATE -> cluster.stopNode(node);
+      case REBOOT -> node.simulateReboot();
+      case EMPTY_DISK -> node.wipeData();
+      case OLD_DISK -> restoreDisk(node);
+      case DAMAGED_FILE -> damageFile(node, random);
+    }
+    Threads.sleepFor(duration);
+    if (fault == Fault.PAUSE) {
+      node.resume();
+    } else {
+      launchNode(node);
+    }
+  }
+
+  private void restoreDisk(LocalNode node) throws IOException {
+    node.wipeData();
+    for (Map.Entry<Path, byte[]> file : diskCopies.getOrDefault(node, Map.of()).entrySet()) {
+      Files.createDirectories(file.getKey().getParent());
+      Files.write(file.getKey(), file.getValue());
+    }
+  }
+
+  /** Kills the node, and deletes, truncates or flips a bit of one log segment or snapshot. */
+  private void damageFile(LocalNode node, SplittableRandom random) throws IOException {
+    node.kill();
+    List<Path> candidates;
+    try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
+      candidates =
+          files
+              .filter(file -> file.getFileName().toString().matches("(log|snapshot)-.*"))
+              .collect(Collectors.toCollection(ArrayList::new));
+    }
+    Collections.shuffle(candidates, random);
+    for (Path file : candidates) {
+      byte[] bytes = Files.readAllBytes(file);
+      int usedLength = bytes.length;
+      while (usedLength > 0 && bytes[usedLength - 1] == 0) {
+        usedLength--;
+      }
+      if (usedLength > 0) {
+        int offset = random.nextInt(usedLength);
+        bytes[offset] ^= 1;
+        String damage = List.of("deleted", "truncated", "flipped").get(random.nextInt(3));
+        switch (damage) {
+          case "deleted" -> Files.delete(file);
+          case "truncated" -> Files.write(file, Arrays.copyOf(bytes, offset));
+          default -> Files.write(file, bytes);
+        }
+        recorder.logEvent("%s: %s, offset %d of %d".formatted(file, damage, offset, usedLength));
+        return;
+      }
+    }
+    throw new IOException(node + " has no log segment or snapshot to damage");
+  }
+
+  private synchronized void launchNode(LocalNode node) throws IOException {
+    cluster.launchNodes(List.of(node));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tenure.check.application;
+
+import java.util.List;
+
+/**
+ * One event: its steps on distinct registers, and then an action on {@code cell}. A command whose
+ * action has an effect also writes a register, which shows whether a state includes the command.
+ *
+ * @param token unique and positive
+ */
+public record Command(long token, List<Step> steps, Action action, int cell, long argument) {
+  /** What follows the steps. */
+  public enum Action {
+    NONE,
+    /** Throws, which must undo the steps. */
+    ABORT,
+    /** Increments the cell's escrow counter, or throws if that has reached {@code argument}. */
+    INCREMENT,
+    /** Schedules a follow-up with a delay of {@code argument} ms. */
+    SCHEDULE,
+    /** Sends a follow-up that throws. */
+    SEND_FAILING,
+    /** Cancels the timer of the command whose token is {@code argument}. */
+    CANCEL
+  }
+
+  public boolean hasWrite() {
+    return steps.stream().anyMatch(Step::isWrite);
+  }
+}

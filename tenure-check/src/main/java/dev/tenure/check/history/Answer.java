@@ -1,0 +1,40 @@
+package dev.tenure.check.history;
+
+import dev.tenure.check.application.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call or look-up, and what came back.
+ *
+ * @param httpNode the node that was asked over HTTP, or {@link #JAVA_CLIENT}
+ * @param result the event's reads, unless the answer has none
+ * @param detail the reason or the exception's class and message
+ */
+public record Answer(
+    Interval interval,
+    int httpNode,
+    boolean isLookUp,
+    Status status,
+    @Nullable Result result,
+    String detail,
+    @Nullable String requestId) {
+  public static final int JAVA_CLIENT = -1;
+
+  /** The documented outcomes, and two failures to get one. */
+  public enum Status {
+    COMMITTED,
+    REJECTED,
+    REFUSED,
+    KEY_MISMATCH,
+    UNKNOWN,
+    EXPIRED,
+    /** The connection failed or timed out, or the node reported that it sent no event. */
+    NO_RESPONSE,
+    /** A response that the manual does not allow for a valid request. */
+    ERROR;
+
+    public boolean isFinal() {
+      return this == COMMITTED || this == REJECTED || this == REFUSED || this == KEY_MISMATCH;
+    }
+  }
+}

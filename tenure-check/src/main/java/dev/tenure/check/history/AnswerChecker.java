@@ -1,0 +1,101 @@
+package dev.tenure.check.history;
+
+import dev.tenure.check.application.Command;
+import dev.tenure.check.application.Step;
+import dev.tenure.check.history.Answer.Status;
+import dev.tenure.check.history.Violation.Promise;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks each request's answers by themselves: their timing, their agreement and their kind. */
+final class AnswerChecker {
+  private static final long DEADLINE_US = 10_000_000;
+
+  private final History history;
+  private final List<Violation> violations;
+
+  AnswerChecker(History history, List<Violation> violations) {
+    this.history = history;
+    this.violations = violations;
+  }
+
+  void checkAnswers() {
+    for (Request request : history.requests()) {
+      request.answers().forEach(answer -> checkAnswer(request, answer));
+      checkAgreement(request);
+      // An HTTP read without a key has no request id if its connection is lost.
+      boolean needsOutcome = request.command().hasWrite() || request.idempotencyKey() != null;
+      boolean lacksResult =
+          request.command().hasWrite()
+              && request.hasStatus(Status.COMMITTED)
+              && request.findResult().isEmpty();
+      if ((needsOutcome && !request.hasFinalAnswer()) || lacksResult) {
+        report(Promise.RESOLVABLE_OUTCOME, "no look-up or retry gave the outcome", request);
+      }
+    }
+  }
+
+  private void checkAnswer(Request request, Answer answer) {
+    List<History.Outage> outages =
+        history.outages().stream()
+            .filter(outage -> outage.interval().overlaps(answer.interval()))
+            .toList();
+    boolean isNodeExcused = outages.stream().anyMatch(outage -> outage.node() == answer.httpNode());
+    boolean isLate = answer.interval().getDurationUs() > DEADLINE_US;
+    if (!isNodeExcused && isLate) {
+      report(Promise.DEADLINE, "no answer within 10 s at " + answer.interval(), request);
+    }
+    if (answer.status() == Status.UNKNOWN && outages.isEmpty()) {
+      report(Promise.UNKNOWN_ONLY_IN_OUTAGE, "no node was faulty at " + answer.interval(), request);
+    }
+    boolean isDocumented =
+        switch (answer.status()) {
+          case ERROR -> false;
+          case NO_RESPONSE -> !outages.isEmpty();
+          case KEY_MISMATCH -> request.isKeyReused();
+          case COMMITTED -> request.command().action() != Command.Action.ABORT;
+          case REJECTED -> answer.isLookUp() || isRejectionPossible(request.command(), answer);
+          default -> true;
+        };
+    if (!isDocumented) {
+      report(
+          Promise.DOCUMENTED_ANSWER,
+          "unexpected " + answer.status() + " " + answer.detail(),
+          request);
+    }
+  }
+
+  private static boolean isRejectionPossible(Command command, Answer answer) {
+    if (answer.result() != null) {
+      return command.action() == Command.Action.ABORT
+          || command.action() == Command.Action.INCREMENT;
+    }
+    return answer.detail().contains("ownership cycle")
+        && command.steps().stream().anyMatch(step -> step.edgeTarget() != Step.NO_CELL);
+  }
+
+  private void checkAgreement(Request request) {
+    Set<Status> statuses = EnumSet.noneOf(Status.class);
+    request.answers().stream().map(Answer::status).filter(Status::isFinal).forEach(statuses::add);
+    if (request.isKeyReused()
+        && (statuses.contains(Status.COMMITTED) || statuses.contains(Status.REJECTED))) {
+      report(Promise.ONE_OUTCOME, "a key gave an outcome to other arguments", request);
+    }
+    // Without a key, an event that changed nothing is not stored, and a look-up may refuse it.
+    boolean hasEffect = request.command().hasWrite() && statuses.contains(Status.COMMITTED);
+    if (request.idempotencyKey() == null && !hasEffect) {
+      return;
+    }
+    long resultCount =
+        request.answers().stream().map(Answer::result).filter(Objects::nonNull).distinct().count();
+    if (statuses.size() > 1 || resultCount > 1) {
+      report(Promise.ONE_OUTCOME, "the answers disagree", request);
+    }
+  }
+
+  private void report(Promise promise, String problem, Request request) {
+    violations.add(new Violation(promise, problem + ": " + request));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tenure.client;
+
+import dev.tenure.StoredAs;
+import java.io.IOException;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.CodeSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a client's classes by their {@link StoredAs} names, which a node of any version sends. The
+ * jar is read once, when an outcome first names a class that the client lacks. Thread-safe.
+ */
+final class RenamedClasses {
+  /** The binary names by stored name, for the jar or directory of a class. */
+  private static final ClassValue<Map<String, String>> CLASS_NAMES =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, String> computeValue(Class<?> member) {
+          return readCodeSource(member.getProtectionDomain().getCodeSource());
+        }
+      };
+
+  private RenamedClasses() {}
+
+  /**
+   * Returns the class with {@code storedName} in the jar or directory of {@code member}, if any.
+   */
+  static @Nullable Class<?> findClass(Class<?> member, String storedName) {
+    String name = CLASS_NAMES.get(member).get(storedName);
+    try {
+      return name == null ? null : Class.forName(name, false, member.getClassLoader());
+    } catch (ClassNotFoundException _) {
+      return null;
+    }
+  }
+
+  private static Map<String, String> readCodeSource(@Nullable CodeSource source) {
+    if (source == null
+        || source.getLocation() == null
+        || !source.getLocation().getProtocol().equals("file")) {
+      return Map.of();
+    }
+    try {
+      Path location = Path.of(source.getLocation().toURI());
+      if (Files.isDirectory(location)) {
+        return readClassFiles(location);
+      }
+      try (FileSystem jar = FileSystems.newFileSystem(location)) {
+        return readClassFiles(jar.getPath("/"));
+      }
+    } catch (IOException | URISyntaxException _) {
+      // The outcome then decodes as that of a class which the client lacks.
+      return Map.of();
+    }
+  }
+
+  private static Map<String, String> readClassFiles(Path root) throws IOException {
+    Map<String, String> classNames = new HashMap<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+        var model = ClassFile.of().parse(Files.readAllBytes(file));
+        model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+            .flatMap(attribute -> attribute.annotations().stream())
+            .filter(annotation ->
+                annotation.className().equalsString(StoredAs.class.descriptorString()))
+            .map(annotation -> (AnnotationValue.OfString) annotation.elements().getFirst().value())
+            .forEach(name ->
+                classNames.put(
+                    name.stringValue(), model.thisClass().asInternalName().replace('/', '.')));
+      }
+    }
+    return classNames;
+  }
+}

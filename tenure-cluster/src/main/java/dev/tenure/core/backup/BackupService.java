@@ -1,0 +1,188 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.admin.AdminCommand;
+import dev.tenure.core.admin.AdminRegistry;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.RestoreMarker;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.replication.Replica;
+import dev.tenure.core.replication.SnapshotCursor;
+import dev.tenure.core.replication.StateMachine;
+import dev.tenure.core.store.ReplicatedStore;
+import dev.tenure.core.store.ShardLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the backup and restore commands for the shards that one node leads. Event loop only.
+ *
+ * <p>It intercepts the calls between each shard and its replica, so the commit protocol is unaware
+ * of it. The first argument of every command is the shard, as four bytes.
+ */
+public final class BackupService {
+  /** The number of shards that this node leads, and that run no events until a restore ends. */
+  public static final String FENCED_SHARDS_GAUGE = "backup.fenced_shards";
+
+  private final Environment environment;
+  private final Map<Integer, Term> termsByShard = new HashMap<>();
+
+  private interface Handler {
+    Message handleCommand(Term term, ByteReader arguments);
+  }
+
+  private enum ReplyMode {
+    IMMEDIATE,
+    /** Once every write so far is committed, and a majority has confirmed the term. */
+    CONFIRMED
+  }
+
+  public BackupService(Environment environment) {
+    this.environment = environment;
+    environment.counters().registerGauge(FENCED_SHARDS_GAUGE, this::countFencedShards);
+  }
+
+  /** Returns the state machine to replicate instead of {@code store}. */
+  public StateMachine wrapStateMachine(int shard, ReplicatedStore store) {
+    return new Interceptor(shard, store);
+  }
+
+  public void registerCommands(AdminRegistry registry) {
+    registry.registerCommand(
+        BackupSource.OPEN,
+        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleOpen(input)));
+    registry.registerCommand(
+        BackupSource.READ,
+        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleRead(input)));
+    registry.registerCommand(
+        BackupSource.PAUSE,
+        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handlePause(input)));
+    // The confirmation proves that no other leader appended during the pause.
+    registry.registerCommand(
+        BackupSource.RESUME,
+        createCommand(ReplyMode.CONFIRMED, (term, input) -> term.source.handleResume(input)));
+    registry.registerCommand(
+        BackupSource.CLOSE,
+        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleClose(input)));
+    registry.registerCommand(
+        RestoreTarget.INSPECT,
+        createCommand(ReplyMode.CONFIRMED, (term, _) -> term.target.getStatus()));
+    registry.registerCommand(
+        RestoreTarget.STEP,
+        createCommand(ReplyMode.CONFIRMED, (term, input) -> term.target.handleStep(input)));
+  }
+
+  private long countFencedShards() {
+    return termsByShard.values().stream()
+        .filter(term -> RestoreMarker.readFrom(term.log.getStore()).isFenced())
+        .count();
+  }
+
+  private AdminCommand createCommand(ReplyMode mode, Handler handler) {
+    return (arguments, callback) -> {
+      Term term = termsByShard.get(arguments.readInt());
+      if (term == null) {
+        callback.accept(AdminResult.ofNotLeader());
+        return;
+      }
+      AdminResult result = AdminResult.ofSuccess(handler.handleCommand(term, arguments));
+      if (mode == ReplyMode.IMMEDIATE) {
+        callback.accept(result);
+      } else {
+        term.replyAfterConfirmation(result, callback);
+      }
+    };
+  }
+
+  /** One term in which this node leads a shard. */
+  private final class Term {
+    final PausableReplica replica;
+    final ShardLog log;
+    final BackupSource source;
+    final RestoreTarget target;
+    final List<Consumer<AdminResult>> pendingCallbacks = new ArrayList<>();
+
+    Term(ReplicatedStore store, PausableReplica replica) {
+      this.replica = replica;
+      this.log = store.getLog();
+      this.source = new BackupSource(environment, store, replica);
+      this.target = new RestoreTarget(log);
+    }
+
+    void replyAfterConfirmation(AdminResult result, Consumer<AdminResult> callback) {
+      pendingCallbacks.add(callback);
+      boolean needsNewTerm = target.needsNewTerm();
+      Runnable reply =
+          () -> {
+            if (needsNewTerm && pendingCallbacks.contains(callback)) {
+              replica.resignLeadership(); // The next leader answers the retransmitted command.
+            } else if (pendingCallbacks.remove(callback)) {
+              callback.accept(result);
+            }
+          };
+      log.runAfterConfirmation(() -> environment.scheduler().execute(reply));
+    }
+
+    void close() {
+      replica.close();
+      source.closeStream("the term ended");
+      pendingCallbacks.forEach(callback -> callback.accept(AdminResult.ofNotLeader()));
+      pendingCallbacks.clear();
+    }
+  }
+
+  private final class Interceptor implements StateMachine {
+    private final int shard;
+    private final ReplicatedStore store;
+    private @Nullable Term term;
+
+    Interceptor(int shard, ReplicatedStore store) {
+      this.shard = shard;
+      this.store = store;
+    }
+
+    @Override
+    public void applyEntry(ByteReader entry) {
+      if (term != null) {
+        term.source.onEntryCommitted(entry);
+      }
+      store.applyEntry(entry);
+    }
+
+    @Override
+    public void onLeadershipAcquired(Replica replica, long termNumber) {
+      PausableReplica pausable = new PausableReplica(replica, environment.scheduler());
+      store.onLeadershipAcquired(pausable, termNumber);
+      term = new Term(store, pausable);
+      termsByShard.put(shard, term);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      Objects.requireNonNull(termsByShard.remove(shard)).close();
+      term = null;
+      store.onLeadershipLost();
+    }
+
+    @Override
+    public SnapshotCursor openSnapshot() {
+      return store.openSnapshot();
+    }
+
+    @Override
+    public void clearState() {
+      store.clearState();
+    }
+
+    @Override
+    public void restoreChunk(byte[] chunk) {
+      store.restoreChunk(chunk);
+    }
+  }
+}

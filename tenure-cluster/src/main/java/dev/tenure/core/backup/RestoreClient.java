@@ -1,0 +1,187 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.RestoreMarker;
+import dev.tenure.core.commit.RestoreMarker.Phase;
+import dev.tenure.core.commit.RestoredAttempts;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.store.WriteBatch;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores one backup into a running cluster that has no data, in the calling thread.
+ *
+ * <p>Every shard is fenced before any is changed, and every shard is loaded before any serves. So
+ * an interrupted run leaves each shard untouched, fenced or fully restored. A later run with the
+ * same backup reloads the shards that have not served yet.
+ */
+public final class RestoreClient {
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** The records of a new cluster's own installation take a moment to be deleted. */
+  private static final int MAX_INSPECTIONS = 10;
+
+  private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(300);
+
+  private final ClusterConnection connection;
+  private final BackupFile backup;
+  private final long restoreId;
+
+  /** The last status of each shard that this run restores. */
+  private final SortedMap<Integer, RestoreStatus> statuses = new TreeMap<>();
+
+  private final Map<Integer, WriteBatch> pendingBatches = new HashMap<>();
+
+  /** {@code restoreId} is a random number that distinguishes this run from others. */
+  public RestoreClient(ClusterConnection connection, BackupFile backup, long restoreId) {
+    this.connection = connection;
+    this.backup = backup;
+    this.restoreId = restoreId;
+  }
+
+  /** Restores the backup into the cluster that has {@code map}, and returns once it serves. */
+  public void restoreBackup(ClusterMap map) throws IOException {
+    checkLayout(map);
+    inspectShards();
+    for (int count = 1; count < MAX_INSPECTIONS && hasOwnData(); count++) {
+      connection.sleepFor(INSPECTION_INTERVAL);
+      inspectShards();
+    }
+    fenceShards();
+    do {
+      sendSteps(Phase.LOADING, _ -> true);
+    } while (!statuses.values().stream().allMatch(RestoreStatus::isCleared));
+    loadShards();
+    sendSteps(Phase.RESTORED, _ -> true);
+  }
+
+  private void checkLayout(ClusterMap map) throws IOException {
+    BackupHeader header = backup.getHeader();
+    if (map.getShardCount() != header.shardCount() || map.policy() != header.policy()) {
+      throw new IOException(
+          "the backup needs a cluster with --shards %d --placement %s, but this one has %d and %s"
+              .formatted(header.shardCount(), header.policy(), map.getShardCount(), map.policy())
+              .toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private void inspectShards() throws IOException {
+    SortedMap<Integer, Message> commands = new TreeMap<>();
+    IntStream.range(0, backup.getHeader().shardCount())
+        .forEach(shard -> commands.put(shard, arguments -> arguments.writeInt(shard)));
+    runCommand(RestoreTarget.INSPECT, commands);
+    statuses
+        .values()
+        .removeIf(status ->
+            status.marker().phase() == Phase.RESTORED
+                && status.marker().digest().equals(backup.getDigest()));
+    if (statuses.isEmpty()) {
+      throw new IOException("the cluster has already been restored from this backup");
+    }
+  }
+
+  private void fenceShards() throws IOException {
+    if (!hasOwnData()) {
+      sendSteps(Phase.FENCED, shard -> getPhase(shard) == Phase.NONE);
+    }
+    // Checked again, because an event may have committed between the inspection and the fence.
+    if (hasOwnData()) {
+      sendSteps(Phase.NONE, shard -> getPhase(shard) == Phase.FENCED);
+      throw new IOException("the cluster has data; restore into a new cluster");
+    }
+  }
+
+  private boolean hasOwnData() {
+    return statuses.values().stream()
+        .anyMatch(status ->
+            switch (status.marker().phase()) {
+              case NONE, FENCED -> status.hasData();
+              case LOADING -> false;
+              case RESTORED -> true;
+            });
+  }
+
+  private Phase getPhase(int shard) {
+    return Objects.requireNonNull(statuses.get(shard)).marker().phase();
+  }
+
+  private void loadShards() throws IOException {
+    RestoredAttempts attempts = new RestoredAttempts();
+    backup.visitBatches((shard, batch) -> {
+      WriteBatch.decode(
+          batch,
+          (context, key, value) -> {
+            if (!attempts.interceptWrite(shard, context, key, value)
+                && !context.equals(SystemContexts.RESTORE)) {
+              addWrite(shard, context, key, value);
+            }
+          });
+      flushIfFull(shard);
+    });
+    for (RestoredAttempts.Write write : attempts.renumberRecords()) {
+      addWrite(write.shard(), write.context(), write.unit().key(), write.unit().value());
+      flushIfFull(write.shard());
+    }
+    flushBatches();
+  }
+
+  private void addWrite(int shard, ContextKey context, byte[] key, byte @Nullable [] value) {
+    if (statuses.containsKey(shard)) {
+      pendingBatches.computeIfAbsent(shard, _ -> new WriteBatch()).addWrite(context, key, value);
+    }
+  }
+
+  private void flushIfFull(int shard) throws IOException {
+    WriteBatch batch = pendingBatches.get(shard);
+    if (batch != null && batch.getByteCount() >= BATCH_BYTES) {
+      flushBatches();
+    }
+  }
+
+  private void flushBatches() throws IOException {
+    sendSteps(Phase.LOADING, pendingBatches::containsKey);
+  }
+
+  /** Moves the selected shards to {@code phase}, passing each its pending batch if it has one. */
+  private void sendSteps(Phase phase, Predicate<Integer> isSelected) throws IOException {
+    SortedMap<Integer, Message> commands = new TreeMap<>();
+    statuses.forEach((shard, status) -> {
+      if (isSelected.test(shard)) {
+        WriteBatch batch = pendingBatches.remove(shard);
+        RestoreMarker marker =
+            new RestoreMarker(
+                phase, status.marker().stepCount() + 1, restoreId, backup.getDigest());
+        RestoreStep step = new RestoreStep(marker, batch == null ? null : batch.encode());
+        commands.put(shard, arguments -> step.writeTo(arguments.writeInt(shard)));
+      }
+    });
+    runCommand(RestoreTarget.STEP, commands);
+  }
+
+  private void runCommand(String name, SortedMap<Integer, Message> commands) throws IOException {
+    for (Map.Entry<Integer, AdminResult> result :
+        connection.runCommand(name, commands).entrySet()) {
+      if (!result.getValue().isSuccess()) {
+        throw new IOException(
+            "cannot restore shard %d: %s; repeat the restore"
+                .formatted(result.getKey(), result.getValue().getText()));
+      }
+      statuses.put(
+          result.getKey(), RestoreStatus.readFrom(new ByteReader(result.getValue().body())));
+    }
+  }
+}

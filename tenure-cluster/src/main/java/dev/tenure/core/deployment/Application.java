@@ -1,0 +1,27 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.execution.ApplicationRunner;
+import dev.tenure.core.execution.RegionalRulesCheck;
+import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.hook.ApplicationCode;
+
+/** One version of the application, loaded on this node. */
+public record Application(
+    CodeBundle bundle,
+    ApplicationCode code,
+    ApplicationRunner runner,
+    RegionalRulesCheck rulesCheck) {
+  static Application of(CodeBundle bundle, ApplicationCode code, VersionHistory history) {
+    RegionalRulesCheck rulesCheck = new RegionalRulesCheck(history.rules());
+    return new Application(
+        bundle, code, new ApplicationRunner(code, history, rulesCheck), rulesCheck);
+  }
+
+  /**
+   * Returns this application as the successor of the versions in {@code history}. It has a runner
+   * of its own, since every run writes that runner's counter profiles, and loops share no writes.
+   */
+  Application withHistory(VersionHistory history) {
+    return of(bundle, code, history);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.unit.Digests;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The unit keys of {@link SystemContexts#APPLICATION}. */
+final class ApplicationKeys {
+  /** The shard that stores the descriptor and coordinates the switch to a new version. */
+  static final int PRIMARY_SHARD = 0;
+
+  /** The {@link ApplicationVersion}. It is equal on all shards on which it is present. */
+  static final byte[] VERSION = UnitKeys.createFieldKey(1);
+
+  /** The digest of the bundle that was last uploaded to this shard. */
+  static final byte[] STAGED_DIGEST = UnitKeys.createFieldKey(2);
+
+  /** The {@link SchemaDescriptor}, on the primary shard. */
+  static final byte[] DESCRIPTOR = UnitKeys.createFieldKey(3);
+
+  private static final byte[] BUNDLES = UnitKeys.createEntryPrefix(4);
+
+  private static final byte[] HISTORIES = UnitKeys.createEntryPrefix(5);
+
+  private ApplicationKeys() {}
+
+  /**
+   * Returns the value of {@link #VERSION}: the version and then, unless the {@link VersionHistory}
+   * is empty, the digest of its encoding.
+   */
+  static byte[] encodeVersion(ApplicationVersion version, VersionHistory history) {
+    return history.equals(VersionHistory.EMPTY)
+        ? version.encode()
+        : UnitKeys.concatenate(version.encode(), Digests.digestValue(history.encode()));
+  }
+
+  /**
+   * Returns the key of the history that {@code version}, a value of {@link #VERSION}, names, if
+   * any.
+   */
+  static byte @Nullable [] findHistoryKey(byte[] version) {
+    int offset = ApplicationVersion.decode(version).encode().length;
+    return offset == version.length
+        ? null
+        : UnitKeys.concatenate(HISTORIES, Arrays.copyOfRange(version, offset, version.length));
+  }
+
+  /**
+   * Returns the key of a {@link CodeBundle}. A shard stores the current and at most one staged
+   * bundle.
+   */
+  static byte[] createBundleKey(String digest) {
+    return UnitKeys.concatenate(BUNDLES, HexFormat.of().parseHex(digest));
+  }
+}

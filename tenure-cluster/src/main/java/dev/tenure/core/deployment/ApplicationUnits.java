@@ -1,0 +1,179 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.execution.RegionalRules;
+import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads and writes of the {@link DeploymentEvents} in one run. Each event returns the status
+ * that is then current.
+ */
+final class ApplicationUnits {
+  private final Transaction transaction;
+  private final @Nullable Application running;
+  private final int ownShard;
+  private final ContextUnits own;
+
+  /** {@code running} is the current application if the stored descriptor has format 1. */
+  ApplicationUnits(Transaction transaction, @Nullable Application running) {
+    this.transaction = transaction;
+    this.running = running;
+    this.ownShard = transaction.getView().getCoordinatorShard();
+    this.own = openShard(ownShard);
+  }
+
+  DeploymentStatus installVersion(Application initial) {
+    if (own.readUnit(ApplicationKeys.VERSION) != null) {
+      return DeploymentStatus.of(readVersion(own));
+    }
+    byte[] bundle = initial.bundle().getBytes();
+    ApplicationVersion version = new ApplicationVersion(1, initial.bundle().getDigest());
+    if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
+      own.writeUnit(ApplicationKeys.DESCRIPTOR, SchemaDescriptor.of(initial).encode());
+    } else {
+      // No deployment completes before every shard is installed, so the version has no history.
+      ContextUnits primary = openShard(ApplicationKeys.PRIMARY_SHARD);
+      version = readVersion(primary);
+      if (!version.digest().equals(initial.bundle().getDigest())) {
+        bundle = readInstalledUnit(primary, ApplicationKeys.createBundleKey(version.digest()));
+      }
+    }
+    own.writeUnit(ApplicationKeys.createBundleKey(version.digest()), bundle);
+    own.writeUnit(ApplicationKeys.VERSION, version.encode());
+    return DeploymentStatus.of(version);
+  }
+
+  DeploymentStatus stageBundle(Application application, List<String> droppedNames) {
+    ApplicationVersion current = readVersion(own);
+    DeploymentStatus status = DeploymentStatus.of(current);
+    if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
+      // The switch checks again. This check refuses the bundle before other shards receive it.
+      SchemaDescriptor stored = readDescriptor();
+      stored.evolveTo(SchemaDescriptor.of(application), droppedNames);
+      status = DeploymentStatus.of(current, stored);
+    }
+    byte[] previous = own.readUnit(ApplicationKeys.STAGED_DIGEST);
+    String previousDigest =
+        previous == null ? current.digest() : HexFormat.of().formatHex(previous);
+    if (!previousDigest.equals(current.digest())) {
+      own.deleteUnit(ApplicationKeys.createBundleKey(previousDigest));
+    }
+    CodeBundle bundle = application.bundle();
+    own.writeUnit(ApplicationKeys.createBundleKey(bundle.getDigest()), bundle.getBytes());
+    own.writeUnit(ApplicationKeys.STAGED_DIGEST, HexFormat.of().parseHex(bundle.getDigest()));
+    return status;
+  }
+
+  DeploymentStatus switchVersion(Application application, List<String> droppedNames) {
+    ApplicationVersion current = readVersion(own);
+    ApplicationVersion next =
+        new ApplicationVersion(current.number() + 1, application.bundle().getDigest());
+    SchemaDescriptor stored = readDescriptor();
+    SchemaDescriptor declared = SchemaDescriptor.of(application);
+    SchemaDescriptor evolved = stored.evolveTo(declared, droppedNames);
+    boolean isSameCode = next.digest().equals(current.digest());
+    RegionalRules recordedRules = readHistory().rules();
+    RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();
+    if (isSameCode
+        && stored.getPendingDrops().containsAll(evolved.getPendingDrops())
+        && rules.equals(recordedRules)) {
+      return DeploymentStatus.of(current, stored);
+    }
+    own.writeUnit(ApplicationKeys.DESCRIPTOR, evolved.encode());
+    writeVersion(next, evolved.createHistory(declared).withRules(rules));
+    return DeploymentStatus.of(next, evolved);
+  }
+
+  /** Makes this node's regional rules those of the cluster, unless it has any. */
+  DeploymentStatus recordRules() {
+    ApplicationVersion current = readVersion(own);
+    VersionHistory history = readHistory();
+    if (history.rules().isEmpty()) {
+      writeVersion(current, history.withRules(RegionalRules.getLocal()));
+    }
+    return DeploymentStatus.of(current);
+  }
+
+  /**
+   * Records that the drops of version {@code versionNumber} are purged, if that is still current.
+   */
+  DeploymentStatus finishPurge(int versionNumber) {
+    ApplicationVersion current = readVersion(own);
+    if (current.number() == versionNumber) {
+      own.writeUnit(ApplicationKeys.DESCRIPTOR, readDescriptor().finishPurge().encode());
+    }
+    return DeploymentStatus.of(current);
+  }
+
+  /** Makes {@code next} current on every shard, each of which must store its bundle. */
+  private void writeVersion(ApplicationVersion next, VersionHistory history) {
+    ApplicationVersion current = readVersion(own);
+    byte[] encodedHistory = history.encode();
+    byte[] version = ApplicationKeys.encodeVersion(next, history);
+    byte[] historyKey = ApplicationKeys.findHistoryKey(version);
+    byte[] previousHistoryKey = findHistoryKey();
+    for (int shard = 0; shard < transaction.getView().getShardCount(); shard++) {
+      ContextUnits units = openShard(shard);
+      if (!units.isUnitPresentOrAssume(ApplicationKeys.createBundleKey(next.digest()), true)) {
+        throw new IllegalStateException(
+            "a concurrent deployment replaced the code that was staged on shard "
+                + shard
+                + "; deploy again");
+      }
+      if (!next.digest().equals(current.digest())) {
+        units.deleteUnit(ApplicationKeys.createBundleKey(current.digest()));
+      }
+      if (previousHistoryKey != null && !Arrays.equals(previousHistoryKey, historyKey)) {
+        units.deleteUnit(previousHistoryKey);
+      }
+      if (historyKey != null && !Arrays.equals(previousHistoryKey, historyKey)) {
+        units.writeUnit(historyKey, encodedHistory);
+      }
+      units.writeUnit(ApplicationKeys.VERSION, version);
+    }
+  }
+
+  private byte @Nullable [] findHistoryKey() {
+    return ApplicationKeys.findHistoryKey(readInstalledUnit(own, ApplicationKeys.VERSION));
+  }
+
+  private VersionHistory readHistory() {
+    byte[] key = findHistoryKey();
+    return key == null ? VersionHistory.EMPTY : VersionHistory.decode(readInstalledUnit(own, key));
+  }
+
+  private SchemaDescriptor readDescriptor() {
+    byte[] bytes = readInstalledUnit(own, ApplicationKeys.DESCRIPTOR);
+    SchemaDescriptor descriptor = SchemaDescriptor.decode(bytes);
+    if (!SchemaDescriptor.isFormatOne(bytes)) {
+      return descriptor;
+    } else if (running == null || !running.bundle().getDigest().equals(readVersion(own).digest())) {
+      // The view changed since the running application was loaded.
+      throw transaction.abortOnMiss();
+    }
+    return descriptor.completeFrom(SchemaDescriptor.of(running));
+  }
+
+  private ContextUnits openShard(int shard) {
+    return transaction.openSystemContext(shard, SystemContexts.APPLICATION);
+  }
+
+  private static ApplicationVersion readVersion(ContextUnits units) {
+    return ApplicationVersion.decode(readInstalledUnit(units, ApplicationKeys.VERSION));
+  }
+
+  private static byte[] readInstalledUnit(ContextUnits units, byte[] key) {
+    byte[] value = units.readUnit(key);
+    if (value == null) {
+      throw new IllegalStateException(
+          "the application is not installed on shard " + units.getShard() + " yet");
+    }
+    return value;
+  }
+}

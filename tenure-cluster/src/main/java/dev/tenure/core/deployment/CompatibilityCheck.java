@@ -1,0 +1,214 @@
+package dev.tenure.core.deployment;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the changes after which a new version would fail to read stored state, arguments or
+ * results, or would silently misread them. It compares declarations and never looks at the state,
+ * so the operator can override a removal, by <em>dropping</em> the name, where nothing of value is
+ * stored.
+ */
+final class CompatibilityCheck {
+  private final SchemaDescriptor previous;
+  private final SchemaDescriptor next;
+  private final TypeCompatibility types;
+  private final Problems problems;
+
+  CompatibilityCheck(SchemaDescriptor stored, SchemaDescriptor next, Problems problems) {
+    this.previous = stored;
+    this.next = next;
+    this.types = new TypeCompatibility(stored, next);
+    this.problems = problems;
+  }
+
+  void checkClass(StoredClass stored) {
+    StoredClass successor = next.findClass(stored.storedName());
+    if (stored.status() == Status.DROPPED) {
+      if (!next.isConcreteContext(stored.storedName())) {
+        return;
+      } else if (previous.isPurging(stored)) {
+        reportUnfinishedDrop(stored.displayName());
+      } else {
+        problems.report(
+            stored.displayName()
+                + " reuses the name of a dropped class, whose instances a field may still hold without their state. Give it another name or @StoredAs name.");
+      }
+      return;
+    }
+    if (!stored.isRetired() && stored.use() != StoredClass.Use.RESULT) {
+      checkInstances(stored, successor);
+    }
+    if (successor != null) {
+      checkLayout(stored, successor);
+    }
+  }
+
+  /** Checks that an instance of {@code stored} can still be created wherever one may be stored. */
+  private void checkInstances(StoredClass stored, @Nullable StoredClass successor) {
+    List<String> lostTypes =
+        stored.declaredTypes().stream()
+            .filter(name ->
+                next.isDeclaredType(name)
+                    && (successor == null || !successor.declaredTypes().contains(name)))
+            .toList();
+    boolean isConcreteContext = stored.kind() == StoredClass.Kind.CONTEXT;
+    if (successor == null) {
+      if (isConcreteContext || (!stored.isContext() && !lostTypes.isEmpty())) {
+        reportRemoval(stored.displayName(), stored.storedName(), "instances may be stored");
+      }
+    } else if (isConcreteContext && successor.kind() == StoredClass.Kind.ABSTRACT_CONTEXT) {
+      reportUnlessDropped(stored.displayName(), "became abstract, but instances may be stored.");
+    } else if (!lostTypes.isEmpty()) {
+      reportUnlessDropped(
+          stored.displayName(),
+          "is no longer a " + lostTypes.getFirst() + ", but may be stored as one.");
+    }
+  }
+
+  private void checkLayout(StoredClass stored, StoredClass successor) {
+    if (stored.kind() != successor.kind() && !(stored.isContext() && successor.isContext())) {
+      problems.report(
+          successor.displayName()
+              + " changed from "
+              + stored.kind().description
+              + " to "
+              + successor.kind().description
+              + ". Add a class with another name instead.");
+      return;
+    }
+    if (!stored.rootName().equals(successor.rootName())) {
+      problems.report(
+          successor.displayName()
+              + " changed its topmost context class, which is part of every key, from "
+              + stored.rootName()
+              + " to "
+              + successor.rootName()
+              + ".");
+    }
+    for (StoredMember member : stored.members()) {
+      StoredMember nextMember = successor.findMember(member.storedName());
+      if (nextMember != null) {
+        checkMember(member, nextMember, stored);
+      }
+    }
+    if (stored.kind() != StoredClass.Kind.ENUM && stored.use() != StoredClass.Use.RESULT) {
+      successor.listMembersMissingFrom(stored).forEach(member -> checkAddition(member, stored));
+    }
+    stored
+        .listMembersMissingFrom(successor)
+        .forEach(member -> checkRemoval(member, stored, successor));
+    if (stored.keyUse() == StoredClass.KeyUse.SORTED_KEY) {
+      checkOrdinals(stored.listCurrentMembers(), successor.members());
+    }
+  }
+
+  private void checkAddition(StoredMember member, StoredClass stored) {
+    if (stored.keyUse() != StoredClass.KeyUse.NONE) {
+      problems.reportUnlessDropped(
+          member.displayName(),
+          "was added, but its class is part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
+          "If no key of that class is stored");
+    } else if (member.hasInitializer()) {
+      problems.reportUnlessDropped(
+          member.displayName(),
+          "was added with an initial value, which existing instances would not get. Give the field a meaning for which 0, false or null is right.",
+          "To let them read 0, false or null");
+    }
+  }
+
+  private void checkMember(StoredMember stored, StoredMember successor, StoredClass storedClass) {
+    String name = successor.displayName();
+    if (stored.status() == Status.DROPPED && storedClass.isContext()) {
+      reportUnfinishedDrop(name);
+    } else if (stored.status() == Status.DROPPED) {
+      problems.report(
+          name + " reuses the name of a dropped field. Give it another name or @StoredAs name.");
+    } else if (!types.isReadableAs(
+            stored.type(), successor.type(), storedClass.keyUse() != StoredClass.KeyUse.NONE)
+        && !(storedClass.use() == StoredClass.Use.RESULT
+            && types.isReadableAs(successor.type(), stored.type(), false))) {
+      problems.report(
+          stored.isRetired()
+              ? name
+                  + " reuses the name of a removed field of type "
+                  + stored.type()
+                  + ", whose values may still be stored. Give it another name or @StoredAs name."
+              : name
+                  + " changed from "
+                  + stored.type()
+                  + " to "
+                  + successor.type()
+                  + ", which cannot read the stored values. Keep the field and add another, or annotate a renamed class with @StoredAs.");
+    } else if (!stored.typeVariables().equals(successor.typeVariables())) {
+      problems.report(
+          name
+              + " uses other type parameters of its class than the stored values do. Keep the field and add another.");
+    } else if (successor.isConstant() && !stored.isConstant()) {
+      problems.report(
+          name
+              + " became final and immutable, but nodes may have cached an outdated value of it. Declare it without 'final'.");
+    }
+  }
+
+  private void checkRemoval(StoredMember member, StoredClass stored, StoredClass successor) {
+    List<String> addedNames =
+        successor.listMembersMissingFrom(stored).stream().map(StoredMember::displayName).toList();
+    if (stored.kind() == StoredClass.Kind.ENUM) {
+      if (stored.use() != StoredClass.Use.RESULT || !addedNames.isEmpty()) {
+        reportRemoval(member.displayName(), member.storedName(), "it may be stored or sent");
+      }
+    } else if (stored.keyUse() != StoredClass.KeyUse.NONE) {
+      problems.report(
+          member.displayName()
+              + " was removed, but it is part of stored map keys or set elements."
+              + describeRename(member.storedName()));
+    } else if (member.isOwning() && stored.use() == StoredClass.Use.STATE) {
+      reportRemoval(
+          member.displayName(), member.storedName(), "the contexts in it would stay owned");
+    } else if (!addedNames.isEmpty()) {
+      reportRemoval(
+          member.displayName(),
+          member.storedName(),
+          "the new " + String.join(", ", addedNames) + " would start empty");
+    } else if (stored.use() == StoredClass.Use.RESULT && !next.isInCallShape(stored.storedName())) {
+      reportRemoval(
+          member.displayName(), member.storedName(), "older clients would read it as empty");
+    }
+  }
+
+  private void checkOrdinals(List<StoredMember> storedConstants, List<StoredMember> constants) {
+    IntStream.range(0, storedConstants.size())
+        .filter(ordinal ->
+            ordinal >= constants.size()
+                || !storedConstants
+                    .get(ordinal)
+                    .storedName()
+                    .equals(constants.get(ordinal).storedName()))
+        .findFirst()
+        .ifPresent(ordinal ->
+            problems.report(
+                storedConstants.get(ordinal).displayName()
+                    + " changed its position, which orders the keys of a sorted collection. Add constants only at the end."));
+  }
+
+  private void reportRemoval(String displayName, String storedName, String consequence) {
+    reportUnlessDropped(
+        displayName, "was removed, but " + consequence + "." + describeRename(storedName));
+  }
+
+  private static String describeRename(String storedName) {
+    return " If it was renamed, annotate it with @StoredAs(\"" + storedName + "\").";
+  }
+
+  private void reportUnlessDropped(String displayName, String problem) {
+    problems.reportUnlessDropped(displayName, problem, "To give up its state");
+  }
+
+  private void reportUnfinishedDrop(String displayName) {
+    problems.report(
+        displayName
+            + " reuses a name whose dropped state is not erased yet. Deploy the running version again first, which finishes that.");
+  }
+}

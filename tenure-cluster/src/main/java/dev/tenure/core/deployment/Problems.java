@@ -1,0 +1,46 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.schema.SchemaException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The reasons to refuse a deployment, less those that the operator confirmed with {@code --drop}.
+ */
+final class Problems {
+  private final Collection<String> droppedNames;
+
+  /** A set, because every subclass reports the problems of an inherited member. */
+  private final Set<String> messages = new LinkedHashSet<>();
+
+  Problems(Collection<String> droppedNames) {
+    this.droppedNames = droppedNames;
+  }
+
+  void report(String message) {
+    messages.add(message);
+  }
+
+  /** {@code purpose} says what dropping {@code displayName} does, as in "To give up its state". */
+  void reportUnlessDropped(String displayName, String problem, String purpose) {
+    if (!droppedNames.contains(displayName)) {
+      report(
+          displayName
+              + " "
+              + problem
+              + " "
+              + purpose
+              + ", run 'tenure deploy' with --drop "
+              + displayName
+              + ".");
+    }
+  }
+
+  void throwIfAny() {
+    if (!messages.isEmpty()) {
+      throw new SchemaException(List.copyOf(messages));
+    }
+  }
+}

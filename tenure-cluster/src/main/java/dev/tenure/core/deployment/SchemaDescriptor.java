@@ -1,0 +1,276 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.execution.Drop;
+import dev.tenure.core.execution.FormerCall;
+import dev.tenure.core.execution.RegionalRules;
+import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.value.StoredNames;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes, without the classes themselves, everything that an application may have stored, and
+ * every version of its methods that a client or a pending follow-up event may call.
+ *
+ * <p>A deployment rewrites only dropped state, so the values of a removed field stay in the store.
+ * The stored descriptor therefore keeps removed classes and members as <em>retired</em>, and a
+ * later version cannot reuse their names with other types.
+ */
+final class SchemaDescriptor {
+  /** Format 1 has no calls, no drops, and only the classes in fields. */
+  private static final int FORMAT_VERSION = 2;
+
+  private final Map<String, StoredClass> classes = new TreeMap<>();
+  private final Map<StoredCall.Key, StoredCall> calls = new LinkedHashMap<>();
+
+  /**
+   * Whether any version has used {@code PriorityQueue}, which a declared {@code Queue} may then
+   * hold.
+   */
+  private final boolean usesPriorityQueue;
+
+  /** The drops whose purge has not finished. */
+  private final List<Drop> pendingDrops = new ArrayList<>();
+
+  SchemaDescriptor(
+      Collection<StoredClass> classes, Collection<StoredCall> calls, boolean usesPriorityQueue) {
+    this.usesPriorityQueue = usesPriorityQueue;
+    classes.forEach(type -> this.classes.put(type.storedName(), type));
+    calls.forEach(call -> this.calls.put(call.getKey(), call));
+  }
+
+  static SchemaDescriptor of(Application application) {
+    Map<String, byte[]> classFiles = application.bundle().extractClassFiles();
+    List<Class<?>> classes = application.code().getClasses();
+    CodeSurvey code =
+        new CodeSurvey(
+            classes.stream()
+                .map(type -> Objects.requireNonNull(classFiles.get(type.getName())))
+                .toList());
+    return new DescriptorBuilder(application.code().getSchema(), classes, code).buildDescriptor();
+  }
+
+  static boolean isFormatOne(byte[] bytes) {
+    return bytes[0] == 1;
+  }
+
+  static SchemaDescriptor decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    int formatVersion = reader.readFormatVersion("schema descriptor", FORMAT_VERSION);
+    List<StoredClass> classes =
+        reader.readList(input -> StoredClass.readFrom(input, formatVersion));
+    if (formatVersion == 1) {
+      return new SchemaDescriptor(classes, List.of(), false);
+    }
+    SchemaDescriptor descriptor =
+        new SchemaDescriptor(classes, reader.readList(StoredCall::readFrom), reader.readBoolean());
+    descriptor.pendingDrops.addAll(reader.readList(Drop::readFrom));
+    return descriptor;
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .writeByte(FORMAT_VERSION)
+        .writeList(classes.values(), StoredClass::writeTo)
+        .writeList(calls.values(), StoredCall::writeTo)
+        .writeBoolean(usesPriorityQueue)
+        .writeList(pendingDrops, Drop::writeTo)
+        .toByteArray();
+  }
+
+  /** Returns this descriptor of format 1, completed by that of the {@code running} application. */
+  SchemaDescriptor completeFrom(SchemaDescriptor running) {
+    // A version before the running one may have scheduled a timer for any method.
+    Stream<StoredCall> followUps =
+        running.calls.values().stream().map(StoredCall::withoutFingerprint);
+    SchemaDescriptor completed =
+        new SchemaDescriptor(
+            running.classes.values(),
+            Stream.concat(running.calls.values().stream(), followUps).toList(),
+            running.usesPriorityQueue);
+    completed.mergeClasses(this, List.of());
+    return completed;
+  }
+
+  /**
+   * Returns the descriptor to store once the application that {@code next} describes replaces this
+   * one.
+   *
+   * @param droppedNames the classes, members and methods whose state the operator gives up
+   * @throws SchemaException if stored state or a pending follow-up event would change its meaning
+   */
+  SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
+    Problems problems = new Problems(droppedNames);
+    classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
+    CallCheck callCheck = new CallCheck(this, next, problems);
+    SchemaDescriptor evolved =
+        new SchemaDescriptor(
+            next.classes.values(),
+            next.calls.values(),
+            usesPriorityQueue || next.usesPriorityQueue);
+    calls.forEach((key, call) ->
+        evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
+    problems.throwIfAny();
+    evolved.mergeClasses(this, droppedNames);
+    Set<Drop> purged =
+        listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
+    evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
+    return evolved;
+  }
+
+  private void mergeClasses(SchemaDescriptor previous, Collection<String> droppedNames) {
+    for (StoredClass stored : previous.classes.values()) {
+      StoredClass successor = classes.get(stored.storedName());
+      boolean isDropped =
+          stored.kind() == StoredClass.Kind.CONTEXT
+              && !isConcreteContext(stored.storedName())
+              && droppedNames.contains(stored.displayName());
+      if (successor != null && stored.status() != Status.DROPPED) {
+        StoredClass merged = successor.mergeHistory(stored, droppedNames);
+        classes.put(stored.storedName(), isDropped ? merged.toRemoved(true) : merged);
+      } else if (stored.use() == StoredClass.Use.STATE) {
+        classes.put(stored.storedName(), stored.toRemoved(isDropped));
+      }
+    }
+  }
+
+  private Stream<Drop> listDrops() {
+    return classes.values().stream().flatMap(StoredClass::listDrops);
+  }
+
+  /**
+   * Returns this descriptor after the purge of its drops, which frees the names of context classes
+   * and their fields. The name of a value's member stays reserved, since a retired field, whose
+   * values no purge can decode, may contain it. So does the name of a class whose instances a
+   * remaining field may hold, since those have no state.
+   */
+  SchemaDescriptor finishPurge() {
+    List<StoredClass> kept =
+        classes.values().stream()
+            .filter(type -> type.status() != Status.DROPPED || !isPurging(type) || mayBeHeld(type))
+            .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
+            .toList();
+    return new SchemaDescriptor(kept, calls.values(), usesPriorityQueue);
+  }
+
+  /** Returns whether the class {@code type} is dropped, and its purge has not finished. */
+  boolean isPurging(StoredClass type) {
+    return type.listDrops().anyMatch(pendingDrops::contains);
+  }
+
+  private boolean mayBeHeld(StoredClass context) {
+    return classes.values().stream()
+        .filter(type -> type.status() != Status.DROPPED && type.use() == StoredClass.Use.STATE)
+        .flatMap(type -> type.members().stream())
+        .filter(member -> member.status() != Status.DROPPED)
+        .anyMatch(
+            member -> context.declaredTypes().stream().anyMatch(member.type()::mentionsClass));
+  }
+
+  /**
+   * Returns what the runs of the application that {@code running} describes need from this
+   * descriptor.
+   */
+  VersionHistory createHistory(SchemaDescriptor running) {
+    List<FormerCall> formerCalls =
+        calls.values().stream()
+            .filter(call -> !running.calls.containsKey(call.getKey()) && !call.isFoundById())
+            .map(StoredCall::toFormerCall)
+            .toList();
+    List<Drop> drops =
+        listDrops()
+            .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop))
+            .toList();
+    return new VersionHistory(formerCalls, drops, RegionalRules.NONE);
+  }
+
+  boolean usesPriorityQueue() {
+    return usesPriorityQueue;
+  }
+
+  List<Drop> getPendingDrops() {
+    return pendingDrops;
+  }
+
+  /**
+   * Returns the ids of the topmost classes of the contexts that may hold state of a pending drop.
+   */
+  List<Integer> listRootIdsToPurge() {
+    return classes.values().stream()
+        .filter(type ->
+            type.isContext()
+                && pendingDrops.stream()
+                    .anyMatch(drop ->
+                        drop.kind() == Drop.Kind.MEMBER
+                            || drop.classId() == StoredNames.computeId(type.storedName())))
+        .map(type -> StoredNames.computeId(type.rootName()))
+        .distinct()
+        .toList();
+  }
+
+  @Nullable StoredClass findClass(String storedName) {
+    return classes.get(storedName);
+  }
+
+  boolean isConcreteContext(String storedName) {
+    StoredClass type = classes.get(storedName);
+    return type != null && type.kind() == StoredClass.Kind.CONTEXT;
+  }
+
+  /**
+   * Returns the same declaration as {@code call} or else, if it has moved, the nearest with its
+   * signature.
+   */
+  @Nullable StoredCall findSuccessor(StoredCall call) {
+    return calls.values().stream()
+        .filter(other ->
+            other.className().equals(call.className())
+                && other.signature().equals(call.signature()))
+        .min(Comparator.comparing(other -> other.methodId() != call.methodId()))
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether an instance of another class can be stored where {@code storedName} is
+   * declared.
+   */
+  boolean hasSubtypes(String storedName) {
+    return classes.values().stream()
+        .anyMatch(type ->
+            !type.storedName().equals(storedName) && type.declaredTypes().contains(storedName));
+  }
+
+  /**
+   * Returns whether the class with {@code storedName} occurs in the type of a field or a parameter.
+   */
+  boolean isDeclaredType(String storedName) {
+    return Stream.concat(
+            classes.values().stream()
+                .filter(type -> type.kind() != StoredClass.Kind.ENUM)
+                .flatMap(type -> type.members().stream())
+                .map(StoredMember::type),
+            calls.values().stream().flatMap(call -> call.shape().arguments().types().stream()))
+        .anyMatch(type -> type.mentionsClass(storedName));
+  }
+
+  /**
+   * Returns whether the fingerprint of some method covers the class with {@code storedName} in its
+   * result.
+   */
+  boolean isInCallShape(String storedName) {
+    return calls.values().stream()
+        .anyMatch(call -> call.shape().result().membersByClass().containsKey(storedName));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.schema.StoredType;
+import java.util.List;
+
+/**
+ * A field, record component or enum constant in a {@link SchemaDescriptor}.
+ *
+ * @param displayName the name in messages, such as {@code Course.sections}
+ * @param typeVariables the indexes of the class's type parameters in the declared type, in order of
+ *     occurrence; {@code type} has only their bounds
+ * @param isOwning whether a value can own contexts
+ * @param isConstant whether nodes read the field from their caches without validation
+ * @param hasInitializer whether a new instance starts with another value than an existing one reads
+ */
+record StoredMember(
+    String storedName,
+    String displayName,
+    StoredType type,
+    List<Integer> typeVariables,
+    boolean isOwning,
+    boolean isConstant,
+    Status status,
+    boolean hasInitializer) {
+  static StoredMember readFrom(ByteReader reader, int formatVersion) {
+    return new StoredMember(
+        reader.readString(),
+        reader.readString(),
+        StoredType.readFrom(reader),
+        reader.readList(ByteReader::readVarInt),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readEnum(Status.values()),
+        formatVersion > 1 && reader.readBoolean());
+  }
+
+  void writeTo(ByteWriter writer) {
+    type.writeTo(writer.writeString(storedName).writeString(displayName));
+    writer.writeList(typeVariables, (index, output) -> output.writeVarInt(index));
+    writer
+        .writeBoolean(isOwning)
+        .writeBoolean(isConstant)
+        .writeEnum(status)
+        .writeBoolean(hasInitializer);
+  }
+
+  boolean isRetired() {
+    return status != Status.CURRENT;
+  }
+
+  /** Returns this member as one that the running version lacks. */
+  StoredMember toRemoved(boolean isDropped) {
+    Status nextStatus = isDropped || status == Status.DROPPED ? Status.DROPPED : Status.RETIRED;
+    return new StoredMember(
+        storedName,
+        displayName,
+        type,
+        typeVariables,
+        isOwning,
+        isConstant,
+        nextStatus,
+        hasInitializer);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tenure.core.node;
+
+import dev.tenure.core.admin.AdminRegistry;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.placement.Controller;
+import dev.tenure.core.replication.GroupStatus;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The admin commands of a node that has joined a cluster. */
+public final class ClusterCommands {
+  /** Returns the node's cluster map. It takes no arguments. */
+  public static final String GET_MAP = "get-map";
+
+  /**
+   * Makes the node's replica of a shard its only voter. The argument is the shard, as four bytes.
+   * It can lose acknowledged events, and is only for a shard that has lost its majority
+   * permanently.
+   */
+  public static final String RECOVER_SHARD = "recover-shard";
+
+  /**
+   * Replaces the node's replica of a leaderless shard with an empty one, so that it cannot
+   * contradict the replica on which {@link #RECOVER_SHARD} runs next. The argument is the same.
+   */
+  public static final String RESET_REPLICA = "reset-replica";
+
+  /**
+   * Declares that the node's replica of a shard holds all that it ever acknowledged. The argument
+   * is the same. It discards nothing, and fails if the replica is empty or damaged.
+   */
+  public static final String DECLARE_INTACT = "declare-intact";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterCommands.class);
+
+  private final NodeServices services;
+
+  private ClusterCommands(NodeServices services) {
+    this.services = services;
+  }
+
+  static void registerCommands(AdminRegistry registry, NodeServices services) {
+    ClusterCommands commands = new ClusterCommands(services);
+    registry.registerCommand(
+        GET_MAP, (_, callback) -> callback.accept(AdminResult.ofSuccess(services.getMap())));
+    registry.registerCommand(MapEditRequest.COMMAND, commands::editMap);
+    registry.registerCommand(ContextMoveRequest.COMMAND, commands::moveContext);
+    registry.registerCommand(RECOVER_SHARD, commands::recoverShard);
+    registry.registerCommand(RESET_REPLICA, commands::resetReplica);
+    registry.registerCommand(DECLARE_INTACT, commands::declareIntact);
+  }
+
+  private void editMap(ByteReader arguments, Consumer<AdminResult> callback) {
+    Controller controller = services.getPlacement().getController();
+    if (controller == null) {
+      callback.accept(AdminResult.ofNotLeader());
+      return;
+    }
+    controller.editMap(
+        MapEditRequest.readFrom(arguments)::applyTo,
+        version ->
+            callback.accept(
+                version.isPresent()
+                    ? AdminResult.ofSuccess(writer -> writer.writeVarLong(version.getAsLong()))
+                    : AdminResult.ofNotLeader()));
+  }
+
+  private void moveContext(ByteReader arguments, Consumer<AdminResult> callback) {
+    ContextMoveRequest request = ContextMoveRequest.readFrom(arguments);
+    services.getMap().requireShard(request.destinationShard());
+    services
+        .getShards()
+        .submitSystemEvent(
+            request.destinationShard(),
+            request.encodeEvent(),
+            reply -> callback.accept(AdminResult.ofReply(reply)));
+  }
+
+  private void recoverShard(ByteReader arguments, Consumer<AdminResult> callback) {
+    GroupStatus replica = getLeaderlessReplica(arguments.readInt());
+    LOG.warn(
+        "Recovering shard {} from this node's replica alone, whose log ends at index {}",
+        replica.group(),
+        replica.lastIndex());
+    services.getReplication().forceSoleMembership(replica.group());
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private void resetReplica(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = getLeaderlessReplica(arguments.readInt()).group();
+    LOG.warn("Discarding this node's replica of shard {}, which is recovered from another", shard);
+    services.getReplication().removeGroup(shard);
+    services.getReplication().joinGroup(shard, services.getMap().getAssignment(shard).getHosts());
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private void declareIntact(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = arguments.readInt();
+    if (!services.getReplication().declareIntact(shard)) {
+      throw new IllegalArgumentException(
+          "the replica of shard " + shard + " is missing, empty or damaged");
+    }
+    LOG.warn("An operator has declared this node's replica of shard {} intact", shard);
+    callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private GroupStatus getLeaderlessReplica(int shard) {
+    GroupStatus replica = services.getReplication().getStatus(shard);
+    if (replica == null) {
+      throw new IllegalArgumentException("this node has no replica of shard " + shard);
+    }
+    if (replica.leader() != null) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " needs no recovery: " + replica.leader() + " leads it");
+    }
+    return replica;
+  }
+}

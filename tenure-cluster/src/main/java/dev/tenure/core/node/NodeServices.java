@@ -1,0 +1,148 @@
+package dev.tenure.core.node;
+
+import dev.tenure.core.backup.BackupService;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.placement.MapService;
+import dev.tenure.core.placement.PlacementService;
+import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.replication.StateMachine;
+import dev.tenure.core.routing.RoutingService;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.shard.ShardHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node that depend on its cluster, and so exist only once it has a map. */
+final class NodeServices implements ReplicationHost.Listener {
+  private final RoutingService routing;
+  private final List<Address> seeds;
+  private final ShardHost shards;
+  private final BackupService backups;
+  private final ReplicationHost replication;
+  private final PlacementService placement;
+
+  NodeServices(
+      Environment nodeEnvironment,
+      Disk disk,
+      NodeConfig config,
+      EventRunner runner,
+      MapService maps,
+      RoutingService routing) {
+    ClusterMap map = Objects.requireNonNull(maps.getMap());
+    Environment environment = confineToCluster(nodeEnvironment, map.clusterId());
+    this.routing = routing;
+    this.seeds = config.foundingPlan().seeds();
+    this.shards =
+        new ShardHost(
+            environment,
+            routing.getRouter(),
+            runner,
+            map.getShardCount(),
+            map.policy() == PlacementPolicy.OWNERSHIP,
+            config.protocolOptions());
+    this.backups = new BackupService(environment);
+    this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
+    this.placement =
+        new PlacementService(
+            environment,
+            maps,
+            replication,
+            new HostedShards(environment, shards),
+            config.controllerOptions());
+  }
+
+  private static Environment confineToCluster(Environment environment, long clusterId) {
+    Network network = new ClusterNetwork(environment.network(), clusterId, environment.counters());
+    return new Environment(
+        environment.scheduler(),
+        network,
+        environment.workers(),
+        environment.random(),
+        environment.counters(),
+        environment.tracer(),
+        environment.clock(),
+        environment.process());
+  }
+
+  void start() {
+    routing.setLeaderSearchListener(replication::suspectLeader);
+    routing.setMajorityWaitPredicate(replication::isWaitingForMajority);
+    routing.setUnreachableNodeListener(placement::relayClientComplaint);
+    routing.getRouter().setSuspicionListener(placement::suspectNode);
+    replication.start();
+    placement.start();
+  }
+
+  ClusterMap getMap() {
+    return routing.getRouter().getMap();
+  }
+
+  /**
+   * Returns a lasting problem of the replicas that {@code address} is assigned, or of its files.
+   */
+  @Nullable String findReplicaProblem(Address address) {
+    SortedMap<String, List<Integer>> shardsByProblem = new TreeMap<>();
+    for (int shard : replication.getGroups()) {
+      String problem = Objects.requireNonNull(replication.getStatus(shard)).problem();
+      if (problem != null && getMap().getAssignment(shard).replicas().contains(address)) {
+        shardsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    return shardsByProblem.isEmpty()
+        ? replication.getFileProblem()
+        : shardsByProblem.entrySet().stream()
+            .map(entry -> "each replica of shards " + entry.getValue() + " " + entry.getKey())
+            .collect(Collectors.joining("; "));
+  }
+
+  ShardHost getShards() {
+    return shards;
+  }
+
+  BackupService getBackups() {
+    return backups;
+  }
+
+  ReplicationHost getReplication() {
+    return replication;
+  }
+
+  PlacementService getPlacement() {
+    return placement;
+  }
+
+  @Override
+  public StateMachine createStateMachine(int group) {
+    StateMachine stateMachine =
+        group == ClusterMap.METADATA_SHARD
+            ? placement.getMetadataStateMachine()
+            : backups.wrapStateMachine(group, shards.createStateMachine(group));
+    return new RoutedStateMachine(group, stateMachine, routing);
+  }
+
+  @Override
+  public List<Address> getHosts(int group) {
+    ClusterMap map = getMap();
+    return map.hasShard(group) ? map.getAssignment(group).getHosts() : List.of();
+  }
+
+  @Override
+  public List<Address> getSeeds() {
+    return seeds;
+  }
+
+  @Override
+  public void onGroupChanged(int group) {
+    placement.onGroupChanged(group);
+  }
+}

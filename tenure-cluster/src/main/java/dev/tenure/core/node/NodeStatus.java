@@ -1,0 +1,151 @@
+package dev.tenure.core.node;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.ClusterClock;
+import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.placement.ReplicaReport;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What a node, or one of its loops, reports about itself to operators.
+ *
+ * @param problem why the node is not ready; empty if it is
+ * @param degradation why the node is much slower or harder to reach than the others; empty if it is
+ *     not
+ * @param clusterId 0 until the node has joined a cluster
+ * @param mapVersion 0 until the node has joined a cluster
+ */
+public record NodeStatus(
+    Address address,
+    String problem,
+    String degradation,
+    long clusterId,
+    long mapVersion,
+    List<ReplicaReport> replicas,
+    SortedMap<String, Long> counters,
+    SortedMap<String, Long> gauges,
+    LatencyHistogram.Snapshot requestLatency)
+    implements Message {
+  /** The name of the admin command that returns a node's status. It takes no arguments. */
+  public static final String COMMAND = "status";
+
+  static final String DRAINED_PROBLEM =
+      "this node was drained; stop it, and empty its data directory before it joins again";
+
+  /** The gauges that each loop reports for its whole process, and that are therefore not summed. */
+  private static final Set<String> PROCESS_GAUGES =
+      Set.of(
+          "store.used_bytes",
+          "store.limit_bytes",
+          "placement.degraded",
+          "placement.avoided",
+          "deployment.regional_rules_mismatch",
+          ClusterClock.SKEW_GAUGE);
+
+  /** Returns the status of a loop of which nothing is known but {@code problem}. */
+  public static NodeStatus ofProblem(Address address, String problem) {
+    return new NodeStatus(
+        address,
+        problem,
+        "",
+        ClusterMap.NO_CLUSTER,
+        0,
+        List.of(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new LatencyHistogram().takeSnapshot());
+  }
+
+  /** Returns the status of a node whose {@code loops}, starting with loop 0, have these. */
+  public static NodeStatus mergeLoops(List<NodeStatus> loops) {
+    NodeStatus first = loops.getFirst();
+    SortedMap<String, Long> counters = new TreeMap<>();
+    SortedMap<String, Long> gauges = new TreeMap<>();
+    for (NodeStatus loop : loops) {
+      loop.counters.forEach((name, value) -> counters.merge(name, value, Long::sum));
+      loop.gauges.forEach((name, value) ->
+          gauges.merge(name, value, PROCESS_GAUGES.contains(name) ? Math::max : Long::sum));
+    }
+    // Loop 0 joins and leaves for all.
+    boolean isMember = first.clusterId != ClusterMap.NO_CLUSTER && !first.isDrained();
+    return new NodeStatus(
+        first.address,
+        isMember
+            ? loops.stream()
+                .map(NodeStatus::problem)
+                .filter(problem -> !problem.isEmpty())
+                .distinct()
+                .collect(Collectors.joining("; "))
+            : first.problem,
+        first.degradation,
+        first.clusterId,
+        first.mapVersion,
+        loops.stream().flatMap(loop -> loop.replicas.stream()).toList(),
+        counters,
+        gauges,
+        loops.stream()
+            .map(NodeStatus::requestLatency)
+            .reduce(LatencyHistogram.Snapshot::addSnapshot)
+            .orElseThrow());
+  }
+
+  /** Returns whether the node has left the cluster, so that it will never become ready. */
+  public boolean isDrained() {
+    return problem.equals(DRAINED_PROBLEM);
+  }
+
+  public boolean isReady() {
+    return problem.isEmpty();
+  }
+
+  public static NodeStatus readFrom(ByteReader reader) {
+    return new NodeStatus(
+        Address.readFrom(reader),
+        reader.readString(),
+        reader.readString(),
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.readList(ReplicaReport::readFrom),
+        readCounters(reader),
+        readCounters(reader),
+        new LatencyHistogram.Snapshot(
+            reader.readList(ByteReader::readVarLong), reader.readVarLong()));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    address.writeTo(writer);
+    writer
+        .writeString(problem)
+        .writeString(degradation)
+        .writeLong(clusterId)
+        .writeVarLong(mapVersion)
+        .writeList(replicas, ReplicaReport::writeTo);
+    writeCounters(writer, counters);
+    writeCounters(writer, gauges);
+    writer
+        .writeList(requestLatency.bucketCounts(), (count, _) -> writer.writeVarLong(count))
+        .writeVarLong(requestLatency.sumUs());
+  }
+
+  private static void writeCounters(ByteWriter writer, SortedMap<String, Long> counters) {
+    writer.writeVarInt(counters.size());
+    counters.forEach((name, value) -> writer.writeString(name).writeVarLong(value));
+  }
+
+  private static SortedMap<String, Long> readCounters(ByteReader reader) {
+    SortedMap<String, Long> counters = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      counters.put(reader.readString(), reader.readVarLong());
+    }
+    return counters;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.PlacementPolicy;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * How a node with an empty disk finds or founds its cluster. All initial nodes must have equal
+ * plans.
+ *
+ * @param seeds the nodes to ask for the map, of which the first founds the cluster
+ * @param nodeCount the number of initial nodes; 0 on a node that only joins an existing cluster
+ * @param shardCount 0 for two shards per loop of the initial nodes
+ * @param applicationDigest identifies the classes of the application that the cluster starts with
+ */
+public record FoundingPlan(
+    List<Address> seeds,
+    int nodeCount,
+    int shardCount,
+    int replicationFactor,
+    PlacementPolicy policy,
+    String applicationDigest) {
+  static final int MAX_NODE_COUNT = 4096;
+  private static final int MAX_SHARD_COUNT = 16_384;
+  private static final int SHARDS_PER_LOOP = 2;
+
+  public FoundingPlan {
+    seeds = seeds.stream().distinct().toList();
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("a node needs at least one seed address");
+    }
+    if (nodeCount != 0 && (nodeCount < seeds.size() || nodeCount > MAX_NODE_COUNT)) {
+      throw new IllegalArgumentException(
+          "the initial node count must be from %d (the number of seeds) to %d, got %d"
+              .formatted(seeds.size(), MAX_NODE_COUNT, nodeCount));
+    }
+    if (nodeCount != 0 && (shardCount < 0 || shardCount > MAX_SHARD_COUNT)) {
+      throw new IllegalArgumentException(
+          "the shard count must be from 1 to " + MAX_SHARD_COUNT + ", got " + shardCount);
+    }
+    if (replicationFactor != 3 && replicationFactor != 5) {
+      throw new IllegalArgumentException(
+          "the replication factor must be 3 or 5, got " + replicationFactor);
+    }
+  }
+
+  int computeShardCount(int totalLoopCount) {
+    return shardCount > 0
+        ? shardCount
+        : Math.min(SHARDS_PER_LOOP * totalLoopCount, MAX_SHARD_COUNT);
+  }
+
+  Address getFounder() {
+    return seeds.getFirst();
+  }
+
+  public FoundingPlan withApplicationDigest(String digest) {
+    return new FoundingPlan(seeds, nodeCount, shardCount, replicationFactor, policy, digest);
+  }
+
+  /** Returns one phrase for each setting. The lists are equal exactly for equal plans. */
+  List<String> describeSettings() {
+    return List.of(
+        nodeCount + " initial nodes",
+        shardCount > 0 ? shardCount + " shards" : SHARDS_PER_LOOP + " shards per loop",
+        replicationFactor + " replicas",
+        "placement " + policy.name().toLowerCase(Locale.ROOT),
+        "seeds " + seeds,
+        "application jar " + applicationDigest);
+  }
+}

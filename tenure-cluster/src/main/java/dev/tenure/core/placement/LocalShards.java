@@ -1,0 +1,24 @@
+package dev.tenure.core.placement;
+
+/** The contents of the shards on this node, as placement sees them. Never the metadata group. */
+public interface LocalShards {
+  /** Releases what the node holds for {@code shard}, whose replica has been deleted. */
+  void removeShard(int shard);
+
+  long getSizeBytes(int shard);
+
+  /** Returns the memory of {@code shard} that counts against the node's storage limit. */
+  long getHeapBytes(int shard);
+
+  /** Returns the node's storage limit less the replicas' memory, which can be negative. */
+  long getFreeBytes();
+
+  /** Returns a count that increases with each event that this node serves as the shard's leader. */
+  long getEventCount(int shard);
+
+  /**
+   * Starts to move about {@code byteCount} bytes of contexts to {@code destinationShard}, unless
+   * this node is already splitting, or does not lead, {@code shard}.
+   */
+  void splitShard(int shard, int destinationShard, long byteCount);
+}

@@ -1,0 +1,106 @@
+package dev.tenure.core.placement;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.core.environment.Address;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of the diagnosed nodes are avoided, and for how long. A verdict applies to all
+ * loops of a node. The leader of the metadata group edits its table. Other nodes hold copies, so
+ * its successor continues from the same state.
+ */
+final class VerdictTable {
+  private static final int NODES_PER_SLOT = 5;
+  private static final long MIN_BACKOFF_NS = SECONDS.toNanos(5);
+  private static final long MAX_BACKOFF_NS = MINUTES.toNanos(5);
+
+  /** A node without a diagnosis for this long starts again at the minimum backoff. */
+  private static final long VERDICT_TTL_NS = 2 * MAX_BACKOFF_NS;
+
+  private final Map<Address, Verdict> verdicts = new TreeMap<>();
+
+  @Nullable Verdict findVerdict(Address node) {
+    return verdicts.get(node.getProcess());
+  }
+
+  boolean isAvoided(Address node, long nowNs) {
+    Verdict verdict = findVerdict(node);
+    return verdict != null && verdict.isAvoided(nowNs);
+  }
+
+  List<Verdict> listVerdicts() {
+    return List.copyOf(verdicts.values());
+  }
+
+  void replaceVerdicts(List<Verdict> newVerdicts) {
+    verdicts.clear();
+    newVerdicts.forEach(verdict -> verdicts.put(verdict.getNode(), verdict));
+  }
+
+  /**
+   * Records {@code diagnoses}, and avoids the worst of them, up to a fifth of {@code nodeCount}.
+   */
+  void recordDiagnoses(List<Diagnosis> diagnoses, int nodeCount, long nowNs) {
+    verdicts.values().removeIf(verdict -> nowNs - verdict.timeNs() > VERDICT_TTL_NS);
+    for (Diagnosis diagnosis : diagnoses) {
+      Verdict old = verdicts.get(diagnosis.node());
+      verdicts.put(
+          diagnosis.node(),
+          new Verdict(
+              diagnosis,
+              nowNs,
+              old == null ? 0 : old.backoffNs(),
+              isAvoided(diagnosis.node(), nowNs)));
+    }
+    List<Verdict> candidates =
+        verdicts.values().stream()
+            .filter(verdict -> verdict.timeNs() == nowNs && !verdict.hasSlot())
+            .sorted(Comparator.comparingInt(verdict -> -verdict.diagnosis().delayUs()))
+            .toList();
+    for (Verdict candidate : candidates) {
+      if (tryFreeSlot(candidate.diagnosis(), Math.max(1, nodeCount / NODES_PER_SLOT), nowNs)) {
+        long backoffNs = Math.clamp(2 * candidate.backoffNs(), MIN_BACKOFF_NS, MAX_BACKOFF_NS);
+        verdicts.put(
+            candidate.getNode(), new Verdict(candidate.diagnosis(), nowNs, backoffNs, true));
+      }
+    }
+  }
+
+  private boolean tryFreeSlot(Diagnosis candidate, int slotCount, long nowNs) {
+    List<Verdict> holders =
+        verdicts.values().stream().filter(verdict -> verdict.isAvoided(nowNs)).toList();
+    if (holders.size() < slotCount) {
+      return true;
+    }
+    Verdict evicted =
+        holders.stream()
+            .filter(holder -> canEvict(candidate, holder, nowNs))
+            .min(
+                Comparator.comparingLong((Verdict holder) -> holder.timeNs() - nowNs)
+                    .thenComparingInt(holder -> holder.diagnosis().delayUs()))
+            .orElse(null);
+    if (evicted != null) {
+      verdicts.put(
+          evicted.getNode(),
+          new Verdict(evicted.diagnosis(), evicted.timeNs(), evicted.backoffNs(), false));
+    }
+    return evicted != null && holders.size() == slotCount;
+  }
+
+  /**
+   * Stalls may follow the load to the next leader, so they displace a node only after the minimum
+   * backoff, or if they are far worse. A faulty link displaces any node that is only backing off.
+   */
+  private static boolean canEvict(Diagnosis candidate, Verdict holder, long nowNs) {
+    long ageNs = nowNs - holder.timeNs();
+    return candidate.delayUs() >= Diagnoser.MIN_DELAY_RATIO * holder.diagnosis().delayUs()
+        || ageNs >= MIN_BACKOFF_NS
+        || (ageNs > 0 && candidate.delayUs() >= Diagnosis.PACKET_LOSS_DELAY_US);
+  }
+}

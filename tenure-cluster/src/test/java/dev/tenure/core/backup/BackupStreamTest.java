@@ -1,0 +1,37 @@
+package dev.tenure.core.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class BackupStreamTest {
+  /** An event at the byte limit, together with the largest result. */
+  private static final int ENTRY_BYTES = 28 << 20;
+
+  /** A chunk that holds the logged grant of a large event. */
+  private static final int CHUNK_BYTES = 20 << 20;
+
+  @Test
+  void pagesOfLargeEntriesAndChunksFitInAMessage() {
+    Queue<byte[]> chunks = new ArrayDeque<>(List.of(new byte[CHUNK_BYTES], new byte[CHUNK_BYTES]));
+    BackupStream stream = new BackupStream(_ -> chunks.poll(), 0);
+    assertThat(stream.offerEntry(new ByteReader(new byte[100]))).isTrue();
+    assertThat(stream.offerEntry(new ByteReader(new byte[ENTRY_BYTES]))).isTrue();
+
+    List<Integer> batchSizes = new ArrayList<>();
+    BackupPage page;
+    do {
+      page = stream.readPage(Long.MAX_VALUE);
+      assertThat(page.encode().length).isLessThan(Network.MAX_MESSAGE_BYTES);
+      page.batches().forEach(batch -> batchSizes.add(batch.length));
+    } while (!page.isComplete());
+
+    assertThat(batchSizes).containsExactly(100, ENTRY_BYTES, CHUNK_BYTES, CHUNK_BYTES);
+  }
+}

@@ -1,0 +1,255 @@
+package dev.tenure.core.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.StoredAs;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.SchemaException;
+import java.time.Instant;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Classes with the same {@code @StoredAs} name stand for successive versions of one class. */
+class SchemaDescriptorTest {
+  static class Identified {
+    @Id final String id = "";
+  }
+
+  interface Asset {}
+
+  @Context
+  static class Card extends Identified implements Asset {}
+
+  @Context
+  @StoredAs("Account")
+  static class Account extends Identified {
+    int balance;
+    String owner;
+    Queue<Card> cards;
+  }
+
+  @Context
+  @StoredAs("Account")
+  static class Widened extends Identified {
+    List<Asset> cards;
+
+    @StoredAs("owner")
+    String holder;
+
+    long balance;
+    Instant opened;
+  }
+
+  @Context
+  @StoredAs("Account")
+  static class Retyped extends Identified {
+    Integer balance;
+    final String owner = "";
+    Set<Card> cards;
+  }
+
+  @Context
+  @StoredAs("Account")
+  static class Reduced extends Identified {
+    int balance;
+    Queue<Card> cards;
+  }
+
+  @Context
+  @StoredAs("Account")
+  static class Reused extends Identified {
+    int balance;
+    long owner;
+    Queue<Card> cards;
+  }
+
+  @Context
+  @StoredAs("Account")
+  static class Unannotated extends Identified {
+    int balance;
+    String holder;
+  }
+
+  @Context
+  abstract static class Product extends Identified {}
+
+  @StoredAs("Account")
+  static class Reparented extends Product {
+    int balance;
+    String owner;
+    Queue<Card> cards;
+  }
+
+  @Context
+  @StoredAs("Holder")
+  abstract static class Holder<K, S extends Comparable<S>, V> extends Identified {
+    Set<K> keys;
+    NavigableSet<S> sortedKeys;
+    V value;
+  }
+
+  @StoredAs("Key")
+  record Key(String name, int year) {}
+
+  @StoredAs("Key")
+  record WiderKey(long year, String name) {}
+
+  @StoredAs("Key")
+  record ShorterKey(String name) {}
+
+  @StoredAs("Rank")
+  enum Rank {
+    LOW,
+    HIGH
+  }
+
+  @StoredAs("Rank")
+  enum LongerRank {
+    @StoredAs("LOW")
+    MINOR,
+    HIGH,
+    TOP
+  }
+
+  @StoredAs("Rank")
+  enum ShorterRank {
+    HIGH
+  }
+
+  @StoredAs("Pair")
+  record Pair<A, B>(A first, B second) {}
+
+  @StoredAs("Pair")
+  record SwappedPair<A, B>(B first, A second) {}
+
+  record Coin() implements Asset {}
+
+  @StoredAs("Values")
+  static class Values extends Holder<Key, Rank, Pair<String, Asset>> {}
+
+  @StoredAs("Values")
+  static class LongerValues extends Holder<WiderKey, LongerRank, Pair<String, Asset>> {}
+
+  @StoredAs("Values")
+  static class ShorterValues extends Holder<ShorterKey, ShorterRank, SwappedPair<String, Asset>> {}
+
+  private final SchemaDescriptor accounts = describe(Account.class, Card.class, Asset.class);
+  private final SchemaDescriptor values =
+      describe(
+          Holder.class, Values.class, Key.class, Rank.class, Pair.class, Asset.class, Coin.class);
+
+  @Test
+  void addedReorderedRenamedAndWidenedMembersAreCompatible() {
+    assertThat(
+            evolve(accounts, Widened.class, Card.class, Asset.class).findClass("Account").members())
+        .hasSize(4)
+        .noneMatch(StoredMember::isRetired);
+    assertThat(
+            evolve(
+                    values,
+                    Holder.class,
+                    LongerValues.class,
+                    WiderKey.class,
+                    LongerRank.class,
+                    Pair.class,
+                    Asset.class,
+                    Coin.class)
+                .findClass("Key")
+                .members())
+        .hasSize(2);
+  }
+
+  @Test
+  void changedTypesAreRefusedNamingEachField() {
+    assertThatThrownBy(() -> evolve(accounts, Retyped.class, Card.class))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContainingAll(
+            "Retyped.balance changed from int to Integer",
+            "Retyped.cards changed from Queue<",
+            "Retyped.owner became final");
+    SchemaDescriptor widened = evolve(accounts, Widened.class, Card.class, Asset.class);
+    assertThatThrownBy(() -> evolve(widened, Account.class, Card.class))
+        .hasMessageContaining("Account.balance changed from long to int");
+  }
+
+  @Test
+  void removedFieldCanReturnOnlyWithACompatibleType() {
+    SchemaDescriptor reduced =
+        evolve(evolve(accounts, Reduced.class, Card.class), Reduced.class, Card.class);
+    assertThatThrownBy(() -> evolve(reduced, Reused.class, Card.class))
+        .hasMessageContaining("Reused.owner reuses the name of a removed field of type String");
+    assertThat(
+            evolve(reduced, Account.class, Card.class)
+                .findClass("Account")
+                .findMember("owner")
+                .isRetired())
+        .isFalse();
+  }
+
+  @Test
+  void possibleRenameAndRemovedOwningFieldNeedConfirmation() {
+    SchemaDescriptor schema = describe(Unannotated.class, Card.class);
+    assertThatThrownBy(() -> accounts.evolveTo(schema, List.of()))
+        .hasMessageContainingAll(
+            "Account.owner was removed, but the new Unannotated.holder would start empty",
+            "@StoredAs(\"owner\")",
+            "--drop Account.owner",
+            "Account.cards was removed, but the contexts in it would stay owned");
+    assertThat(
+            accounts
+                .evolveTo(schema, List.of("Account.owner", "Account.cards"))
+                .findClass("Account")
+                .findMember("cards")
+                .isRetired())
+        .isTrue();
+  }
+
+  @Test
+  void removedOrReparentedContextClassIsRefused() {
+    assertThatThrownBy(() -> evolve(accounts, Card.class))
+        .hasMessageContaining("Account was removed, but instances may be stored");
+    assertThatThrownBy(() -> evolve(accounts, Product.class, Reparented.class, Card.class))
+        .hasMessageContaining("Reparented changed its topmost context class");
+    SchemaDescriptor dropped = accounts.evolveTo(describe(Card.class), List.of("Account"));
+    assertThatThrownBy(() -> evolve(dropped, Reused.class, Card.class))
+        .hasMessageContaining("Account reuses a name whose dropped state is not erased");
+    assertThat(
+            evolve(dropped.finishPurge(), Reused.class, Card.class).findClass("Account").members())
+        .noneMatch(StoredMember::isRetired);
+  }
+
+  @Test
+  void changesInsideValuesAreChecked() {
+    assertThatThrownBy(() ->
+            evolve(
+                values,
+                Holder.class,
+                ShorterValues.class,
+                ShorterKey.class,
+                ShorterRank.class,
+                SwappedPair.class,
+                Asset.class))
+        .hasMessageContainingAll(
+            "Key.year was removed, but it is part of stored map keys",
+            "Rank.LOW was removed",
+            "Rank.LOW changed its position",
+            "SwappedPair.first uses other type parameters",
+            "Coin was removed");
+  }
+
+  private static SchemaDescriptor describe(Class<?>... classes) {
+    return new DescriptorBuilder(
+            Schema.of(List.of(classes)), List.of(classes), new CodeSurvey(List.of()))
+        .buildDescriptor();
+  }
+
+  private static SchemaDescriptor evolve(SchemaDescriptor stored, Class<?>... classes) {
+    return SchemaDescriptor.decode(stored.encode()).evolveTo(describe(classes), List.of());
+  }
+}

@@ -1,7 +1,0 @@
-package dev.tenure.core.hook;
-
-/** Implemented by every context class once it is rewritten. */
-public interface ContextObject {
-  /** Returns the state behind this object. The name cannot collide with an application's method. */
-  ContextState tenure$getState();
-}

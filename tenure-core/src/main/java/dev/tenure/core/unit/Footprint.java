@@ -1,8 +1,0 @@
-package dev.tenure.core.unit;
-
-import java.util.List;
-
-/**
- * Everything that one run read and would write: one element per shard and context, in any order.
- */
-public record Footprint(List<ContextClaims> contexts) {}

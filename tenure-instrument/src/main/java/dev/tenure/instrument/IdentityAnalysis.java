@@ -1,0 +1,170 @@
+package dev.tenure.instrument;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.BasicInterpreter;
+import org.objectweb.asm.tree.analysis.BasicValue;
+import org.objectweb.asm.tree.analysis.Frame;
+
+/**
+ * Finds the classes whose instances the application can compare by identity although they override
+ * {@code equals}: those that fit both operands of a {@code ==}. It runs before any rewriting.
+ */
+final class IdentityAnalysis {
+  private final ClassHierarchy hierarchy;
+  private final Set<Comparison> comparisons = new HashSet<>();
+  private final Set<AbstractInsnNode> containerComparisons = new HashSet<>();
+
+  /** The static types of the operands of a comparison, as internal names. */
+  private record Comparison(String firstType, String secondType) {}
+
+  IdentityAnalysis(ClassHierarchy hierarchy) {
+    this.hierarchy = hierarchy;
+    for (ClassNode node : hierarchy.getClasses()) {
+      node.methods.forEach(method -> findComparisons(node, method));
+    }
+  }
+
+  static boolean isEquals(String name, String descriptor) {
+    return name.equals("equals") && descriptor.equals("(Ljava/lang/Object;)Z");
+  }
+
+  boolean isComparedByIdentity(ClassNode node) {
+    return comparisons.stream()
+        .anyMatch(comparison ->
+            hierarchy.isSubtype(node.name, comparison.firstType())
+                && hierarchy.isSubtype(node.name, comparison.secondType()));
+  }
+
+  /**
+   * Returns whether {@code instruction} is a {@code ==} whose operands can be collections or maps.
+   */
+  boolean mayCompareContainers(AbstractInsnNode instruction) {
+    return containerComparisons.contains(instruction);
+  }
+
+  private static boolean mayBeContainer(String type) {
+    return type.matches("java/(util/.*|lang/(Object|Iterable)|io/Serializable)");
+  }
+
+  /** Recognizes {@code return first == second || first.equals(second)}, with any null tests. */
+  private static boolean isShortcut(AbstractInsnNode comparison, MethodNode method) {
+    AbstractInsnNode next = comparison.getNext();
+    while (next != null && !(next instanceof MethodInsnNode)) {
+      next = next.getNext();
+    }
+    return method.desc.endsWith(")Z")
+        && next instanceof MethodInsnNode call
+        && call.name.equals("equals");
+  }
+
+  private void findComparisons(ClassNode owner, MethodNode method) {
+    AbstractInsnNode[] instructions = method.instructions.toArray();
+    boolean isContentEquality = isContentEquality(method);
+    @Nullable Frame<BasicValue> @Nullable [] frames = null;
+    for (int index = 0; index < instructions.length; index++) {
+      int opcode = instructions[index].getOpcode();
+      if (instructions[index] instanceof MethodInsnNode call && isObjectEquals(call)) {
+        comparisons.add(new Comparison(owner.name, owner.name));
+      } else if (opcode == Opcodes.IF_ACMPEQ || opcode == Opcodes.IF_ACMPNE) {
+        if (isContentEquality && comparesThis(instructions[index])) {
+          continue;
+        }
+        frames = frames != null ? frames : inferTypes(owner, method);
+        Frame<BasicValue> frame = frames[index];
+        if (frame != null) {
+          Comparison comparison =
+              new Comparison(getOperandType(frame, 1), getOperandType(frame, 2));
+          comparisons.add(comparison);
+          if (mayBeContainer(comparison.firstType())
+              && mayBeContainer(comparison.secondType())
+              && !isShortcut(instructions[index], method)) {
+            containerComparisons.add(instructions[index]);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isObjectEquals(MethodInsnNode call) {
+    return call.getOpcode() == Opcodes.INVOKESPECIAL
+        && isEquals(call.name, call.desc)
+        && ClassHierarchy.OBJECT.equals(
+            hierarchy.findLibraryOwner(call.owner, call.name, call.desc));
+  }
+
+  /** In an {@code equals} that looks at content, {@code this == other} is only a shortcut. */
+  private static boolean isContentEquality(MethodNode method) {
+    return isEquals(method.name, method.desc)
+        && Arrays.stream(method.instructions.toArray())
+            .anyMatch(instruction -> instruction.getOpcode() == Opcodes.CHECKCAST);
+  }
+
+  private static boolean comparesThis(AbstractInsnNode comparison) {
+    return comparison.getPrevious() instanceof VarInsnNode second
+        && second.getPrevious() instanceof VarInsnNode first
+        && (first.var == 0 || second.var == 0);
+  }
+
+  private static String getOperandType(Frame<BasicValue> frame, int depth) {
+    return frame.getStack(frame.getStackSize() - depth).getType().getInternalName();
+  }
+
+  private @Nullable Frame<BasicValue>[] inferTypes(ClassNode owner, MethodNode method) {
+    try {
+      return new Analyzer<>(new TypeInterpreter()).analyzeAndComputeMaxs(owner.name, method);
+    } catch (AnalyzerException e) {
+      throw new InvalidApplicationException(
+          Bytecode.getClassName(owner.name) + "." + method.name + " has invalid bytecode", e);
+    }
+  }
+
+  /** Keeps the types of references. */
+  private final class TypeInterpreter extends BasicInterpreter {
+    TypeInterpreter() {
+      super(Opcodes.ASM9);
+    }
+
+    @Override
+    public @Nullable BasicValue newValue(@Nullable Type type) {
+      return type != null && Bytecode.isReference(type)
+          ? new BasicValue(type)
+          : super.newValue(type);
+    }
+
+    @Override
+    public @Nullable BasicValue binaryOperation(
+        AbstractInsnNode instruction, BasicValue first, BasicValue second)
+        throws AnalyzerException {
+      return instruction.getOpcode() == Opcodes.AALOAD && first.getType().getSort() == Type.ARRAY
+          ? newValue(Type.getType(first.getType().getDescriptor().substring(1)))
+          : super.binaryOperation(instruction, first, second);
+    }
+
+    @Override
+    public BasicValue merge(BasicValue first, BasicValue second) {
+      if (first.equals(second) || !first.isReference() || !second.isReference()) {
+        return super.merge(first, second);
+      } else if (first.getType().equals(NULL_TYPE) || second.getType().equals(NULL_TYPE)) {
+        return first.getType().equals(NULL_TYPE) ? second : first;
+      }
+      String firstName = first.getType().getInternalName();
+      String secondName = second.getType().getInternalName();
+      return hierarchy.isApplicationClass(firstName) && hierarchy.isApplicationClass(secondName)
+          ? new BasicValue(
+              Type.getObjectType(hierarchy.findCommonSuperclass(firstName, secondName)))
+          : BasicValue.REFERENCE_VALUE;
+    }
+  }
+}

@@ -1,0 +1,397 @@
+package dev.tenure.instrument;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.unit.Guard;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A stored collection behaves as in plain Java, or its event is rejected. */
+class CollectionBehaviorTest {
+  private static final String MEMBER_CLASS =
+      """
+      @Context public static class Member {
+        @Id final String id;
+        final String email;
+        Member(String id, String email) { this.id = id; this.email = email; }
+        String getId() { return id; }
+        public String toString() { return id; }
+        %s
+      }
+      """;
+
+  @Test
+  void viewOfAnotherFieldFollowsIt() {
+    assertSameResults(
+        """
+        List<String> items = new ArrayList<>();
+        final List<String> readOnly = Collections.unmodifiableList(items);
+        final TreeMap<String, Integer> stock = new TreeMap<>();
+        final NavigableMap<String, Integer> descending = stock.descendingMap();
+        final Set<String> names = stock.keySet();
+        """,
+        "items.add(\"a\"); stock.put(\"a\", 1); stock.put(\"b\", 2); return readOnly;",
+        "items.add(\"b\"); return readOnly + \" \" + descending + names;",
+        "return readOnly.add(\"c\");",
+        "names.remove(\"a\"); descending.put(\"c\", 3); return stock;",
+        "items = new ArrayList<>(List.of(\"z\")); return stock;",
+        "items.add(\"y\"); return items + \" \" + readOnly;");
+  }
+
+  @Test
+  void viewThatCannotBeStoredIsRejected() {
+    String fields =
+        """
+        record Snapshot(List<Integer> numbers) {}
+        final List<Integer> numbers = new ArrayList<>(List.of(1, 2));
+        List<Integer> part;
+        SortedSet<Integer> head;
+        Snapshot snapshot;
+        Snapshot other;
+        """;
+    assertRejected(fields, "part = numbers.subList(0, 1);", "Subject.numbers and in Subject.part");
+    assertRejected(
+        fields,
+        "snapshot = new Snapshot(Collections.unmodifiableList(numbers));",
+        "Subject.numbers and in Subject.snapshot");
+    assertRejected(
+        fields,
+        "var list = new ArrayList<>(numbers); other = new Snapshot(list); snapshot = new Snapshot(list.reversed());",
+        "Subject.other and in Subject.snapshot");
+    assertRejected(
+        fields,
+        "var list = new ArrayList<>(numbers); part = list.subList(0, 2); snapshot = new Snapshot(list.subList(1, 2));",
+        "Subject.part and in Subject.snapshot");
+    assertRejected(fields, "head = new TreeSet<>(numbers).headSet(2);", "is not a value");
+  }
+
+  @Test
+  void viewsOfACollectionThatIsNotStoredAreCopied() {
+    assertSameResults(
+        "final List<List<Integer>> batches = new ArrayList<>(); List<Integer> first, second;",
+        "var all = new ArrayList<>(List.of(1, 2, 3, 4)); batches.add(all.subList(0, 2)); batches.add(all.subList(2, 4)); return batches;",
+        "batches.get(1).set(0, 9); return batches;",
+        "first = second = Collections.unmodifiableList(new ArrayList<>(List.of(1))); return first;",
+        "first = second; return first + \" \" + second;");
+  }
+
+  @Test
+  void previousCollectionOutlivesAnAssignment() {
+    assertSameResults(
+        "List<String> pending = new ArrayList<>(List.of(\"a\", \"b\", \"c\")), done = new ArrayList<>();",
+        "var batch = pending; pending = new ArrayList<>(); batch.add(\"d\"); done = batch; return batch;",
+        "var swapped = pending; pending = done; done = swapped; return pending + \" \" + done;",
+        "pending = pending.subList(1, 3); return pending;",
+        "pending = Collections.unmodifiableList(pending); return pending;",
+        "return pending.add(\"e\");",
+        "return pending + \" \" + done;");
+  }
+
+  @Test
+  void unassignedFieldIsNullInATest() {
+    assertSameResults(
+        """
+        List<String> roles; Queue<Integer> jobs; Map<String, String> cache = null; Set<String> tags;
+        Set<String> getTags() { return tags; }
+        """,
+        "return (getTags() == null) + \" \" + Objects.isNull(tags) + Optional.ofNullable(tags) + (tags instanceof Set) + cache;",
+        "return Objects.requireNonNullElse(roles, List.of(\"guest\"));",
+        "if (roles == null) roles = new ArrayList<>(); return roles;",
+        "return roles == null;",
+        "if (jobs == null) jobs = new PriorityQueue<>(); jobs.addAll(List.of(9, 1, 5)); return jobs.poll();",
+        "jobs.add(2); return jobs.poll();",
+        "roles = null; return roles;",
+        "return roles.size();");
+  }
+
+  @Test
+  void unassignedFieldCanBeUsedAsAnEmptyCollection() {
+    SubjectDriver driver =
+        createDriver(
+            "List<String> items;",
+            "return items;",
+            "return items.add(\"a\");",
+            "return items == null;");
+    assertThat(List.of(0, 2, 1, 2, 0))
+        .map(index -> driver.commitCall("step" + index))
+        .containsExactly("[]", "true", "true", "false", "[a]");
+  }
+
+  @Test
+  void orderOutlivesTheEvent() {
+    assertSameResults(
+        """
+        enum Level { LOW, MEDIUM, HIGH, URGENT }
+        final LinkedHashMap<String, Integer> cache = new LinkedHashMap<>(16, 0.75f, true);
+        final Set<Level> levels = EnumSet.allOf(Level.class);
+        final Map<Level, Integer> counts = new EnumMap<>(Level.class);
+        final Map<String, Integer> arrivals = Collections.synchronizedMap(new LinkedHashMap<>());
+        final Set<String> users = Collections.synchronizedSet(new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
+        """,
+        "cache.put(\"a\", 1); cache.put(\"b\", 2); arrivals.put(\"z\", 1); return users.add(\"Ann\");",
+        "arrivals.put(\"a\", 2); return cache.get(\"a\") + \" \" + new EnumMap<>(counts);",
+        "for (Level level : levels) counts.put(level, 0); return cache.pollFirstEntry().getKey();",
+        "return levels + \" \" + counts + arrivals + users.add(\"ann\");");
+  }
+
+  @Test
+  void behaviorThatCannotBeStoredIsRejected() {
+    String fields =
+        "Map<String, String> map; Queue<String> queue; final List<String> list = new ArrayList<>();";
+    assertRejected(
+        fields,
+        "map = Collections.unmodifiableMap(new TreeMap<>(Comparator.comparing(String::length)));",
+        "comparator");
+    assertRejected(
+        fields,
+        "map = Collections.synchronizedMap(Collections.checkedMap(new HashMap<>(), String.class, String.class));",
+        "a checked collection is not a value");
+    assertRejected(
+        fields, "queue = Collections.asLifoQueue(new ArrayDeque<>());", "is not a value");
+    assertRejected(
+        fields,
+        "map = Collections.unmodifiableMap(new HashMap<>() { public String get(Object key) { return \"\"; } });",
+        "is not a value");
+    assertRejected(
+        fields, "((ArrayList<String>) list).trimToSize();", "Subject.list cannot be cast");
+    assertRejected(
+        fields,
+        "switch (list) { case ArrayList<String> array -> array.add(\"a\"); default -> {} }",
+        "Subject.list cannot be cast");
+  }
+
+  @Test
+  void recordWithAnExplicitFinalEqualsIsNoKey() {
+    String fields =
+        """
+        record Email(String text) {
+          public final boolean equals(Object other) { return other instanceof Email email && text.equalsIgnoreCase(email.text); }
+          public final int hashCode() { return 0; }
+        }
+        final Set<Email> emails = new HashSet<>();
+        final Map<Object, Integer> counts = new HashMap<>();
+        """;
+    for (String statement :
+        List.of(
+            "emails.add(new Email(\"a\"));",
+            "counts.put(List.of(new Email(\"a\")), 1);",
+            "counts.put(new Email(\"a\"), 1);")) {
+      assertRejected(fields, statement, "cannot be part of a map key");
+    }
+  }
+
+  @Test
+  void unmodifiableCollectionStaysUnmodifiable() {
+    assertSameResults(
+        """
+        record Team(List<String> names, List<String> fixed) {}
+        final List<String> admins = List.of("root");
+        final Team team = new Team(List.of("a"), Arrays.asList("b"));
+        """,
+        "return admins.add(\"eve\");",
+        "return team.names().add(\"eve\");",
+        "return team.fixed().add(\"eve\");",
+        "return team.fixed().set(0, \"c\");",
+        "return admins + \" \" + team;");
+  }
+
+  @Test
+  void argumentIsAModifiableCopyInTheSameOrder() {
+    SubjectDriver driver =
+        SubjectDriver.ofMembers(
+            "public String extend(Map<String, Integer> map, List<Integer> list) { map.put(\"m\", 0); list.add(2); return map + \" \" + list; }");
+    Map<String, Integer> map = new LinkedHashMap<>();
+    List.of("z", "a").forEach(key -> map.put(key, 1));
+    assertThat(driver.commitCall("extend", Collections.unmodifiableMap(map), List.of(1)))
+        .isEqualTo("{z=1, a=1, m=0} [1, 2]");
+  }
+
+  @Test
+  void keyKeepsWhatItsCollectionDoesNotCompare() {
+    assertSameResults(
+        """
+        final NavigableMap<BigDecimal, Integer> bids = new TreeMap<>(Map.of(new BigDecimal("10.00"), 1));
+        final Set<Object> keys = new HashSet<>(Set.of(new LinkedList<>(List.of(1))));
+        final Set<Set<String>> paths = new HashSet<>(Set.of(new LinkedHashSet<>(List.of("z", "a"))));
+        """,
+        "return bids.put(BigDecimal.TEN, 2) + \" \" + keys.contains(List.of(1)) + keys.add(List.of(1));",
+        "return bids + \" \" + paths + (keys.iterator().next() instanceof LinkedList);",
+        "return keys.remove(List.of(1)) + \" \" + paths.contains(Set.of(\"a\", \"z\"));");
+  }
+
+  @Test
+  void keyKeepsItsIdentity() {
+    assertSameResults(
+        "record Point(int x) {} final Set<Point> points = new HashSet<>(Set.of(new Point(1))); Point current;",
+        "return points.iterator().next() == points.iterator().next();",
+        "current = points.iterator().next(); return current;",
+        "Point stored = points.iterator().next(); return stored == current;");
+  }
+
+  @Test
+  void sortedKeysMustBeComparable() {
+    assertSameResults(
+        "final SortedSet<Object> keys = new TreeSet<>(Set.of(1));",
+        "return keys.add(\"a\");",
+        "return keys.add(2L);",
+        "return keys.add(2) + \" \" + keys;");
+  }
+
+  @Test
+  void keySetOfAHashMapAsAnArgumentHasNoOrder() {
+    SubjectDriver driver =
+        SubjectDriver.ofMembers(
+            "public boolean isLinked(Set<String> names) { return names instanceof LinkedHashSet; }");
+    assertThat(driver.commitCall("isLinked", new HashMap<>().keySet())).isEqualTo("false");
+    assertThat(driver.commitCall("isLinked", new LinkedHashMap<>().keySet())).isEqualTo("true");
+  }
+
+  @Test
+  void containerKeepsItsClass() {
+    assertSameResults(
+        """
+        static class Holder { Collection<Integer> bag = new ArrayDeque<>(); Object any = new ArrayDeque<>(); }
+        final Holder holder = new Holder();
+        final Queue<Integer> queue = new LinkedList<>(List.of(1));
+        final Map<String, Integer> sorted = new TreeMap<>();
+        """,
+        "return holder.bag.getClass() + \" \" + holder.any.getClass() + queue.getClass() + sorted.getClass();",
+        "return queue.equals(List.of(1)) + \" \" + queue.add(null) + queue;",
+        "return ((NavigableMap<String, Integer>) sorted).firstEntry();",
+        "return sorted.put(null, 1);");
+  }
+
+  @Test
+  void contextsAreComparedByTheirEqualsMethod() {
+    assertSameResults(
+        MEMBER_CLASS.formatted(
+                """
+                public boolean equals(Object other) { return other instanceof Member m && email.equals(m.email); }
+                public int hashCode() { return email.hashCode(); }
+                """)
+            + """
+            record Seat(Member member, int row) {}
+            final Set<Member> members = new HashSet<>(Set.of(new Member("m1", "ann")));
+            final Map<Seat, Integer> prices = new HashMap<>(Map.of(new Seat(new Member("m2", "bob"), 1), 5));
+            """,
+        "return members.add(new Member(\"m3\", \"ann\")) + \" \" + members;",
+        "return prices.put(new Seat(new Member(\"m4\", \"bob\"), 1), 6) + \" \" + prices;",
+        "return members.remove(new Member(\"m5\", \"ann\")) + \" \" + members;");
+  }
+
+  @Test
+  void contextsThatCompareIdsNeedNoScan() {
+    SubjectDriver driver =
+        createDriver(
+            MEMBER_CLASS.formatted(
+                    """
+                    public boolean equals(Object other) {
+                      if (other == null || getClass() != other.getClass()) return false;
+                      return Objects.equals(id, ((Member) other).getId());
+                    }
+                    public int hashCode() { return id.hashCode(); }
+                    """)
+                + "final Set<Member> members = new HashSet<>(); final Member member = new Member(\"m\", \"\");",
+            "return members.contains(member);");
+    assertThat(driver.planCall("step0").footprint().contexts())
+        .flatMap(context -> context.claims())
+        .isNotEmpty()
+        .noneMatch(claim -> claim.guard() instanceof Guard.Range);
+  }
+
+  @Test
+  void keyThatIsChangedInPlaceIsRejected() {
+    String fields =
+        """
+        record Order(List<String> lines) {}
+        static class Score implements Comparable<Score> {
+          int points;
+          Score(int points) { this.points = points; }
+          public int compareTo(Score other) { return Integer.compare(points, other.points); }
+        }
+        final Map<Order, Integer> orders = new HashMap<>(Map.of(new Order(new ArrayList<>()), 1));
+        final TreeSet<Score> scores = new TreeSet<>(List.of(new Score(1), new Score(2)));
+        final HashSet<List<Integer>> lists = new HashSet<>(List.of(new ArrayList<>(), new ArrayList<>(List.of(1))));
+        Order current;
+        """;
+    assertRejected(
+        fields,
+        "orders.keySet().iterator().next().lines().add(\"pen\");",
+        "of Subject.orders was changed");
+    assertRejected(
+        fields,
+        "var order = new Order(new ArrayList<>(List.of(\"a\"))); orders.put(order, 2); order.lines().add(\"b\");",
+        "of Subject.orders was changed");
+    assertRejected(fields, "current = orders.keySet().iterator().next();", "is stored both in");
+    assertRejected(fields, "scores.first().points++;", "was changed in place");
+    assertRejected(fields, "lists.forEach(List::clear);", "was changed in place");
+  }
+
+  @Test
+  void keyCanBeRemovedChangedAndAddedAgain() {
+    assertSameResults(
+        "final Set<List<Integer>> first = new HashSet<>(Set.of(new ArrayList<>())), second = new HashSet<>();",
+        "var key = first.iterator().next(); first.remove(key); key.add(1); first.add(key); return second.add(key);",
+        "return first + \" \" + second;");
+  }
+
+  @Test
+  void entryShowsTheCurrentValueUntilItsKeyIsRemoved() {
+    assertSameResults(
+        "final Map<String, Integer> balances = new HashMap<>(Map.of(\"a\", 100));",
+        "var entry = balances.entrySet().iterator().next(); balances.merge(\"a\", -10, Integer::sum); return entry.setValue(entry.getValue() + 1);",
+        "var entry = balances.entrySet().iterator().next(); balances.put(\"a\", 5); balances.remove(\"a\"); balances.put(\"a\", 6); return entry.setValue(7) + \" \" + entry + balances;",
+        "var values = balances.values().stream(); balances.put(\"b\", 1); return values.count();");
+  }
+
+  @Test
+  void bulkRemovalThatThrowsKeepsWhatTheJdkKeeps() {
+    for (String type : List.of("List ArrayList", "List LinkedList", "Queue ArrayDeque")) {
+      String[] names = type.split(" ", -1);
+      assertSameResults(
+          "final %s<Integer> numbers = new %s<>(List.of(1, 2, 0));".formatted(names[0], names[1]),
+          "try { numbers.removeIf(number -> 2 / number == 2); } catch (ArithmeticException e) {} return numbers;",
+          "var others = new TreeSet<Integer>((a, b) -> 2 / a - 2 / b); others.add(2); try { numbers.removeAll(others); } catch (ArithmeticException e) {} return numbers;");
+    }
+  }
+
+  @Test
+  void removeAllAsksTheLargerCollection() {
+    assertSameResults(
+        "final Set<String> names = new HashSet<>(Set.of(\"Ann\"));",
+        "var others = new TreeSet<>(String.CASE_INSENSITIVE_ORDER); others.addAll(List.of(\"ann\", \"bob\")); return names.removeAll(others);");
+  }
+
+  /** Runs each of {@code steps}, the body of a method, as one event and in plain Java. */
+  private static void assertSameResults(String fields, String... steps) {
+    SubjectDriver driver = createDriver(fields, steps);
+    Object original = driver.createOriginal();
+    for (int index = 0; index < steps.length; index++) {
+      String methodName = "step" + index;
+      assertThat(driver.commitCall(methodName))
+          .as(() -> methodName + " " + driver.describeRejection(methodName))
+          .isEqualTo(driver.callOriginal(original, methodName));
+    }
+  }
+
+  private static void assertRejected(String fields, String statements, String messagePart) {
+    String step = "try { " + statements + " } catch (RuntimeException e) {} return null;";
+    assertThat(createDriver(fields, step).describeRejection("step0")).contains(messagePart);
+  }
+
+  private static SubjectDriver createDriver(String fields, String... steps) {
+    List<String> members = new ArrayList<>(List.of(fields));
+    IntStream.range(0, steps.length)
+        .mapToObj(index ->
+            "public String step%1$d() { return String.valueOf(run%1$d()); } Object run%1$d() { %2$s }"
+                .formatted(index, steps[index]))
+        .forEach(members::add);
+    return SubjectDriver.ofMembers(String.join("\n", members));
+  }
+}

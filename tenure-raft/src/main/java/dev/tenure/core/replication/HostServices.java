@@ -1,0 +1,28 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.log.SharedLog;
+
+/** What all replicas of a node share. */
+record HostServices(
+    Environment environment,
+    Disk disk,
+    SharedLog sharedLog,
+    PeerMonitor peers,
+    TimeoutExtension timeoutExtension,
+    BufferPool entryBuffers,
+    GroupDirectory directory) {
+  Address getLocalAddress() {
+    return environment.network().getLocalAddress();
+  }
+
+  boolean isReceivingFrom(Address sender) {
+    return environment.network().isReceivingFrom(sender);
+  }
+
+  void incrementCounter(String name) {
+    environment.counters().increment(name);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies a replica whose disk may be empty, old or damaged, by asking the other members.
+ *
+ * <p>Such a replica may have forgotten votes and acknowledgments that others still count. A
+ * <em>round</em> of queries bounds both: every term that it voted in is durable at that term's
+ * candidate, and every entry that committed with its help is in the most up-to-date log among the
+ * others, whose last position is the <em>floor</em>. The replica passes through three stages:
+ *
+ * <ol>
+ *   <li>No floor: it accepts entries, but does not vote, and its replies are not binding.
+ *   <li>Below the floor: it has adopted the highest term and abstains in it. Its replies are
+ *       binding, and it votes as if its log ended at the floor, so a group in which every replica
+ *       is recovering can still elect the most up-to-date one.
+ *   <li>Verified: its log has reached the floor, and it is an ordinary replica.
+ * </ol>
+ *
+ * <p>A new group starts in the same way, since a founder cannot tell a first start from a wiped
+ * disk. While damage may hide a committed entry, a round yields no floor, and {@link ReplicaRepair}
+ * extends the best log instead.
+ *
+ * <p>If a member stays silent, a majority of other intact voters suffices once it is
+ * <em>fenced</em>. A candidate's term is at most one above a term that is durable on a majority,
+ * because of the pre-vote. So this replica abstains in the term after the highest reported, and the
+ * others enter that term before they reply. No forgotten vote or acknowledgment then counts.
+ */
+final class Recovery {
+  /** A fence deposes the leader, so a round first waits this long for every member. */
+  private static final int FENCE_DELAY_TICKS = 20;
+
+  private final RaftGroup group;
+  private final Address self;
+  private final long incarnation;
+  private final boolean isCreatedEmpty;
+  private final Set<Address> contacts = new TreeSet<>();
+  private RecoveryRound round;
+  private RecoveryRound previousRound;
+  private int roundTicks;
+  private long nonce;
+  private long highestTerm;
+  private long fenceTerm;
+  private boolean isBlockedByDamage;
+  private Set<Address> missingNodes = Set.of();
+  private @Nullable LogPosition floor;
+
+  Recovery(RaftGroup group) {
+    this.group = group;
+    self = group.host.getLocalAddress();
+    incarnation = group.host.environment().random().nextLong() | 1;
+    nonce = group.host.environment().random().nextLong();
+    isCreatedEmpty = group.store.getTerm() == 0;
+    round = new RecoveryRound(self);
+    previousRound = new RecoveryRound(self);
+  }
+
+  /** Returns whether the replica's term is at least any that it ever voted or acknowledged in. */
+  boolean isTermKnown() {
+    return group.store.isVerified() || floor != null;
+  }
+
+  boolean permitsVoteFor(LogPosition candidatePosition) {
+    return group.store.isVerified() || (floor != null && candidatePosition.isAtLeast(floor));
+  }
+
+  /** Returns what keeps this replica from being verified, or null if only time does. */
+  @Nullable String describeObstacle() {
+    if (group.store.isVerified()) {
+      return null;
+    }
+    if (isBlockedByDamage) {
+      return "acknowledged entries are damaged or unreadable, and no intact copy has been found";
+    }
+    return missingNodes.isEmpty()
+        ? null
+        : "its disk is unverified until " + missingNodes + " answer";
+  }
+
+  /**
+   * Verifies the replica on an operator's word that it holds all that it ever acknowledged, unless
+   * that is known to be false. Returns whether it is verified.
+   */
+  boolean declareIntact() {
+    if (getTrust() == Trust.UNVERIFIED && !group.repair.isDamaged()) {
+      group.host.incrementCounter("replication.verified_by_operator");
+      group.markVerified();
+    }
+    return group.store.isVerified();
+  }
+
+  /** Queries {@code addresses} too, which is how a replica without a membership finds its group. */
+  void addContacts(Collection<Address> addresses) {
+    if (group.store.isVerified()) {
+      return;
+    }
+    for (Address address : addresses) {
+      if (!address.equals(self) && contacts.add(address)) {
+        group.sendMessage(address, new RecoveryQuery(nonce, fenceTerm));
+      }
+    }
+  }
+
+  void answerQuery(Address sender, RecoveryQuery query) {
+    addContacts(List.of(sender));
+    if (query.fenceTerm() > group.store.getTerm()) {
+      group.enterTerm(query.fenceTerm(), null);
+    }
+    if (query.fenceTerm() <= group.store.getDurableTerm()) {
+      group.sendMessage(sender, describeReplica(query.nonce()));
+    }
+  }
+
+  void onTick() {
+    verifyIfCaughtUp();
+    if (!group.store.isVerified()) {
+      roundTicks++;
+      sendQueries();
+      finishRoundIfComplete();
+    }
+  }
+
+  void handleReply(Address sender, long senderTerm, RecoveryReply reply) {
+    if (!group.store.isVerified() && reply.nonce() == nonce && !round.hasReplicaReplied(sender)) {
+      round.putReply(sender, reply);
+      highestTerm = Math.max(highestTerm, senderTerm);
+      finishRoundIfComplete();
+    }
+  }
+
+  private RecoveryReply describeReplica(long queryNonce) {
+    ReplicaLog log = group.log;
+    return new RecoveryReply(
+        queryNonce,
+        incarnation,
+        getTrust(),
+        log.getEntries().getLastPosition(),
+        group.repair.getStoredPosition(),
+        log.getMembership(),
+        log.getMembershipAt(log.getCommitIndex()).voters().equals(log.getMembership().voters()),
+        log.getRecentMembers(),
+        group.host.directory().getHosts(group.id));
+  }
+
+  private Trust getTrust() {
+    if (group.store.isVerified()) {
+      return Trust.VERIFIED;
+    }
+    return isCreatedEmpty || group.repair.getStoredPosition().equals(LogPosition.START)
+        ? Trust.EMPTY
+        : Trust.UNVERIFIED;
+  }
+
+  private void sendQueries() {
+    for (Address contact : contacts) {
+      if (!round.hasReplicaReplied(contact)) {
+        group.sendMessage(contact, new RecoveryQuery(nonce, fenceTerm));
+      }
+    }
+  }
+
+  private void finishRoundIfComplete() {
+    round.putReply(self, describeReplica(nonce));
+    Map.Entry<Address, RecoveryReply> best = round.getBest();
+    missingNodes = round.findMissingNodes(group.host.directory().getSeeds());
+    addContacts(missingNodes);
+    if (best.getValue().membership().voters().isEmpty()) {
+      isBlockedByDamage = group.repair.isDamaged();
+      return;
+    }
+    boolean isComplete =
+        missingNodes.isEmpty()
+            || round.confirmsNonVoter()
+            || (fenceTerm > 0 && round.hasIntactMajority());
+    if (!isComplete) {
+      fenceIfOverdue();
+      return;
+    }
+    isBlockedByDamage = round.mayLackCommittedEntries();
+    boolean isStable = round.isStableSince(previousRound);
+    startRound();
+    if (isBlockedByDamage) {
+      group.repair.sendEntriesAfter(best.getValue().lastPosition(), best.getKey());
+    } else if (isStable) {
+      adoptFloor(best.getValue().lastPosition());
+    } else {
+      sendQueries();
+    }
+  }
+
+  /** A replica that was created empty is replacing lost data, and leaves the leader undisturbed. */
+  private void fenceIfOverdue() {
+    if (fenceTerm == 0
+        && roundTicks >= FENCE_DELAY_TICKS
+        && getTrust() == Trust.UNVERIFIED
+        && (floor == null || group.getLeaderAddress() == null)
+        && round.hasIntactMajority()) {
+      group.host.incrementCounter("replication.recovery_fences");
+      fenceTerm = Math.max(highestTerm, group.store.getTerm()) + 1;
+      group.enterTerm(fenceTerm, self);
+      startRound();
+      sendQueries();
+    }
+  }
+
+  private void startRound() {
+    previousRound = round;
+    round = new RecoveryRound(self);
+    roundTicks = 0;
+    nonce++;
+  }
+
+  /**
+   * A later round replaces the floor, which may have been an unsynced entry that no longer exists.
+   */
+  private void adoptFloor(LogPosition position) {
+    if (floor == null) {
+      // A vote for itself, without a campaign, is an abstention.
+      if (highestTerm > group.store.getTerm()) {
+        group.enterTerm(highestTerm, self);
+      } else {
+        group.store.saveTermAndVote(group.store.getTerm(), self);
+      }
+    }
+    floor = position;
+    verifyIfCaughtUp();
+  }
+
+  private void verifyIfCaughtUp() {
+    if (!group.store.isVerified()
+        && floor != null
+        && !group.repair.isSnapshotUnloaded()
+        && group.log.getEntries().getLastPosition().isAtLeast(floor)) {
+      group.host.incrementCounter("replication.verified_by_peers");
+      group.markVerified();
+    }
+  }
+}

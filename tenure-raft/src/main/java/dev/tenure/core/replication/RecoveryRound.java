@@ -1,0 +1,134 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The replies to one round of {@link Recovery} queries, the local one included, and their proof.
+ */
+final class RecoveryRound {
+  private final Address self;
+  private final Map<Address, RecoveryReply> replies = new TreeMap<>();
+
+  RecoveryRound(Address self) {
+    this.self = self;
+  }
+
+  void putReply(Address sender, RecoveryReply reply) {
+    replies.put(sender, reply);
+  }
+
+  boolean hasReplicaReplied(Address member) {
+    return testReplica(member, _ -> true);
+  }
+
+  /** Returns the node with the most up-to-date log, and its reply. */
+  Map.Entry<Address, RecoveryReply> getBest() {
+    return Collections.max(
+        replies.entrySet(),
+        Map.Entry.comparingByValue(
+            Comparator.comparing(RecoveryReply::lastPosition)
+                .thenComparingInt(reply -> reply.recentMembers().size())));
+  }
+
+  /**
+   * Returns the nodes whose replies would complete the round. A majority is not enough: the one
+   * member left out may be a candidate that holds this replica's forgotten vote. A voter without a
+   * replica does not count, since the group may have moved on.
+   *
+   * <p>The best membership may itself be rolled back, unless a verified replica confirms it. So the
+   * hosts in this node's map are awaited too. A sole voter has no witness at all, and its map may
+   * be as old as its log: it also awaits the {@code seeds}, and the hosts in their maps.
+   */
+  Set<Address> findMissingNodes(List<Address> seeds) {
+    RecoveryReply best = getBest().getValue();
+    List<Address> voters = best.membership().voters();
+    Set<Address> missingNodes = new TreeSet<>(best.recentMembers());
+    if (voters.equals(List.of(self))) {
+      missingNodes.addAll(seeds);
+      replies.values().forEach(reply -> missingNodes.addAll(reply.mappedHosts()));
+    } else if (voters.stream().noneMatch(this::isVerified)) {
+      missingNodes.addAll(Objects.requireNonNull(replies.get(self)).mappedHosts());
+    }
+    missingNodes.removeAll(replies.keySet());
+    voters.stream().filter(voter -> !hasReplicaReplied(voter)).forEach(missingNodes::add);
+    return missingNodes;
+  }
+
+  /**
+   * Lets a new member replace a dead one. Even if an uncommitted membership made this replica a
+   * voter, each majority of that membership includes a majority of the odd number of other voters.
+   */
+  boolean confirmsNonVoter() {
+    Membership membership = getBest().getValue().membership();
+    return membership.voters().size() % 2 == 1
+        && !membership.voters().contains(self)
+        && membership.hasMajority(this::hasReplicaReplied);
+  }
+
+  /**
+   * Returns whether other voters with no known loss are a majority. With an odd number of voters,
+   * one of them is then in every majority of this membership and of the next.
+   */
+  boolean hasIntactMajority() {
+    RecoveryReply best = getBest().getValue();
+    return best.isMembershipCommitted()
+        && best.membership().voters().size() % 2 == 1
+        && best.membership()
+            .hasMajority(voter ->
+                !voter.equals(self)
+                    && testReplica(
+                        voter, reply -> !reply.isDamaged() && reply.trust() != Trust.EMPTY));
+  }
+
+  /**
+   * Returns whether a majority may have acknowledged an entry that the best log lacks. An empty
+   * replica may have held whatever a damaged one did.
+   */
+  boolean mayLackCommittedEntries() {
+    RecoveryReply best = getBest().getValue();
+    Predicate<RecoveryReply> hasLostMore =
+        reply -> !best.lastPosition().isAtLeast(reply.storedPosition());
+    List<Address> voters = best.membership().voters();
+    return voters.stream().anyMatch(voter -> testReplica(voter, hasLostMore))
+        && best.membership()
+            .hasMajority(
+                voter -> testReplica(voter, hasLostMore.or(reply -> reply.trust() == Trust.EMPTY)));
+  }
+
+  /**
+   * A round is not atomic: between two replies, a leader can commit an entry with this replica's
+   * forgotten acknowledgment, and then crash before its own sync. So a round counts only if no
+   * member has restarted since the round before it.
+   */
+  boolean isStableSince(RecoveryRound previousRound) {
+    for (Address member : getBest().getValue().recentMembers()) {
+      RecoveryReply current = replies.get(member);
+      RecoveryReply previous = previousRound.replies.get(member);
+      if (current != null
+          && (previous == null || previous.incarnation() != current.incarnation())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isVerified(Address member) {
+    return testReplica(member, reply -> reply.trust() == Trust.VERIFIED);
+  }
+
+  private boolean testReplica(Address member, Predicate<RecoveryReply> condition) {
+    RecoveryReply reply = replies.get(member);
+    return reply != null && reply.hasReplica() && condition.test(reply);
+  }
+}

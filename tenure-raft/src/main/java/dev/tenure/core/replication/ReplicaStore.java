@@ -1,0 +1,99 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.log.SnapshotFile;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's term, vote, verification flag and checkpoint. Each change is added to the shared log
+ * at once; a message that promises it must wait for {@link SharedLog#runWhenDurable}.
+ */
+final class ReplicaStore {
+  private final HostServices host;
+  private LogRecord.State state;
+  private long durableTerm;
+  private boolean isSnapshotDamaged;
+
+  ReplicaStore(HostServices host, LogRecord.State state) {
+    this.host = host;
+    this.state = state;
+    awaitDurableTerm();
+  }
+
+  long getTerm() {
+    return state.term();
+  }
+
+  @Nullable Address getVote() {
+    return state.vote();
+  }
+
+  /** Returns whether this replica is known to hold all that it ever acknowledged. */
+  boolean isVerified() {
+    return state.isVerified();
+  }
+
+  Checkpoint getCheckpoint() {
+    return state.checkpoint();
+  }
+
+  /** Returns whether the checkpoint's snapshot must be replaced from the state in memory. */
+  boolean isSnapshotDamaged() {
+    return isSnapshotDamaged;
+  }
+
+  void markSnapshotDamaged() {
+    isSnapshotDamaged = true;
+  }
+
+  long getDurableTerm() {
+    return durableTerm;
+  }
+
+  /**
+   * Marks the replica as unverified, and raises its term to {@code minTerm}, the term of a stored
+   * entry, in memory only. A record would supersede one that is only temporarily unreadable.
+   */
+  void assumeUnverified(long minTerm) {
+    state =
+        minTerm > getTerm()
+            ? new LogRecord.State(state.group(), minTerm, null, false, getCheckpoint())
+            : state.withVerification(false);
+    awaitDurableTerm();
+  }
+
+  void saveTermAndVote(long term, @Nullable Address vote) {
+    saveState(new LogRecord.State(state.group(), term, vote, isVerified(), getCheckpoint()));
+  }
+
+  void saveVerified() {
+    saveState(state.withVerification(true));
+  }
+
+  void saveCheckpoint(Checkpoint checkpoint) {
+    if (!Objects.equals(checkpoint.snapshot(), getCheckpoint().snapshot())) {
+      deleteSnapshotWhenDurable();
+      isSnapshotDamaged = false;
+    }
+    saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified(), checkpoint));
+  }
+
+  private void saveState(LogRecord.State newState) {
+    state = newState;
+    host.sharedLog().appendRecord(newState);
+    awaitDurableTerm();
+  }
+
+  private void awaitDurableTerm() {
+    long term = getTerm();
+    host.sharedLog().runWhenDurable(() -> durableTerm = term);
+  }
+
+  private void deleteSnapshotWhenDurable() {
+    SnapshotFile snapshot = getCheckpoint().snapshot();
+    if (snapshot != null) {
+      host.sharedLog().runWhenDurable(() -> SnapshotFile.deleteFile(host.disk(), snapshot.name()));
+    }
+  }
+}

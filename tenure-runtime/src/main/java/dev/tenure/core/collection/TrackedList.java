@@ -1,0 +1,189 @@
+package dev.tenure.core.collection;
+
+import dev.tenure.core.escrow.Counter;
+import java.util.AbstractList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view of a list field. An operation at one end reads neither the other end nor the exact size.
+ */
+final class TrackedList extends AbstractList<@Nullable Object> implements RandomAccess, StoreView {
+  private final ElementSequence sequence;
+  private final EntryStore store;
+
+  TrackedList(ElementSequence sequence) {
+    this.sequence = sequence;
+    this.store = sequence.getStore();
+  }
+
+  @Override
+  public EntryStore getStore() {
+    return store;
+  }
+
+  @Override
+  public boolean isWholeField() {
+    return true;
+  }
+
+  @Override
+  public Counter getSizeCounter() {
+    return store.getSizeCounter();
+  }
+
+  @Override
+  public int size() {
+    return store.readSize();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return !getSizeCounter().isPositive();
+  }
+
+  @Override
+  public @Nullable Object get(int index) {
+    return sequence.getElement(sequence.readHead() + index);
+  }
+
+  @Override
+  public @Nullable Object getLast() {
+    if (isEmpty()) {
+      throw new NoSuchElementException(getFieldName() + " is empty");
+    }
+    return sequence.getElement(sequence.readTail() - 1);
+  }
+
+  @Override
+  public @Nullable Object set(int index, @Nullable Object element) {
+    Object oldElement = get(index);
+    sequence.setElement(sequence.readHead() + index, element);
+    return oldElement;
+  }
+
+  @Override
+  public boolean add(@Nullable Object element) {
+    return addAll(Collections.singletonList(element));
+  }
+
+  @Override
+  public void add(int index, @Nullable Object element) {
+    addAll(index, Collections.singletonList(element));
+  }
+
+  @Override
+  public boolean addAll(Collection<?> elements) {
+    return appendValues(store.prepareValues(elements));
+  }
+
+  @Override
+  public boolean addAll(int index, Collection<?> elements) {
+    boolean isNearHead = index == 0 || Objects.checkIndex(index, size() + 1) < size() / 2;
+    List<EntryStore.OwnedValue> values = store.prepareValues(elements);
+    if (values.isEmpty()) {
+      return false;
+    }
+    modCount++;
+    if (isNearHead) {
+      sequence.insertShiftingHead(sequence.readHead() + index, values);
+    } else {
+      sequence.insertShiftingTail(sequence.readHead() + index, values);
+    }
+    return true;
+  }
+
+  private boolean appendValues(List<EntryStore.OwnedValue> values) {
+    if (values.isEmpty()) {
+      return false;
+    }
+    modCount++;
+    sequence.insertShiftingTail(sequence.readTail(), values);
+    return true;
+  }
+
+  @Override
+  public @Nullable Object remove(int index) {
+    Object element = get(index);
+    removeRange(index, index + 1);
+    return element;
+  }
+
+  @Override
+  public @Nullable Object removeLast() {
+    Object element = getLast();
+    modCount++;
+    sequence.removeShiftingTail(sequence.readTail() - 1, 1);
+    return element;
+  }
+
+  @Override
+  protected void removeRange(int fromIndex, int toIndex) {
+    modCount++;
+    if (fromIndex >= toIndex) {
+      return;
+    }
+    if (fromIndex == 0 || fromIndex < size() - toIndex) {
+      sequence.removeShiftingHead(sequence.readHead() + fromIndex, toIndex - fromIndex);
+    } else {
+      sequence.removeShiftingTail(sequence.readHead() + fromIndex, toIndex - fromIndex);
+    }
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super @Nullable Object> filter) {
+    return removeMatches(filter, /* isAtomic= */ true);
+  }
+
+  @Override
+  public boolean removeAll(Collection<?> elements) {
+    return removeMatches(elements::contains, /* isAtomic= */ false);
+  }
+
+  @Override
+  public boolean retainAll(Collection<?> elements) {
+    Objects.requireNonNull(elements);
+    return removeMatches(element -> !elements.contains(element), /* isAtomic= */ false);
+  }
+
+  /**
+   * Compacts the list in one pass, where removal through an iterator would shift once per element.
+   *
+   * @param isAtomic whether nothing is removed if {@code filter} throws, rather than the earlier
+   *     matches. The JDK's classes and methods differ in this
+   */
+  boolean removeMatches(Predicate<? super @Nullable Object> filter, boolean isAtomic) {
+    BitSet matches = new BitSet();
+    try {
+      for (ListIterator<@Nullable Object> elements = listIterator(); elements.hasNext(); ) {
+        matches.set(elements.nextIndex(), filter.test(elements.next()));
+      }
+    } catch (ConcurrentModificationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      if (!isAtomic) {
+        removeIndexes(matches);
+      }
+      throw e;
+    }
+    return removeIndexes(matches);
+  }
+
+  private boolean removeIndexes(BitSet indexes) {
+    if (indexes.isEmpty()) {
+      return false;
+    }
+    modCount++;
+    sequence.removeIndexes(indexes);
+    return true;
+  }
+}

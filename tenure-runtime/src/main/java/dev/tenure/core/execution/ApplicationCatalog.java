@@ -1,0 +1,174 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.ContextNotFoundException;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.hook.RegionalRulesListener;
+import dev.tenure.core.ownership.ContextCatalog;
+import dev.tenure.core.schema.ClassModel;
+import dev.tenure.core.schema.FieldKind;
+import dev.tenure.core.schema.FieldModel;
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.IdTable;
+import dev.tenure.core.value.InvalidValueException;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** An application's context classes by id, and the names of its contexts and units. Thread-safe. */
+final class ApplicationCatalog implements ContextCatalog {
+  /** The units of an instance of a dropped class that can hold a context, until they are purged. */
+  private static final List<KeyRange> ALL_FIELD_RANGES =
+      List.of(
+          new KeyRange(UnitKeys.FIELDS, UnitKeys.OWNERS),
+          new KeyRange(UnitKeys.ENTRIES, UnitKeys.END));
+
+  private final Schema schema;
+  private final MethodLookup methods;
+  private final List<Drop> drops;
+  private final IdTable<ContextClass> classesById;
+  private final RegionalRulesListener rulesListener;
+  private final String[] initializerRuleIds;
+
+  ApplicationCatalog(
+      ApplicationCode code, VersionHistory history, RegionalRulesListener rulesListener) {
+    this.rulesListener = rulesListener;
+    this.initializerRuleIds = code.getInitializerRuleIds().toArray(String[]::new);
+    this.schema = code.getSchema();
+    this.methods = new MethodLookup(this, history.formerCalls());
+    this.drops = history.drops();
+    ClassLevels levels = new ClassLevels(schema.getClasses());
+    Map<Integer, ContextClass> classes = new HashMap<>();
+    for (ClassModel model : schema.getClasses()) {
+      classes.put(
+          model.getId(), new ContextClass(code, model, levels.getInitialLevel(model), drops));
+    }
+    this.classesById = new IdTable<>(classes);
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  MethodLookup getMethods() {
+    return methods;
+  }
+
+  RegionalRulesListener getRulesListener() {
+    return rulesListener;
+  }
+
+  /** Reports the regional rules behind static constants, which any event can read. */
+  void reportInitializerRules() {
+    for (String id : initializerRuleIds) {
+      rulesListener.onRulesUsed(id);
+    }
+  }
+
+  List<Drop> getDrops() {
+    return drops;
+  }
+
+  ContextClass getContextClass(int classId) {
+    ContextClass contextClass = classesById.findValue(classId);
+    if (contextClass == null) {
+      throw new InvalidValueException(
+          "the deployed application has no context class with id " + Integer.toHexString(classId));
+    }
+    return contextClass;
+  }
+
+  /** Returns the class {@code classId} of the stored {@code context}, unless it was dropped. */
+  ContextClass getConcreteClass(int classId, ContextKey context) {
+    ContextClass contextClass = classesById.findValue(classId);
+    if (contextClass == null || Modifier.isAbstract(contextClass.model.getType().getModifiers())) {
+      throw new InvalidValueException(
+          describeContext(context)
+              + " is an instance of a dropped class; assign another value to the field that holds it");
+    }
+    return contextClass;
+  }
+
+  @Override
+  public boolean mayHaveMembers(int classId) {
+    ContextClass contextClass = classesById.findValue(classId);
+    return contextClass == null || contextClass.mayHaveMembers;
+  }
+
+  @Override
+  public List<KeyRange> getMemberRanges(int classId) {
+    ContextClass contextClass = classesById.findValue(classId);
+    return contextClass == null ? ALL_FIELD_RANGES : contextClass.memberRanges;
+  }
+
+  @Override
+  public String describeContext(ContextKey context) {
+    ContextClass rootClass = classesById.findValue(context.getClassId());
+    return rootClass == null
+        ? context.toString()
+        : rootClass.model.getType().getSimpleName() + "/" + context.getId();
+  }
+
+  ContextNotFoundException createNotFoundException(ContextKey context) {
+    return new ContextNotFoundException(describeContext(context) + " does not exist");
+  }
+
+  ContextKey parseContextKey(String name) {
+    int separator = name.indexOf('/');
+    if (separator < 0) {
+      throw new IllegalArgumentException(
+          "'" + name + "' does not name a context; expected Class/id");
+    }
+    return new ContextKey(
+        schema.getClassModel(name.substring(0, separator)).getRootId(),
+        name.substring(separator + 1));
+  }
+
+  String describeUnit(ContextKey context, byte[] unitKey) {
+    if (Arrays.equals(unitKey, UnitKeys.HEADER)) {
+      return "(header)";
+
+    } else if (context.isSystem()) {
+      return HexFormat.of().formatHex(unitKey);
+    } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.DOMINANCE)) {
+      return "(dominance)";
+    } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.OWNERS)) {
+      return unitKey.length == UnitKeys.OWNERS.length
+          ? "(owners)"
+          : "(owner " + describeContext(UnitKeys.parseOwnerKey(unitKey)) + ")";
+    }
+    return describeField(context, unitKey);
+  }
+
+  private String describeField(ContextKey context, byte[] unitKey) {
+    List<FieldModel> fields =
+        schema.getClasses().stream()
+            .filter(model -> model.getRootId() == context.getClassId())
+            .flatMap(model -> model.getFields().stream())
+            .toList();
+    for (FieldModel field : fields) {
+      if (Arrays.equals(unitKey, field.getUnitKey())) {
+        return field.getName() + (field.getKind() == FieldKind.COLLECTION ? ".size()" : "");
+      } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.createEntryPrefix(field.getId()))) {
+        return field.getName() + "[" + escapeBytes(unitKey, UnitKeys.ENTRY_PREFIX_LENGTH) + "]";
+      }
+    }
+    return HexFormat.of().formatHex(unitKey);
+  }
+
+  private static String escapeBytes(byte[] bytes, int offset) {
+    StringBuilder text = new StringBuilder();
+    for (int index = offset; index < bytes.length; index++) {
+      byte next = bytes[index];
+      text.append(
+          next >= ' ' && next <= '~' && next != '\\'
+              ? Character.toString(next)
+              : "\\x" + HexFormat.of().toHexDigits(next));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.OwnershipException;
+import dev.tenure.core.collection.CollectionField;
+import dev.tenure.core.collection.CollectionHost;
+import dev.tenure.core.collection.SiblingFields;
+import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.schema.FieldKind;
+import dev.tenure.core.schema.FieldModel;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.AliasDetector;
+import dev.tenure.core.value.Members;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of one context in one run, each decoded from its unit at the first use.
+ *
+ * <p>Assignments are encoded at once. Code can also change a mutable value in place, which only
+ * {@link #flushMutableValues} finds, by encoding the value again.
+ */
+final class ContextFields implements SiblingFields {
+  private final CollectionHost host;
+  private final ContextUnits units;
+  private final ContextClass contextClass;
+  private final boolean isViewAtomic;
+
+  /**
+   * By field index: the value, {@link Counter} or {@link CollectionField}, unless unread or null.
+   */
+  private final @Nullable Object[] slots;
+
+  /**
+   * Creates the fields with none loaded.
+   *
+   * @param isViewAtomic whether the view cannot change during the run. Only then is a final field
+   *     certain to belong to the incarnation in the header, and read without a claim
+   */
+  ContextFields(
+      CollectionHost host, ContextUnits units, ContextClass contextClass, boolean isViewAtomic) {
+    this.host = host;
+    this.units = units;
+    this.contextClass = contextClass;
+    this.isViewAtomic = isViewAtomic;
+    this.slots = new Object[contextClass.fields.length];
+  }
+
+  @Override
+  public List<FieldModel> listFields() {
+    return contextClass.model.getFields();
+  }
+
+  @Override
+  public @Nullable Object peekField(FieldModel field) {
+    Object slot = slots[field.getIndex()];
+    return slot instanceof CollectionField collection ? collection.peekView() : slot;
+  }
+
+  @Override
+  public @Nullable Object readField(FieldModel field) {
+    if (field.getKind() == FieldKind.COLLECTION) {
+      return getCollection(field).getView();
+    }
+    Object value = slots[field.getIndex()];
+    if (value == null) {
+      boolean isConstant =
+          isViewAtomic && field.isFinal() && field.getKind() != FieldKind.MUTABLE_VALUE;
+      value =
+          isConstant
+              ? units.decodeConstant(field.getUnitKey(), field.getCodec(), host)
+              : units.decodeUnit(field.getUnitKey(), field.getCodec(), host);
+      slots[field.getIndex()] = value;
+    }
+    return value;
+  }
+
+  void writeField(FieldModel field, @Nullable Object value) {
+    if (field.getKind() == FieldKind.COLLECTION) {
+      getCollection(field).assign(value, !RunScope.getCurrent().takeUnaliasedValue(value));
+    } else {
+      storeValue(field, field.getCodec().encode(value, host));
+      slots[field.getIndex()] = value;
+    }
+  }
+
+  Counter getCounter(FieldModel field) {
+    if (slots[field.getIndex()] instanceof Counter counter) {
+      return counter;
+    }
+    Counter counter = units.openCounter(field.getUnitKey());
+    slots[field.getIndex()] = counter;
+    return counter;
+  }
+
+  /** Writes back every mutable value that the run has loaded. An unchanged one has no effect. */
+  void flushMutableValues(AliasDetector aliases) {
+    // A new context also records which collection fields it has left unassigned.
+    boolean isNew = units.isNew();
+    for (int index = 0; index < slots.length; index++) {
+      Object slot = slots[index];
+      if ((slot == null && !isNew) || slot instanceof Counter) {
+        continue;
+      }
+      FieldModel field = contextClass.fields[index];
+      if (field.getKind() == FieldKind.COLLECTION) {
+        getCollection(field).flush(aliases);
+      } else if (slot != null && field.getKind() == FieldKind.MUTABLE_VALUE) {
+        byte[] value = field.getCodec().encodeUnaliased(slot, host, aliases, field.toString());
+        if (!field.getCodec().isUnchanged(units.readUnit(field.getUnitKey()), value, host)) {
+          storeValue(field, value);
+        }
+      }
+    }
+  }
+
+  private CollectionField getCollection(FieldModel field) {
+    if (slots[field.getIndex()] instanceof CollectionField collection) {
+      return collection;
+    }
+    CollectionField collection = new CollectionField(field, host, this);
+    slots[field.getIndex()] = collection;
+    return collection;
+  }
+
+  private void storeValue(FieldModel field, byte[] value) {
+    if (field.mayHoldContexts()) {
+      byte[] previous = units.readUnit(field.getUnitKey());
+      if (Arrays.equals(previous, value)) {
+        return;
+      }
+      replaceMembers(previous, value);
+    }
+    units.writeUnit(field.getUnitKey(), value);
+  }
+
+  /** Changes only the edges of the members that differ, and none if one would close a cycle. */
+  private void replaceMembers(byte @Nullable [] previous, byte[] value) {
+    Map<ContextKey, Integer> deltas = new LinkedHashMap<>();
+    Members.findMembers(value, member -> deltas.merge(member, 1, Integer::sum));
+    if (previous != null) {
+      Members.findMembers(previous, member -> deltas.merge(member, -1, Integer::sum));
+    }
+    List<ContextKey> added = new ArrayList<>();
+    List<ContextKey> removed = new ArrayList<>();
+    deltas.forEach((member, delta) ->
+        (delta > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(delta), member)));
+    removed.forEach(units::prefetchContext);
+    for (int index = 0; index < added.size(); index++) {
+      try {
+        host.addMember(added.get(index));
+      } catch (OwnershipException e) {
+        added.subList(0, index).forEach(host::removeMember);
+        throw e;
+      }
+    }
+    removed.forEach(host::removeMember);
+  }
+}

@@ -1,0 +1,306 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.DuplicateContextException;
+import dev.tenure.core.hook.ContextObject;
+import dev.tenure.core.hook.ContextState;
+import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.transaction.ContextIndex;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.value.AliasDetector;
+import dev.tenure.core.value.ContextResolver;
+import dev.tenure.core.value.InvalidValueException;
+import dev.tenure.core.value.ObjectIdentities;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.UnknownMember;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The contexts of one run, with exactly one {@link ContextInstance} and one object for each. */
+final class ContextTable implements ContextResolver, AutoCloseable {
+  static final int MAX_ID_LENGTH = 1_024;
+
+  private final ApplicationCatalog catalog;
+  private final Transaction transaction;
+  private final EventInput input;
+  private final RunScope scope;
+  private final OwnershipCheck ownershipCheck;
+  private final ContextIndex<ContextInstance> instances = new ContextIndex<>();
+  private @Nullable OwnershipGraph graph;
+  private @Nullable ContextInstance target;
+  private @Nullable ObjectIdentities identities;
+  private @Nullable IdentityHashMap<Object, List<UnknownMember>> unknownMembers;
+
+  private boolean isFlushingFinalValues;
+
+  /** The references that {@link #flushFinalValues} has yet to add. */
+  private @Nullable List<Runnable> deferredAdditions;
+
+  ContextTable(
+      ApplicationCatalog catalog,
+      Transaction transaction,
+      RunScope scope,
+      EventInput input,
+      boolean isStrict) {
+    this.catalog = catalog;
+    this.transaction = transaction;
+    this.input = input;
+    this.scope = scope;
+    this.ownershipCheck = new OwnershipCheck(this, isStrict);
+  }
+
+  ApplicationCatalog getCatalog() {
+    return catalog;
+  }
+
+  Transaction getTransaction() {
+    return transaction;
+  }
+
+  RunScope getScope() {
+    return scope;
+  }
+
+  OwnershipCheck getOwnershipCheck() {
+    return ownershipCheck;
+  }
+
+  boolean isViewAtomic() {
+    return input.isOnEventLoop();
+  }
+
+  /** Returns the instances that have a key, in the order of their creation. */
+  ContextIndex<ContextInstance> getInstances() {
+    return instances;
+  }
+
+  /** Makes the context {@code key} the event's target. */
+  void enterTarget(ContextKey key) {
+    target = getInstance(key);
+    target.status = OwnershipCheck.Status.OWNED;
+  }
+
+  String describeTarget() {
+    return String.valueOf(target);
+  }
+
+  @Nullable ContextInstance findInstance(ContextKey key) {
+    return instances.findValue(key);
+  }
+
+  /**
+   * Returns the instance for {@code key}. It reads the header only if the concrete class needs it.
+   */
+  ContextInstance getInstance(ContextKey key) {
+    ContextInstance instance = instances.findValue(key);
+    if (instance == null) {
+      ContextClass contextClass = catalog.getContextClass(key.getClassId());
+      if (contextClass.isPolymorphic) {
+        ContextUnits units = openExistingContext(key);
+        int classId = units.peekHeader().classId();
+        instance = new ContextInstance(this, catalog.getConcreteClass(classId, key), key);
+        // The run now depends on the header, which an instance claims once it has its units.
+        instance.setUnits(units);
+      } else {
+        instance = new ContextInstance(this, contextClass, key);
+      }
+      instances.addValue(key, instance);
+    }
+    return instance;
+  }
+
+  /** Opens the units of every instance so far, and throws if one does not exist. */
+  void openInstances() {
+    for (int index = 0; index < instances.getCount(); index++) {
+      instances.getValue(index).getUnits();
+    }
+  }
+
+  /** See {@link ContextInstance#claimExistence}. */
+  void claimExistence() {
+    for (int index = 0; index < instances.getCount(); index++) {
+      instances.getValue(index).claimExistence();
+    }
+  }
+
+  /** Returns the object of the context {@code key}, or null if it does not exist or was deleted. */
+  @Nullable Object findContext(ContextKey key) {
+    ContextUnits units = transaction.openContext(key);
+    if (!units.isResident()) {
+      units.claimHeader();
+      return null;
+    }
+    ContextInstance instance = getInstance(key);
+    instance.setUnits(units);
+    return instance.isDeleted() ? null : instance.getObject();
+  }
+
+  ContextUnits openExistingContext(ContextKey key) {
+    ContextUnits units = transaction.openContext(key);
+    if (!units.isResident()) {
+      units.claimHeader();
+      throw catalog.createNotFoundException(key);
+    }
+    return units;
+  }
+
+  ContextState beginConstruction(ContextObject object) {
+    ContextClass contextClass =
+        catalog.getContextClass(catalog.getSchema().getClassModel(object.getClass()).getId());
+    // An event creates a key at most once, so its time and seed tell two incarnations apart.
+    Header.Resident header =
+        Header.Resident.ofNewContext(
+            contextClass.model.getId(),
+            contextClass.initialLevel,
+            input.timeUs(),
+            input.randomSeed());
+    ContextInstance instance =
+        new ContextInstance(this, contextClass, transaction.createContext(header), object);
+    if (target == null) {
+      target = instance;
+    }
+    return instance;
+  }
+
+  /** Takes {@code id} for a context under construction, and returns its key. */
+  ContextKey registerNewContext(
+      ContextInstance instance, ContextClass contextClass, @Nullable String id) {
+    if (id == null || id.length() > MAX_ID_LENGTH) {
+      throw new InvalidValueException(
+          "the @Id of a "
+              + contextClass.model.getType().getSimpleName()
+              + " must be a string of at most "
+              + MAX_ID_LENGTH
+              + " characters, but "
+              + (id == null ? "is null" : "has " + id.length()));
+    }
+    ContextKey key = new ContextKey(contextClass.model.getRootId(), id);
+    if (!transaction.bindKey(instance.getUnits(), key)) {
+      ContextInstance existing = instances.findValue(key);
+      boolean isDeleted = existing != null && existing.isDeleted();
+      throw new DuplicateContextException(
+          catalog.describeContext(key)
+              + (isDeleted
+                  ? " exists until this event commits; reuse its id in a later event"
+                  : " already exists"));
+    }
+    instances.addValue(key, instance);
+    return key;
+  }
+
+  /** Returns the graph, after validating the uses that were deferred while it was unchanged. */
+  OwnershipGraph beginGraphChange() {
+    ownershipCheck.validatePendingUses();
+    if (graph == null) {
+      graph = new OwnershipGraph(transaction, catalog);
+    }
+    return graph;
+  }
+
+  void addReference(ContextInstance owner, ContextInstance member) {
+    OwnershipGraph changedGraph = beginGraphChange();
+    Runnable addition = () -> changedGraph.addReference(owner.getUnits(), member.getUnits());
+    if (!isFlushingFinalValues) {
+      addition.run();
+      return;
+    }
+    if (deferredAdditions == null) {
+      deferredAdditions = new ArrayList<>();
+    }
+    deferredAdditions.add(addition);
+  }
+
+  boolean hasGraphChanges() {
+    for (int index = 0; index < instances.getCount(); index++) {
+      if (instances.getValue(index).isDiscarded()) {
+        return true;
+      }
+    }
+    return graph != null;
+  }
+
+  /**
+   * Flushes after the code has returned, when any exception rejects the event. The order of changes
+   * in place is unknown, so edges are added after all removals and only a final cycle is refused.
+   */
+  void flushFinalValues() {
+    isFlushingFinalValues = true;
+    flushMutableValues();
+    isFlushingFinalValues = false;
+    if (deferredAdditions != null) {
+      deferredAdditions.forEach(Runnable::run);
+    }
+  }
+
+  void flushMutableValues() {
+    do {
+      AliasDetector aliases = new AliasDetector();
+      for (int index = 0; index < instances.getCount(); index++) {
+        instances.getValue(index).flushMutableValues(aliases);
+      }
+    } while (identities != null && identities.finishFlush());
+  }
+
+  /**
+   * Retains the unknown {@code members} of a stored {@code struct}, except those that were dropped.
+   * Only a drop removes one that holds contexts.
+   */
+  void retainUnknownMembers(Object struct, List<UnknownMember> members) {
+    if (unknownMembers == null) {
+      unknownMembers = new IdentityHashMap<>();
+    }
+    int classId = StoredNames.getClassId(struct.getClass());
+    unknownMembers.put(
+        struct,
+        members.stream()
+            .filter(member -> !member.holdsContexts())
+            .filter(member ->
+                !catalog.getDrops().contains(new Drop(Drop.Kind.MEMBER, classId, member.id())))
+            .toList());
+  }
+
+  List<UnknownMember> getUnknownMembers(Object struct) {
+    return unknownMembers == null ? List.of() : unknownMembers.getOrDefault(struct, List.of());
+  }
+
+  ObjectIdentities getIdentities() {
+    if (identities == null) {
+      identities = new ObjectIdentities(input.randomSeed());
+    }
+    return identities;
+  }
+
+  /** Closes the transaction, and detaches the contexts from it. */
+  @Override
+  public void close() {
+    for (int index = 0; index < instances.getCount(); index++) {
+      instances.getValue(index).detachUnits();
+    }
+    transaction.close();
+  }
+
+  @Override
+  public boolean isClientInput() {
+    return input.origin() == EventInput.Origin.CLIENT;
+  }
+
+  @Override
+  public Object resolveContext(ContextKey key, Class<?> declaredType) {
+    ContextInstance instance = getInstance(key);
+    if (!declaredType.isInstance(instance.getObject())) {
+      throw new IllegalArgumentException(instance + " is not a " + declaredType.getSimpleName());
+    }
+    return instance.getObject();
+  }
+
+  @Override
+  public ContextKey getContextKey(Object context) {
+    return ContextInstance.of(context).getKey();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.schema.FieldModel;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.TypeSurvey;
+import java.util.List;
+
+/**
+ * State that a deployment gave up, and that {@link StatePurge} erases.
+ *
+ * @param classId the concrete context class, or the record or plain class of a {@code MEMBER}
+ * @param memberId the id of the field or member; for a {@code CLASS}, that of its topmost class
+ */
+public record Drop(Kind kind, int classId, int memberId) {
+  /** Stored data depends on the order of the constants. */
+  public enum Kind {
+    CLASS,
+    FIELD,
+    MEMBER
+  }
+
+  /** Returns whether a value of {@code field} can contain a member that {@code drops} name. */
+  static boolean hasDroppedMembers(FieldModel field, List<Drop> drops) {
+    return drops.stream()
+        .filter(drop -> drop.kind == Kind.MEMBER)
+        .anyMatch(drop ->
+            TypeSurvey.of(field.getCodec()).listValueClasses().stream()
+                .anyMatch(type -> StoredNames.getClassId(type) == drop.classId));
+  }
+
+  public static Drop readFrom(ByteReader reader) {
+    return new Drop(reader.readEnum(Kind.values()), reader.readInt(), reader.readInt());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeEnum(kind).writeInt(classId).writeInt(memberId);
+  }
+}

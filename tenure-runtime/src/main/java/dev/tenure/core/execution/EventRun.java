@@ -1,0 +1,220 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.Tenure;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.hook.AbortReason;
+import dev.tenure.core.hook.ContextObject;
+import dev.tenure.core.hook.ContextState;
+import dev.tenure.core.hook.RegionalRulesListener;
+import dev.tenure.core.hook.RunHandler;
+import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.transaction.CounterProfiles;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.spi.CurrentEvent;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of one event, from the payload to the {@link RunResult}.
+ *
+ * <p>A run ends in one of three ways. It is <i>aborted</i>, which overrides whatever the code did
+ * next. An exception leaves the target: then the writes are dropped and the guards stay, since the
+ * rejection is only as valid as what the code read. Or the code returns. One thread uses a run.
+ */
+final class EventRun implements RunHandler {
+  private final ApplicationCatalog catalog;
+  private final EventInput input;
+  private final RunScope scope;
+  private final Transaction transaction;
+  private final ContextTable table;
+  private final Outbox outbox;
+  private final EventServices services;
+  private @Nullable Invocation invocation;
+  private byte[] result = {};
+  private boolean isRejected;
+  private String rejectionReason = "";
+
+  /** Opens the run's scope on this thread. {@link #executeEvent} closes it. */
+  EventRun(
+      ApplicationCatalog catalog,
+      CounterProfiles counterProfiles,
+      EventInput input,
+      StateView view,
+      boolean isStrict) {
+    this.catalog = catalog;
+    this.input = input;
+    this.scope = RunScope.open(this, input.stepBudget(), input.isShort());
+    this.transaction = new Transaction(view, input.isOnEventLoop(), scope, counterProfiles);
+    this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
+    this.outbox = new Outbox(catalog, transaction, input);
+    this.services = new EventServices(table, outbox, input);
+  }
+
+  /**
+   * Returns the result, or null if the event has to run again with a strict {@link OwnershipCheck}.
+   */
+  @Nullable RunResult executeEvent() {
+    try (table) {
+      runInScope();
+      return table.getOwnershipCheck().needsStrictRun() ? null : createResult();
+    }
+  }
+
+  private void runInScope() {
+    try (scope) {
+      CurrentEvent.bindRuntime(services);
+      runCode();
+      if (scope.getAbortReason() == null) {
+        table.getOwnershipCheck().validatePendingUses();
+      }
+    } catch (Throwable thrown) {
+      scope.noteThrown(thrown);
+      var _ =
+          scope.abort(
+              AbortReason.LIMIT_EXCEEDED,
+              "encoding the event's exception threw " + thrown.getClass().getName());
+    } finally {
+      CurrentEvent.unbindRuntime();
+    }
+  }
+
+  @Override
+  public ContextState beginConstruction(ContextObject object) {
+    return table.beginConstruction(object);
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return transaction.getView().isAbandoned();
+  }
+
+  @Override
+  public RegionalRulesListener getRulesListener() {
+    return catalog.getRulesListener();
+  }
+
+  private void runCode() {
+    try {
+      Invocation event = isFollowUp() ? takeFollowUp() : Invocation.decode(input.payload());
+      if (event != null) {
+        invocation = event;
+        result =
+            event.kind() == Invocation.Kind.SYSTEM_EVENT
+                ? runSystemEvent(event)
+                : runApplicationEvent(event);
+      }
+      RuntimeException rejection = scope.findRejection();
+      if (rejection != null) {
+        throw rejection;
+      }
+    } catch (Throwable thrown) {
+      scope.noteThrown(thrown);
+      if (scope.getAbortReason() == null) {
+        Throwable cause = Objects.requireNonNullElse(scope.findRejection(), thrown);
+        rejectEvent(
+            cause instanceof MalformedDataException
+                ? new IllegalArgumentException("malformed data: " + cause.getMessage())
+                : cause);
+      }
+    }
+  }
+
+  /** Returns the invocation of this run's follow-up, or null if that is gone or has ended. */
+  private @Nullable Invocation takeFollowUp() {
+    FollowUp followUp = outbox.takeFollowUp(input.payload());
+    if (followUp == null) {
+      return null;
+    }
+    // A miss during the check fetches for the whole invocation.
+    invocation = followUp.invocation();
+    return new Recipients(catalog, table, input).checkRecipients(followUp) ? invocation : null;
+  }
+
+  private byte[] runSystemEvent(Invocation event) {
+    if (input.origin() == EventInput.Origin.CLIENT) {
+      throw new IllegalArgumentException("a client cannot invoke system event " + event.methodId());
+    }
+    return SystemEvents.runEvent(event, table, outbox);
+  }
+
+  private byte[] runApplicationEvent(Invocation event) throws Throwable {
+    catalog.reportInitializerRules();
+    MethodModel method = catalog.getMethods().findMethod(event, isFollowUp(), table);
+    Object target = null;
+    if (!method.isConstructor()) {
+      // The first context that a run locates is the one whose home the reply reports.
+      table.getInstance(event.findRoutingContext()).getUnits();
+      table.enterTarget(event.target());
+      target = table.resolveContext(event.target(), method.getDeclaringClass());
+    }
+    @Nullable Object[] arguments =
+        method.decodeArguments(
+            event.arguments(), isFollowUp() ? new FollowUpResolver(table) : table);
+    // The target and every context among the arguments must exist.
+    table.openInstances();
+    Object returned = method.invoke(target, arguments);
+    if (method.isConstructor()) {
+      ContextInstance.of(Objects.requireNonNull(returned)).finishConstruction();
+      returned = Tenure.getRef(returned);
+    }
+    byte[] encoded = method.encodeResult(returned, table);
+    table.flushFinalValues();
+    outbox.addressSentCalls(table);
+    if (table.hasGraphChanges()) {
+      new GraphCompletion(catalog, table).completeChanges(outbox);
+    }
+    outbox.storeSentCalls();
+    return encoded;
+  }
+
+  private void rejectEvent(Throwable thrown) {
+    isRejected = true;
+    if (isFollowUp()) {
+      rejectionReason = String.valueOf(thrown.toString());
+    } else {
+      result = catalog.getSchema().encodeException(thrown, table);
+    }
+  }
+
+  private RunResult createResult() {
+    AbortReason abortReason = scope.getAbortReason();
+    if (abortReason == AbortReason.NEEDS_WORKER) {
+      return RunResult.Incomplete.NEEDS_WORKER;
+    } else if (abortReason == AbortReason.CACHE_MISS) {
+      new Prefetcher(transaction).prefetchContexts(table.getInstances(), invocation);
+      return RunResult.Incomplete.CACHE_MISS;
+    }
+    table.claimExistence();
+    boolean mayGetMoreSteps =
+        abortReason == AbortReason.STEPS_EXHAUSTED
+            && input.stepBudget() < EventInput.MAX_FOLLOW_UP_STEPS;
+    if (isFollowUp() && !mayGetMoreSteps && (isRejected || abortReason != null)) {
+      return planDeadLetter(abortReason != null ? scope.getAbortMessage() : rejectionReason);
+    } else if (abortReason != null) {
+      return new RunResult.LimitExceeded(
+          transaction.buildFootprint(false),
+          scope.getAbortMessage(),
+          abortReason == AbortReason.STEPS_EXHAUSTED);
+    }
+    return new RunResult.Planned(transaction.buildFootprint(!isRejected), isRejected, result);
+  }
+
+  private RunResult planDeadLetter(String reason) {
+    transaction.discardWrites();
+    if (scope.getAbortReason() == AbortReason.STEPS_EXHAUSTED && !services.hasReadTimeOrSeed()) {
+      // This run changes nothing, so under its guards an equal call would take the same steps.
+      outbox.storeRepetitionsAsDeadLetters(input.payload(), reason);
+    }
+    outbox.storeDeadLetter(input.payload(), reason);
+    return new RunResult.Planned(transaction.buildFootprint(true), false, new byte[0]);
+  }
+
+  private boolean isFollowUp() {
+    return input.origin() == EventInput.Origin.FOLLOW_UP;
+  }
+}

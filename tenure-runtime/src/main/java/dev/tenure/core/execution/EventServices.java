@@ -1,0 +1,97 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.MethodReference;
+import dev.tenure.Ref;
+import dev.tenure.Timer;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.schema.MethodReferences;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.spi.EventRuntime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Implements the static methods of {@link dev.tenure.Tenure} for one run. */
+final class EventServices implements EventRuntime {
+  private final ContextTable table;
+  private final Outbox outbox;
+  private final EventInput input;
+  private @Nullable RandomGenerator random;
+  private boolean hasReadTimeOrSeed;
+
+  EventServices(ContextTable table, Outbox outbox, EventInput input) {
+    this.table = table;
+    this.outbox = outbox;
+    this.input = input;
+  }
+
+  /** Returns whether the code depends on more than its invocation and the units that it read. */
+  boolean hasReadTimeOrSeed() {
+    return hasReadTimeOrSeed;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A Ref<T> names a context of T's hierarchy.
+  public <T> Optional<T> findContext(Ref<T> ref) {
+    return Optional.ofNullable((T) table.findContext(StoredNames.getContextKey(ref)));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The class of a T extends T.
+  public <T> Ref<T> getRef(T context) {
+    return Ref.of((Class<? extends T>) context.getClass(), table.getContextKey(context).getId());
+  }
+
+  @Override
+  public void deleteContext(Object context) {
+    ContextInstance.of(context).markDeleted();
+  }
+
+  @Override
+  public Instant getTime() {
+    hasReadTimeOrSeed = true;
+    table.getTransaction().getView().recordTimeRead();
+    return input.getTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    hasReadTimeOrSeed = true;
+    if (random == null) {
+      random = new SplittableRandom(input.randomSeed());
+    }
+    return random;
+  }
+
+  @Override
+  public void sendEvent(Ref<?> target, MethodReference method, Object[] arguments) {
+    outbox.sendCall(encodeCall(target, method, arguments));
+  }
+
+  @Override
+  public Timer scheduleEvent(
+      Duration delay, Ref<?> target, MethodReference method, Object[] arguments) {
+    hasReadTimeOrSeed = true;
+    return outbox.scheduleEvent(delay, encodeCall(target, method, arguments));
+  }
+
+  @Override
+  public boolean cancelTimer(Timer timer) {
+    return outbox.cancelTimer(timer);
+  }
+
+  private Invocation encodeCall(Ref<?> target, MethodReference method, Object[] arguments) {
+    MethodModel resolved = MethodReferences.resolve(method);
+    // Only the schema's codecs know the static constants of every class.
+    MethodModel model =
+        Objects.requireNonNullElse(
+            table.getCatalog().getSchema().findMethod(resolved.getId()), resolved);
+    return Invocation.ofCall(target, model, arguments, new FollowUpResolver(table));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.Members;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of an outbox unit. Format 1 stores the invocation alone.
+ *
+ * @param isTimer whether the deletion of its target ends it without a dead letter
+ * @param recipients its target and context arguments, apart from those that did not exist when it
+ *     was sent
+ * @param isFormat1 whether it was decoded from format 1, and so precedes every context that has a
+ *     creation time
+ */
+public record FollowUp(
+    Invocation invocation, boolean isTimer, List<Recipient> recipients, boolean isFormat1) {
+  /** No invocation starts with this byte. */
+  private static final int RECIPIENTS_MARKER = 0x80;
+
+  /**
+   * A context that the sender addressed.
+   *
+   * @param incarnation null if the context's shard was silent, or the follow-up was sent in format
+   *     1
+   */
+  public record Recipient(ContextKey context, @Nullable Long incarnation) {
+    private static Recipient readFrom(ByteReader reader) {
+      ContextKey context = ContextKey.readFrom(reader);
+      return new Recipient(context, reader.readBoolean() ? reader.readLong() : null);
+    }
+
+    private void writeTo(ByteWriter writer) {
+      context.writeTo(writer);
+      writer.writeBoolean(incarnation != null);
+      if (incarnation != null) {
+        writer.writeLong(incarnation);
+      }
+    }
+  }
+
+  FollowUp(Invocation invocation, boolean isTimer, List<Recipient> recipients) {
+    this(invocation, isTimer, recipients, false);
+  }
+
+  /** Returns the target and the context arguments of {@code invocation}, if it is a call. */
+  static Set<ContextKey> findAddressedContexts(Invocation invocation) {
+    Set<ContextKey> contexts = new LinkedHashSet<>();
+    if (invocation.kind() == Invocation.Kind.CALL) {
+      contexts.add(invocation.target());
+      Members.findMembers(invocation.arguments(), contexts::add);
+    }
+    return contexts;
+  }
+
+  public static FollowUp decode(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    if (reader.readByte() != RECIPIENTS_MARKER) {
+      Invocation invocation = Invocation.decode(value);
+      List<Recipient> recipients =
+          findAddressedContexts(invocation).stream()
+              .map(context -> new Recipient(context, null))
+              .toList();
+      return new FollowUp(invocation, false, recipients, true);
+    }
+    return new FollowUp(
+        Invocation.decode(reader.readBytes()),
+        reader.readBoolean(),
+        reader.readList(Recipient::readFrom));
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .writeByte(RECIPIENTS_MARKER)
+        .writeBytes(invocation.encode())
+        .writeBoolean(isTimer)
+        .writeList(recipients, Recipient::writeTo)
+        .toByteArray();
+  }
+}

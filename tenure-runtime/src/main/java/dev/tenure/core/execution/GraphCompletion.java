@@ -1,0 +1,98 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.OwnershipException;
+import dev.tenure.core.ownership.DominatorRefresh;
+import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The work that follows a run's last ownership change: deletions, dominators and placement. */
+final class GraphCompletion {
+  private final ApplicationCatalog catalog;
+  private final Transaction transaction;
+  private final OwnershipGraph graph;
+  private final Set<ContextUnits> deleted = new LinkedHashSet<>();
+
+  GraphCompletion(ApplicationCatalog catalog, ContextTable table) {
+    this.catalog = catalog;
+    this.transaction = table.getTransaction();
+    this.graph = table.beginGraphChange();
+    for (int index = 0; index < table.getInstances().getCount(); index++) {
+      ContextInstance instance = table.getInstances().getValue(index);
+      if (instance.isDiscarded()) {
+        deleted.add(instance.getUnits());
+      }
+    }
+  }
+
+  void addDeletedContext(ContextUnits context) {
+    deleted.add(context);
+  }
+
+  void completeChanges(Outbox outbox) {
+    // One scan of each context serves every step, so its deletion guards a single range.
+    Map<ContextUnits, List<Unit>> contents = new LinkedHashMap<>();
+    transaction.forEachBatchingMisses(
+        deleted, context -> contents.put(context, releaseMembers(context)));
+    contents.forEach(this::requireNoOwner);
+    SystemEvents.sendDominatorTasks(
+        new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
+    contents.forEach(this::deleteUnits);
+    if (transaction.getView().isPlacedByOwnership()) {
+      placeNewContexts();
+    }
+  }
+
+  /** Removes the edges to the members of {@code owner}, and returns all its units. */
+  private List<Unit> releaseMembers(ContextUnits owner) {
+    List<Unit> units = new ArrayList<>();
+    owner.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, units::add);
+    graph.findMembers(owner, units).forEach(member -> graph.removeReference(owner, member));
+    return units;
+  }
+
+  private void requireNoOwner(ContextUnits context, List<Unit> units) {
+    for (Unit unit : units) {
+      // An owner that is deleted too may have removed its edge since the scan.
+      if (UnitKeys.hasPrefix(unit.key(), UnitKeys.OWNERS) && context.isUnitPresent(unit.key())) {
+        throw new OwnershipException(
+            catalog.describeContext(context.getKey())
+                + " cannot be deleted while "
+                + catalog.describeContext(UnitKeys.parseOwnerKey(unit.key()))
+                + " holds it. Remove it from all its owners, in this event or an earlier one.");
+      }
+    }
+  }
+
+  private void deleteUnits(ContextUnits context, List<Unit> units) {
+    units.forEach(unit -> context.deleteUnit(unit.key()));
+    context.writeHeader(null);
+    int hashShard = context.getKey().getHashShard(transaction.getView().getShardCount());
+    if (hashShard != context.getShard()) {
+      transaction.openAtOtherShard(context, hashShard).writeHeader(null);
+    }
+  }
+
+  /** Places each new context that has one owner on that owner's shard, owners first. */
+  private void placeNewContexts() {
+    List<ContextUnits> created = new ArrayList<>(graph.getChangedMembers());
+    created.removeIf(context -> !context.isNew() || !context.isResident());
+    created.sort(Comparator.comparingLong(context -> context.peekHeader().level()));
+    for (ContextUnits context : created) {
+      List<ContextKey> owners = graph.readOwners(context, 2);
+      if (owners.size() == 1) {
+        context.placeOnShard(transaction.openContext(owners.getFirst()).getShard());
+      }
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.Timer;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.OutboxKeys;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's access to pending follow-up events.
+ *
+ * <p>A follow-up is a unit of {@link SystemContexts#OUTBOX}, so it commits or rolls back with its
+ * sender. It has one of the {@link OutboxKeys}, and its value is a {@link FollowUp}. Its own run
+ * and a cancellation both delete the unit under a guard, so exactly one of them commits.
+ *
+ * <p>The unit is on the shard that coordinates the sender, which a timer's id names. A stream of
+ * several follow-ups and no timer is on its target's shard instead. There each follows the last in
+ * one log, and need not wait for a replication round.
+ */
+final class Outbox {
+  private static final int DEAD_LETTER_PAGE_SIZE = 32;
+  private static final Duration MAX_DELAY = Duration.ofDays(365_000);
+
+  /** The shard and the key of the outbox unit. */
+  private static final Pattern TIMER_ID = Pattern.compile("([0-9]{1,9})-([0-7][0-9a-f]{55})");
+
+  private static final int MAX_REASON_LENGTH = 2_000;
+
+  private static final int MAX_REPETITION_COUNT = 256;
+  private static final int MAX_REPETITION_BYTES = 1 << 20;
+
+  /** Counts for a call that is sent but not yet stored, apart from its arguments. */
+  private static final int SENT_CALL_BYTES = 32;
+
+  /** A call that this run has sent or scheduled. */
+  private static final class SentCall {
+    final Invocation invocation;
+    final int sequence;
+    final boolean isTimer;
+
+    /** The key of a scheduled call, which is stored at once so that the run can cancel it. */
+    final byte @Nullable [] key;
+
+    List<FollowUp.Recipient> recipients = List.of();
+
+    SentCall(Invocation invocation, int sequence, boolean isTimer, byte @Nullable [] key) {
+      this.invocation = invocation;
+      this.sequence = sequence;
+      this.isTimer = isTimer;
+      this.key = key;
+    }
+  }
+
+  /** This run's calls to {@code target}, whose keys share {@code nonce}. */
+  private record CallStream(ContextKey target, long nonce, List<SentCall> calls) {}
+
+  private final ApplicationCatalog catalog;
+  private final Transaction transaction;
+  private final EventInput input;
+  private int sentCount;
+
+  /** The calls of this run, by target. */
+  private @Nullable Map<ContextKey, CallStream> streams;
+
+  Outbox(ApplicationCatalog catalog, Transaction transaction, EventInput input) {
+    this.catalog = catalog;
+    this.transaction = transaction;
+    this.input = input;
+  }
+
+  /** Sends {@code invocation}, which is due at once unless {@code delay} is positive. */
+  Timer scheduleEvent(Duration delay, Invocation invocation) {
+    if (delay.compareTo(MAX_DELAY) > 0) {
+      throw new IllegalArgumentException(
+          "delay must be at most " + MAX_DELAY.toDays() + " days, but is " + delay);
+    }
+    Duration minDelay = MAX_DELAY.negated();
+    Instant dueTime = input.getTime().plus(delay.compareTo(minDelay) < 0 ? minDelay : delay);
+    FollowUp followUp = new FollowUp(invocation, !delay.isZero(), List.of());
+    byte[] key =
+        addFollowUp(delay.isPositive() ? dueTime.plusNanos(999_999).toEpochMilli() : 0, followUp);
+    if (invocation.kind() == Invocation.Kind.CALL) {
+      addCall(new SentCall(invocation, 0, followUp.isTimer(), key));
+    }
+    int shard = transaction.getView().getCoordinatorShard();
+    return new Timer(dueTime, shard + "-" + HexFormat.of().formatHex(key));
+  }
+
+  /** Sends {@code invocation}, which cannot be cancelled. */
+  void sendCall(Invocation invocation) {
+    transaction.countBytes(SENT_CALL_BYTES + invocation.arguments().length);
+    addCall(new SentCall(invocation, sentCount++, false, null));
+  }
+
+  /** Reads the recipients of this run's calls, before any deletion. One batch fetches for all. */
+  void addressSentCalls(ContextTable table) {
+    if (streams == null) {
+      return;
+    }
+    Recipients recipients = new Recipients(catalog, table, input);
+    for (CallStream stream : streams.values()) {
+      stream
+          .calls()
+          .removeIf(call ->
+              call.key != null && !openLocalContext(SystemContexts.OUTBOX).isUnitPresent(call.key));
+    }
+    transaction.forEachBatchingMisses(
+        streams.values(),
+        stream ->
+            transaction.forEachBatchingMisses(
+                stream.calls(),
+                call -> call.recipients = recipients.readRecipients(call.invocation)));
+  }
+
+  /** Stores this run's addressed calls, once its new contexts have their shards. */
+  void storeSentCalls() {
+    if (streams != null) {
+      // In key order, each insertion into a large outbox finds the previous one's path in the CPU
+      // cache.
+      List<CallStream> sortedStreams = new ArrayList<>(streams.values());
+      sortedStreams.sort((first, second) -> Long.compareUnsigned(first.nonce(), second.nonce()));
+      sortedStreams.forEach(this::storeStream);
+    }
+  }
+
+  boolean cancelTimer(Timer timer) {
+    Matcher id = TIMER_ID.matcher(timer.id());
+    if (!id.matches() || Integer.parseInt(id.group(1)) >= transaction.getView().getShardCount()) {
+      throw new IllegalArgumentException(
+          "timer id '" + timer.id() + "' was not assigned by this cluster");
+    }
+    ContextUnits outbox =
+        transaction.openSystemContext(Integer.parseInt(id.group(1)), SystemContexts.OUTBOX);
+    byte[] key = HexFormat.of().parseHex(id.group(2));
+    boolean isPending = outbox.isUnitPresentOrAssume(key, true);
+    if (isPending) {
+      outbox.deleteUnit(key);
+    }
+    return isPending;
+  }
+
+  /** Removes the follow-up with {@code key}, and returns it, or null if it is gone. */
+  @Nullable FollowUp takeFollowUp(byte[] key) {
+    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
+    byte[] value = outbox.readUnit(key);
+    outbox.deleteUnit(key);
+    return value == null ? null : FollowUp.decode(value);
+  }
+
+  /** Replaces the follow-up with {@code key}, unless it is gone, by a dead letter with that key. */
+  void storeDeadLetter(byte[] key, String reason) {
+    FollowUp followUp = takeFollowUp(key);
+    if (followUp != null) {
+      DeadLetter letter =
+          new DeadLetter(
+              HexFormat.of().formatHex(key),
+              input.getTime(),
+              catalog.describeContext(followUp.invocation().target()),
+              catalog.getMethods().describeMethod(followUp.invocation()),
+              reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+      openLocalContext(SystemContexts.DEAD_LETTERS)
+          .writeUnit(key, letter.encode(followUp.encode()).value());
+    }
+  }
+
+  /**
+   * Turns the follow-ups that directly follow the one with {@code key} in its batch, and equal it,
+   * into dead letters. Call it before that follow-up is removed.
+   */
+  void storeRepetitionsAsDeadLetters(byte[] key, String reason) {
+    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
+    byte[] value = outbox.readUnit(key);
+    if (value == null) {
+      return;
+    }
+    byte[] end = UnitKeys.getPrefixEnd(OutboxKeys.getBatchPrefix(key));
+    byte[] previousKey = key;
+    for (int count = Math.min(MAX_REPETITION_COUNT, MAX_REPETITION_BYTES / value.length);
+        count > 0;
+        count--) {
+      List<Unit> next =
+          transaction
+              .getView()
+              .scanUnits(
+                  outbox.getShard(),
+                  SystemContexts.OUTBOX,
+                  UnitKeys.getSuccessor(previousKey),
+                  end,
+                  false,
+                  1);
+      if (next.isEmpty() || !Arrays.equals(next.getFirst().value(), value)) {
+        return;
+      }
+      previousKey = next.getFirst().key();
+      // Loads the unit without a miss, which a run that has ended cannot handle.
+      outbox.readUnitOrAssume(previousKey, value);
+      storeDeadLetter(previousKey, reason);
+    }
+  }
+
+  /** Returns a page of the dead letters of the coordinator's shard, without their invocations. */
+  List<Unit> listDeadLetters(byte[] previousKey) {
+    List<Unit> page =
+        openLocalContext(SystemContexts.DEAD_LETTERS)
+            .scanUnits(
+                UnitKeys.getSuccessor(previousKey), UnitKeys.MAX, false, DEAD_LETTER_PAGE_SIZE);
+    return page.stream().map(unit -> DeadLetter.decode(unit).encode(new byte[0])).toList();
+  }
+
+  /** Removes a dead letter of the coordinator's shard, and returns whether it was there. */
+  boolean resolveDeadLetter(byte[] key, boolean isRetried) {
+    ContextUnits letters = openLocalContext(SystemContexts.DEAD_LETTERS);
+    byte[] letter = letters.readUnit(key);
+    letters.deleteUnit(key);
+    if (letter != null && isRetried) {
+      FollowUp failed = DeadLetter.decodeFollowUp(new Unit(key, letter));
+      addFollowUp(0, new FollowUp(failed.invocation(), false, failed.recipients()));
+    }
+    return letter != null;
+  }
+
+  private void addCall(SentCall call) {
+    openStream(call.invocation.target()).calls().add(call);
+  }
+
+  private CallStream openStream(ContextKey target) {
+    if (streams == null) {
+      streams = new LinkedHashMap<>();
+    }
+    return streams.computeIfAbsent(target, this::createStream);
+  }
+
+  private CallStream createStream(ContextKey target) {
+    return new CallStream(
+        target, OutboxKeys.computeNonce(input.randomSeed(), target), new ArrayList<>(1));
+  }
+
+  private void storeStream(CallStream stream) {
+    ContextUnits outbox =
+        transaction.openSystemContext(
+            selectShard(stream.target(), stream.calls()), SystemContexts.OUTBOX);
+    for (SentCall call : stream.calls()) {
+      byte[] key = call.key;
+      if (key == null) {
+        transaction.countBytes(-SENT_CALL_BYTES - call.invocation.arguments().length);
+        key = createUnusedKey(outbox, 0, stream.nonce(), call.sequence);
+      }
+      outbox.writeUnit(key, new FollowUp(call.invocation, call.isTimer, call.recipients).encode());
+    }
+  }
+
+  private int selectShard(ContextKey target, List<SentCall> stream) {
+    if (stream.size() > 1
+        && transaction.isOpen(target)
+        && stream.stream().allMatch(call -> call.key == null)) {
+      ContextUnits units = transaction.openContext(target);
+      if (units.isResident() && transaction.getView().requestOptionalRead(units.getShard())) {
+        return units.getShard();
+      }
+    }
+    return transaction.getView().getCoordinatorShard();
+  }
+
+  private byte[] addFollowUp(long dueMs, FollowUp followUp) {
+    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
+    long nonce = openStream(followUp.invocation().target()).nonce();
+    byte[] key = createUnusedKey(outbox, dueMs, nonce, sentCount++);
+    outbox.writeUnit(key, followUp.encode());
+    return key;
+  }
+
+  private byte[] createUnusedKey(ContextUnits outbox, long dueMs, long nonce, int sequence) {
+    for (int candidate = sequence; ; candidate = sentCount++) {
+      byte[] key = OutboxKeys.createKey(dueMs, input.timeUs() / 1_000, nonce, candidate);
+      if (!outbox.isUnitPresentOrAssume(key, false)) {
+        return key;
+      }
+    }
+  }
+
+  private ContextUnits openLocalContext(ContextKey context) {
+    return transaction.openSystemContext(transaction.getView().getCoordinatorShard(), context);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.collection.CollectionField;
+import dev.tenure.core.ownership.ContextCatalog.KeyRange;
+import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.schema.ClassModel;
+import dev.tenure.core.schema.FieldKind;
+import dev.tenure.core.schema.FieldModel;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.InvalidValueException;
+import dev.tenure.core.value.Members;
+import dev.tenure.core.value.ValueCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system event that erases dropped state from a batch of contexts, with its ownership edges. It
+ * is idempotent. The {@link Drop}s are those of the version that runs it and never come from the
+ * payload, so a delayed event cannot erase a field that a later version has added again.
+ */
+public final class StatePurge {
+  /** The most tasks that one event accepts. */
+  public static final int MAX_TASKS_PER_EVENT = 32;
+
+  private static final int MAX_UNITS_PER_EVENT = 1_024;
+
+  /** Purges the units of {@code context} from {@code startKey} on. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Task(ContextKey context, byte[] startKey) {
+    static Task readFrom(ByteReader reader) {
+      return new Task(ContextKey.readFrom(reader), reader.readBytes());
+    }
+
+    void writeTo(ByteWriter writer) {
+      context.writeTo(writer);
+      writer.writeBytes(startKey);
+    }
+  }
+
+  /**
+   * Units to delete or, if they belong to the current {@code field}, to encode again without
+   * dropped members.
+   */
+  private record Range(KeyRange keys, @Nullable FieldModel field) {}
+
+  private final ApplicationCatalog catalog;
+  private final ContextTable table;
+  private final OwnershipGraph graph;
+  private final GraphCompletion completion;
+  private final Map<Integer, List<Range>> rangesByClassId = new HashMap<>();
+
+  StatePurge(ContextTable table) {
+    this.catalog = table.getCatalog();
+    this.table = table;
+    this.graph = table.beginGraphChange();
+    this.completion = new GraphCompletion(catalog, table);
+  }
+
+  static byte[] encodeTasks(List<Task> tasks) {
+    return new ByteWriter().writeList(tasks, Task::writeTo).toByteArray();
+  }
+
+  /** Decodes the result of the event: the tasks that it left unfinished. */
+  public static List<Task> decodeTasks(byte[] bytes) {
+    return new ByteReader(bytes).readList(Task::readFrom);
+  }
+
+  /** Performs a bounded part of each of {@code tasks}, and returns the rest. */
+  List<Task> performTasks(List<Task> tasks, Outbox outbox) {
+    List<Task> remaining = new ArrayList<>();
+    table
+        .getTransaction()
+        .forEachBatchingMisses(
+            tasks,
+            task -> {
+              byte[] nextKey = performTask(task, MAX_UNITS_PER_EVENT / tasks.size());
+              if (nextKey != null) {
+                remaining.add(new Task(task.context(), nextKey));
+              }
+            });
+    completion.completeChanges(outbox);
+    return remaining;
+  }
+
+  /** Returns the start key of the rest of {@code task}, or null if it is finished. */
+  private byte @Nullable [] performTask(Task task, int unitLimit) {
+    ContextUnits context = table.getTransaction().openContext(task.context());
+    context.claimHeader();
+    if (!context.isResident()) {
+      return null;
+    }
+    int classId = context.peekHeader().classId();
+    int remainingUnits = unitLimit;
+    for (Range range : rangesByClassId.computeIfAbsent(classId, this::listRanges)) {
+      if (UnitKeys.compare(task.startKey(), range.keys().to()) >= 0) {
+        continue;
+      }
+      byte[] from = Collections.max(List.of(task.startKey(), range.keys().from()), UnitKeys.ORDER);
+      List<Unit> units = context.scanUnits(from, range.keys().to(), false, remainingUnits);
+      units.forEach(unit -> Members.findMembers(unit, context::prefetchContext));
+      units.forEach(unit -> purgeUnit(context, unit, range.field()));
+      remainingUnits -= units.size();
+      if (remainingUnits == 0) {
+        return UnitKeys.getSuccessor(units.getLast().key());
+      }
+    }
+    // A context that a field still holds stays without state, so that no reference dangles.
+    if (isClassDropped(classId) && graph.readOwners(context, 1).isEmpty()) {
+      completion.addDeletedContext(context);
+    }
+    return null;
+  }
+
+  private void purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
+    Map<ContextKey, Integer> releasedCounts = new LinkedHashMap<>();
+    if (field == null) {
+      Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
+      context.deleteUnit(unit.key());
+    } else {
+      byte[] value = removeDroppedMembers(unit.value(), field, table.getInstance(context.getKey()));
+      if (!Arrays.equals(value, unit.value())) {
+        Members.findMembers(unit.value(), member -> releasedCounts.merge(member, 1, Integer::sum));
+        Members.findMembers(value, member -> releasedCounts.merge(member, -1, Integer::sum));
+        context.writeUnit(unit.key(), value);
+      }
+    }
+    releasedCounts.forEach((member, count) ->
+        IntStream.range(0, count).forEach(_ -> graph.removeReference(context, member)));
+  }
+
+  private static byte[] removeDroppedMembers(
+      byte[] value, FieldModel field, ContextInstance holder) {
+    ValueCodec codec =
+        field.getKind() == FieldKind.COLLECTION
+            ? CollectionField.readEntryCodec(field, holder)
+            : field.getCodec();
+    try {
+      return codec.reencodeFirstValue(value, holder);
+    } catch (MalformedDataException | InvalidValueException _) {
+      // No event can read the value, and a dropped member's name is never used again.
+      return value;
+    }
+  }
+
+  private boolean isClassDropped(int classId) {
+    return catalog.getDrops().stream()
+        .anyMatch(drop -> drop.kind() == Drop.Kind.CLASS && drop.classId() == classId);
+  }
+
+  /** Returns the ranges to purge in an instance of {@code classId}, in ascending order. */
+  private List<Range> listRanges(int classId) {
+    List<Range> ranges = new ArrayList<>();
+    if (isClassDropped(classId)) {
+      ranges.add(createRange(UnitKeys.FIELDS, null));
+      ranges.add(createRange(UnitKeys.ENTRIES, null));
+      return ranges;
+    }
+
+    for (Drop drop : catalog.getDrops()) {
+      if (drop.kind() == Drop.Kind.FIELD && drop.classId() == classId) {
+        ranges.add(createRange(UnitKeys.createFieldKey(drop.memberId()), null));
+        ranges.add(createRange(UnitKeys.createEntryPrefix(drop.memberId()), null));
+      }
+    }
+    ClassModel model = catalog.getSchema().findClass(classId);
+    for (FieldModel field : model == null ? List.<FieldModel>of() : model.getFields()) {
+      if (Drop.hasDroppedMembers(field, catalog.getDrops())) {
+        ranges.add(
+            field.getKind() == FieldKind.COLLECTION
+                ? createRange(UnitKeys.createEntryPrefix(field.getId()), field)
+                : createRange(field.getUnitKey(), field));
+      }
+    }
+    ranges.sort(Comparator.comparing(range -> range.keys().from(), UnitKeys.ORDER));
+    return ranges;
+  }
+
+  private static Range createRange(byte[] prefix, @Nullable FieldModel field) {
+    return new Range(new KeyRange(prefix, UnitKeys.getPrefixEnd(prefix)), field);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.tenure.core.execution;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.ownership.DominatorRefresh;
+import dev.tenure.core.ownership.Neighborhood;
+import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * The events that the runtime itself defines: their payloads, and their code. They commit like any
+ * other event, but no client can invoke them.
+ */
+public final class SystemEvents {
+  // Stored follow-ups depend on these numbers.
+  private static final int MOVE = 1;
+  private static final int DESCRIBE = 2;
+  private static final int REFRESH_DOMINATORS = 3;
+  private static final int RESOLVE_DEAD_LETTER = 4;
+  private static final int LIST_DEAD_LETTERS = 5;
+  private static final int STORE_DEAD_LETTER = 6;
+  private static final int PURGE = 7;
+
+  private SystemEvents() {}
+
+  /**
+   * Returns the payload of an event that moves {@code contexts} to {@code shard}, with at most
+   * {@code maxDescendants} of the contexts beneath them that live with their only owner.
+   */
+  public static byte[] encodeMove(List<ContextKey> contexts, int shard, int maxDescendants) {
+    ByteWriter arguments =
+        new ByteWriter()
+            .writeInt(shard)
+            .writeInt(maxDescendants)
+            .writeList(contexts, ContextKey::writeTo);
+    return Invocation.ofSystemEvent(contexts.getFirst(), MOVE, arguments.toByteArray()).encode();
+  }
+
+  /** Returns how many contexts a move with {@code result} moved. */
+  public static int decodeMovedCount(byte[] result) {
+    return new ByteReader(result).readVarInt();
+  }
+
+  /**
+   * Returns the payload of a read-only event whose result is the {@link Neighborhood} of {@code
+   * context}.
+   */
+  public static byte[] encodeDescribe(ContextKey context) {
+    return Invocation.ofSystemEvent(context, DESCRIBE, new byte[0]).encode();
+  }
+
+  /**
+   * Returns the payload of an event, for the shard that stores the {@link DeadLetter} {@code id},
+   * that removes the letter and, if {@code isRetried}, sends its follow-up again.
+   */
+  public static byte[] encodeResolveDeadLetter(String id, boolean isRetried) {
+    ByteWriter arguments =
+        new ByteWriter().writeBytes(HexFormat.of().parseHex(id)).writeBoolean(isRetried);
+    return Invocation.ofSystemEvent(
+            SystemContexts.DEAD_LETTERS, RESOLVE_DEAD_LETTER, arguments.toByteArray())
+        .encode();
+  }
+
+  /** Returns the payload of an event that turns the follow-up {@code key} into a dead letter. */
+  public static byte[] encodeStoreDeadLetter(byte[] key, String reason) {
+    ByteWriter arguments = new ByteWriter().writeBytes(key).writeString(reason);
+    return Invocation.ofSystemEvent(
+            SystemContexts.OUTBOX, STORE_DEAD_LETTER, arguments.toByteArray())
+        .encode();
+  }
+
+  /**
+   * Returns the payload of a read-only event that lists a page of one shard's dead letters after
+   * {@code previousId}.
+   */
+  public static byte[] encodeListDeadLetters(String previousId) {
+    return Invocation.ofSystemEvent(
+            SystemContexts.DEAD_LETTERS, LIST_DEAD_LETTERS, HexFormat.of().parseHex(previousId))
+        .encode();
+  }
+
+  /** Returns the page in {@code result}, which is empty after the last dead letter. */
+  public static List<DeadLetter> decodeDeadLetters(byte[] result) {
+    return new ByteReader(result).readList(reader -> DeadLetter.decode(Unit.readFrom(reader)));
+  }
+
+  /** Returns the payload of a {@link StatePurge} event. */
+  public static byte[] encodePurge(List<StatePurge.Task> tasks) {
+    return Invocation.ofSystemEvent(
+            tasks.getFirst().context(), PURGE, StatePurge.encodeTasks(tasks))
+        .encode();
+  }
+
+  static void sendDominatorTasks(List<DominatorRefresh.Task> tasks, Outbox outbox) {
+    for (int start = 0; start < tasks.size(); start += DominatorRefresh.MAX_TASKS_PER_EVENT) {
+      List<DominatorRefresh.Task> batch =
+          tasks.subList(
+              start, Math.min(tasks.size(), start + DominatorRefresh.MAX_TASKS_PER_EVENT));
+      byte[] arguments =
+          new ByteWriter().writeList(batch, DominatorRefresh.Task::writeTo).toByteArray();
+      outbox.scheduleEvent(
+          Duration.ZERO,
+          Invocation.ofSystemEvent(batch.getFirst().context(), REFRESH_DOMINATORS, arguments));
+    }
+  }
+
+  /** Runs the system event {@code invocation} and returns its result. */
+  static byte[] runEvent(Invocation invocation, ContextTable table, Outbox outbox) {
+    ByteReader arguments = new ByteReader(invocation.arguments());
+    OwnershipGraph graph = table.beginGraphChange();
+    return switch (invocation.methodId()) {
+      case MOVE -> moveContexts(arguments, table, graph);
+      case DESCRIBE ->
+          Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
+      case REFRESH_DOMINATORS -> {
+        sendDominatorTasks(
+            new DominatorRefresh(graph)
+                .performTasks(arguments.readList(DominatorRefresh.Task::readFrom)),
+            outbox);
+        yield new byte[0];
+      }
+      case PURGE ->
+          StatePurge.encodeTasks(
+              new StatePurge(table)
+                  .performTasks(StatePurge.decodeTasks(invocation.arguments()), outbox));
+      case LIST_DEAD_LETTERS ->
+          new ByteWriter()
+              .writeList(outbox.listDeadLetters(invocation.arguments()), Unit::writeTo)
+              .toByteArray();
+      case STORE_DEAD_LETTER -> {
+        outbox.storeDeadLetter(arguments.readBytes(), arguments.readString());
+        yield new byte[0];
+      }
+      case RESOLVE_DEAD_LETTER -> {
+        byte[] key = arguments.readBytes();
+        if (!outbox.resolveDeadLetter(key, arguments.readBoolean())) {
+          throw new IllegalArgumentException(
+              "this shard has no dead letter " + HexFormat.of().formatHex(key));
+        }
+        yield new byte[0];
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "there is no system event with number " + invocation.methodId());
+    };
+  }
+
+  private static byte[] moveContexts(
+      ByteReader arguments, ContextTable table, OwnershipGraph graph) {
+    // The move's time bounds those of earlier writers, and so carries them to the destination.
+    table.getTransaction().getView().recordTimeRead();
+    ContextMover mover = new ContextMover(table.getTransaction(), graph, arguments.readInt());
+    int maxDescendants = arguments.readInt();
+    List<ContextUnits> roots = new ArrayList<>();
+    table
+        .getTransaction()
+        .forEachBatchingMisses(
+            arguments.readList(ContextKey::readFrom),
+            key -> roots.add(table.openExistingContext(key)));
+    return new ByteWriter().writeVarInt(mover.moveContexts(roots, maxDescendants)).toByteArray();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tenure.core.hook;
+
+import dev.tenure.core.escrow.Counted;
+import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.escrow.Tag;
+import dev.tenure.core.value.InvalidValueException;
+import java.lang.reflect.Array;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The static methods that rewritten application code calls. Nothing else should call them. */
+public final class Hooks {
+  /** Library code handles about this many elements or characters in the time of one step. */
+  static final int ELEMENTS_PER_STEP = 16;
+
+  /** The JVM stops for several full collections before it fails an allocation that cannot fit. */
+  private static final long MAX_ARRAY_BYTES = 64 << 20;
+
+  private Hooks() {}
+
+  /** Called by the constructor of the topmost class that has fields of a context. */
+  public static ContextState beginConstruction(ContextObject object) {
+    return RunScope.getCurrent().getHandler().beginConstruction(object);
+  }
+
+  /** Called with the result of each {@code new} expression for a context. */
+  public static void finishConstruction(ContextObject object) {
+    object.tenure$getState().finishConstruction();
+  }
+
+  /** Precedes the assignment of a new JDK object to a field, if nothing else refers to it. */
+  public static void noteUnaliasedValue(Object value) {
+    RunScope.getCurrent().setUnaliasedValue(value);
+  }
+
+  /**
+   * Precedes each {@code catch} and {@code finally} block, and throws if the run is aborted or
+   * rejected.
+   *
+   * @param isDeclared whether the block's exception class is one of Tenure's API. An ownership or
+   *     duplicate exception rejects the event unless such a block is the last to receive it
+   */
+  public static void enterHandler(Throwable thrown, boolean isDeclared, RunScope scope) {
+    scope.enterHandler(thrown, isDeclared);
+  }
+
+  /** Precedes {@code Object.clone}, whose copy of a context would share the original's state. */
+  public static void checkClone(Object original) {
+    if (original instanceof ContextObject && original instanceof Cloneable) {
+      throw new InvalidValueException(
+          "context "
+              + original.getClass().getName()
+              + " cannot be cloned: the clone would share its id; use a copy constructor");
+    }
+  }
+
+  /** Precedes the allocation of an array: checks its size, and counts its steps. */
+  public static void countArray(int length, int elementBytes, RunScope scope) {
+    long sizeBytes = (long) length * elementBytes;
+    if (sizeBytes > MAX_ARRAY_BYTES) {
+      throw scope.abortAtLimit(
+          "the event allocates an array of "
+              + sizeBytes
+              + " bytes, and the limit is "
+              + MAX_ARRAY_BYTES);
+    }
+    countElements(length, elementBytes, scope);
+  }
+
+  /** Counts the steps of a library call whose time is linear in the size of {@code operand}. */
+  public static void countOperand(@Nullable Object operand, RunScope scope) {
+    if (operand instanceof String text) {
+      countElements(text.length(), Character.BYTES, scope);
+    } else if (operand != null && operand.getClass().isArray()) {
+      countElements(
+          Array.getLength(operand), operand instanceof byte[] ? Byte.BYTES : Integer.BYTES, scope);
+    } else if (operand != null && ContainerKind.isContainer(operand)) {
+      countElements(ContainerKind.getUncountedSize(operand), Integer.BYTES, scope);
+    }
+  }
+
+  /**
+   * Makes a generated stream, which may be endless, count a step for each element. A filter also
+   * hides the size, for which {@code toArray} would allocate at once.
+   */
+  public static Object countStreamElements(Object stream, RunScope scope) {
+    return switch (stream) {
+      case Stream<?> objects -> objects.filter(_ -> countElement(scope));
+      case IntStream ints -> ints.filter(_ -> countElement(scope));
+      case LongStream longs -> longs.filter(_ -> countElement(scope));
+      default -> ((DoubleStream) stream).filter(_ -> countElement(scope));
+    };
+  }
+
+  /** Returns the tag of {@link #peekSize} for the same argument. */
+  public static @Nullable Tag getSizeTag(Object collectionOrMap) {
+    Counter counter = findSizeCounter(collectionOrMap);
+    return counter == null ? null : counter.getTag();
+  }
+
+  /** Replaces {@code size()}, without making the read of a tracked size exact. */
+  public static int peekSize(Object collectionOrMap) {
+    Counter counter = findSizeCounter(collectionOrMap);
+    return counter == null ? ContainerKind.getSize(collectionOrMap) : (int) counter.peekValue();
+  }
+
+  private static boolean countElement(RunScope scope) {
+    scope.countSteps(1);
+    return true;
+  }
+
+  private static void countElements(int elementCount, int elementBytes, RunScope scope) {
+    if (elementCount >= ELEMENTS_PER_STEP) {
+      scope.countSteps(elementCount / ELEMENTS_PER_STEP);
+      long sizeBytes = (long) elementCount * elementBytes;
+      if (sizeBytes >= HeapReservation.CHECK_INTERVAL_BYTES) {
+        scope.reserveBytes(sizeBytes);
+      }
+    }
+  }
+
+  private static @Nullable Counter findSizeCounter(Object collectionOrMap) {
+    return collectionOrMap instanceof Counted counted ? counted.getSizeCounter() : null;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.tenure.core.hook;
+
+/** The runtime's side of one run, apart from what concerns an existing {@link ContextState}. */
+public interface RunHandler {
+  /**
+   * Returns the state of a context that application code is constructing. No field is assigned yet,
+   * and field initializers run before the constructor assigns the id.
+   */
+  ContextState beginConstruction(ContextObject object);
+
+  /** Returns whether nobody waits for the result any more. A long run polls this. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
+  default RegionalRulesListener getRulesListener() {
+    return RegionalRulesListener.NONE;
+  }
+}

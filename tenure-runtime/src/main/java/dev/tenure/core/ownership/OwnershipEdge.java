@@ -1,0 +1,28 @@
+package dev.tenure.core.ownership;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+
+/**
+ * The value of an {@link UnitKeys#OWNERS} unit, which the member stores. Deleting an owner deletes
+ * its edges, so a validated edge proves that its owner exists.
+ *
+ * @param referenceCount how many references to the member the owner's fields hold
+ * @param ownerIncarnation the incarnation in the owner's header
+ */
+public record OwnershipEdge(int referenceCount, long ownerIncarnation) {
+  public static OwnershipEdge decode(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    return new OwnershipEdge(reader.readVarInt(), reader.readLong());
+  }
+
+  /** Returns the {@link #ownerIncarnation} of the edge at {@code reader}. */
+  public static long readOwnerIncarnation(ByteReader reader) {
+    reader.readVarInt();
+    return reader.readLong();
+  }
+
+  byte[] encode() {
+    return new ByteWriter(16).writeVarInt(referenceCount).writeLong(ownerIncarnation).toByteArray();
+  }
+}

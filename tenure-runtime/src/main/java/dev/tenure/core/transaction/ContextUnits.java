@@ -1,0 +1,515 @@
+package dev.tenure.core.transaction;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.escrow.CounterProfile;
+import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.ContextResolver;
+import dev.tenure.core.value.ValueCodec;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The units of one context at one shard, as one run sees them: the view, overlaid with the run's
+ * own writes. Each unit is read from the view at most once.
+ *
+ * <p>The context's row is found once. The units in its <em>page</em> are then read in place, and
+ * only later ones, such as the entries of a large collection, through the view.
+ *
+ * <p>A {@code read} method guards what it returns, and a {@code peek} method does not. Any method
+ * may abort the run at a cache miss or a limit. A later run reuses the object and its counters.
+ */
+public final class ContextUnits extends ContextRow {
+  private static final int SCAN_PAGE_UNITS = 4096;
+  private static final byte[] ASSUMED_VALUE = {};
+
+  /** Selects among stored keys, which it reads in place. At least 8 bytes follow each. */
+  public interface KeyFilter {
+    boolean acceptsKey(byte[] data, int offset, int length);
+  }
+
+  /** The next units that the transaction has opened. */
+  @Nullable ContextUnits next;
+
+  private final BufferedUnits buffer;
+
+  /** Null while no run uses this object. */
+  private @Nullable Transaction transaction;
+
+  private boolean isNew;
+  private int rootRecord = UnitRecords.NONE;
+  private @Nullable ContextKey key;
+  private byte @Nullable [] missedKey;
+  private int shard;
+
+  private @Nullable Header writtenHeader;
+  private boolean isHeaderWritten;
+  private boolean isHeaderClaimed;
+
+  ContextUnits(BufferedUnits buffer) {
+    this.buffer = buffer;
+  }
+
+  /** Opens stored units, which have no header until one is loaded or set. */
+  ContextUnits openStored(Transaction owner, int storingShard, ContextKey context) {
+    transaction = owner;
+    shard = storingShard;
+    key = context;
+    return this;
+  }
+
+  /** Starts a new context, which has no key or shard yet. */
+  ContextUnits openNew(Transaction owner, Header.Resident newHeader) {
+    transaction = owner;
+    isNew = true;
+    writeHeader(newHeader);
+    return this;
+  }
+
+  /** Restores the state of a new object. */
+  void clear() {
+    next = null;
+    transaction = null;
+    isNew = false;
+    rootRecord = UnitRecords.NONE;
+    key = null;
+    missedKey = null;
+    shard = 0;
+    clearRow();
+    discardHeaderWrite();
+    isHeaderClaimed = false;
+  }
+
+  @Override
+  ByteReader openReader(byte[] data, int offset, int length) {
+    return getTransaction().openReader(data, offset, length);
+  }
+
+  /** Returns empty units that belong to no context, and that the run neither claims nor stores. */
+  public ContextUnits createScratchUnits() {
+    return getTransaction().createContext(peekHeader());
+  }
+
+  public ContextKey getKey() {
+    if (key == null) {
+      throw RunScope.getCurrent()
+          .reject(
+              new IllegalStateException(
+                  "a context was used before its constructor assigned its @Id field; assign the id first"));
+    }
+    return key;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns whether this run creates the context, so that nothing of it is stored. */
+  public boolean isNew() {
+    return isNew;
+  }
+
+  /** Chooses the home shard of a new context. */
+  public void placeOnShard(int homeShard) {
+    if (!isNew) {
+      throw new IllegalStateException("context " + key + " is already stored on shard " + shard);
+    }
+    shard = homeShard;
+  }
+
+  /** Returns whether the context lives on this shard, with no guard. */
+  public boolean isResident() {
+    return isHeaderWritten ? writtenHeader instanceof Header.Resident : isStoredResident();
+  }
+
+  /** Returns the header of a context that {@link #isResident}, with no guard. */
+  public Header.Resident peekHeader() {
+    Header header = isHeaderWritten ? writtenHeader : decodeStoredHeader();
+    if (header instanceof Header.Resident resident) {
+      return resident;
+    }
+    throw new IllegalStateException(
+        "context " + key + " has header " + header + " on shard " + shard);
+  }
+
+  /** Returns that component of {@link #peekHeader}. */
+  public long peekIncarnation() {
+    return isHeaderWritten || !isStoredResident()
+        ? peekHeader().incarnation()
+        : storedHeader.getIncarnation();
+  }
+
+  /** Returns that component of {@link #peekHeader}. */
+  public int peekLayoutMask() {
+    return isHeaderWritten || !isStoredResident()
+        ? peekHeader().layoutMask()
+        : storedHeader.getLayoutMask();
+  }
+
+  /** Guards the header even if the run claims no other unit of this context. */
+  public void claimHeader() {
+    isHeaderClaimed = true;
+  }
+
+  /** Replaces the header, or deletes it if {@code newHeader} is null. */
+  public void writeHeader(@Nullable Header newHeader) {
+    writtenHeader = newHeader;
+    isHeaderWritten = true;
+    isHeaderClaimed = true;
+  }
+
+  /** Returns the value of a unit, or null if it is absent. */
+  public byte @Nullable [] readUnit(byte[] unitKey) {
+    return readValue(openUnit(unitKey), unitKey);
+  }
+
+  /** Like {@link #readUnit}, but returns the value as {@code codec} decodes it. */
+  public @Nullable Object decodeUnit(byte[] unitKey, ValueCodec codec, ContextResolver resolver) {
+    int unit = openUnit(unitKey);
+    if (buffer.isChanged(unit)) {
+      return codec.decode(buffer.readChangedValue(unit), resolver);
+    }
+    guardUnit(unit, unitKey, BufferedUnits.ON_VALUE);
+    return buffer.isStored(unit)
+        ? codec.decode(
+            buffer.getStoredArray(unit, getPageData()),
+            buffer.getStoredOffset(unit),
+            buffer.getStoredLength(unit),
+            resolver)
+        : codec.decode(null, resolver);
+  }
+
+  /**
+   * Like {@link #decodeUnit}, for a unit that never changes within one incarnation of the context.
+   * It takes no claim.
+   */
+  public @Nullable Object decodeConstant(
+      byte[] unitKey, ValueCodec codec, ContextResolver resolver) {
+    if (isInPage(unitKey)) {
+      int index = findIndex(unitKey);
+      if (index >= 0) {
+        int offset = getValueOffset(index);
+        return codec.decode(getPageData(), offset, getValueEnd(index) - offset, resolver);
+      }
+    } else if (!isNew) {
+      byte[] value = readFromView(unitKey);
+      if (value != null) {
+        return codec.decode(value, resolver);
+      }
+    }
+    // An absent unit is guarded, because a move or a deletion may be what removed it.
+    return decodeUnit(unitKey, codec, resolver);
+  }
+
+  /** Like {@link #readUnit}, but plans on {@code assumed} if the unit is not cached. */
+  public byte @Nullable [] readUnitOrAssume(byte[] unitKey, byte @Nullable [] assumed) {
+    int unit = openUnit(unitKey);
+    if (mayAssume(unit, unitKey)) {
+      byte[] value = getTransaction().getView().readUnitOrAssume(shard, getKey(), unitKey, assumed);
+      buffer.setStoredValue(unit, value);
+    }
+    return readValue(unit, unitKey);
+  }
+
+  /** Returns whether a unit is present, and guards only that. */
+  public boolean isUnitPresent(byte[] unitKey) {
+    return readPresence(openUnit(unitKey), unitKey);
+  }
+
+  /** Like {@link #isUnitPresent}, but plans on {@code assumed} if the unit is not cached. */
+  @SuppressWarnings("ReferenceEquality") // The placeholder is recognized by its identity.
+  public boolean isUnitPresentOrAssume(byte[] unitKey, boolean assumed) {
+    int unit = openUnit(unitKey);
+    if (mayAssume(unit, unitKey)) {
+      byte[] value =
+          getTransaction()
+              .getView()
+              .readUnitOrAssume(shard, getKey(), unitKey, assumed ? ASSUMED_VALUE : null);
+      if (value == ASSUMED_VALUE) {
+        buffer.assumePresent(unit);
+      } else {
+        buffer.setStoredValue(unit, value);
+      }
+    }
+    return readPresence(unit, unitKey);
+  }
+
+  /** Returns and guards the value that a unit had before this run, whatever the run has written. */
+  public byte @Nullable [] readStoredUnit(byte[] unitKey) {
+    int unit = openUnit(unitKey);
+    guardUnit(unit, unitKey, BufferedUnits.ON_VALUE);
+    return buffer.getStoredValue(unit, getPageData());
+  }
+
+  /**
+   * Like {@link #readStoredUnit}, for the first unit that starts with the single byte {@code kind}
+   * and that {@code filter} accepts. Guards no other, and searches only the page.
+   *
+   * @return a reader of the value that is valid until the next read, or null if none was found
+   */
+  public @Nullable ByteReader readFirstInPage(byte[] kind, KeyFilter filter) {
+    int index = isInPage(kind) ? findFirstIndex(kind, filter) : -1;
+    if (index < 0) {
+      return null;
+    }
+    int keyOffset = getKeyOffset(index);
+    int offset = getValueOffset(index);
+    int length = getValueEnd(index) - offset;
+    int unit = openUnit(getPageData(), keyOffset, offset - keyOffset);
+    buffer.setStoredSlice(unit, offset, length);
+    buffer.setDependency(unit, BufferedUnits.ON_VALUE);
+    return openReader(getPageData(), offset, length);
+  }
+
+  public void writeUnit(byte[] unitKey, byte[] value) {
+    replaceValue(openUnit(unitKey), value);
+  }
+
+  public void deleteUnit(byte[] unitKey) {
+    replaceValue(openUnit(unitKey), null);
+  }
+
+  /** Returns the run's only counter for {@code unitKey}. An absent unit counts as zero. */
+  public Counter openCounter(byte[] unitKey) {
+    int unit = openUnit(unitKey);
+    Counter counter = buffer.findCounter(unit);
+    if (counter == null) {
+      loadStoredValue(unit, unitKey);
+      long base =
+          buffer.isStored(unit)
+              ? CounterCodec.decode(
+                  buffer.getStoredArray(unit, getPageData()), buffer.getStoredOffset(unit))
+              : 0;
+      counter =
+          getTransaction()
+              .createCounter(
+                  base,
+                  isNew
+                      ? new CounterProfile()
+                      : getTransaction().getCounterProfile(getKey(), unitKey));
+      buffer.setCounter(unit, counter);
+    }
+    if (buffer.isWritten(unit)) {
+      buffer.assignCounter(unit, counter);
+    }
+    return counter;
+  }
+
+  /**
+   * Returns the first {@code limit} units in {@code [from, to)}, or the last in descending order.
+   * Guards the range as far as it was read, which is all of it if fewer units are returned.
+   */
+  public List<Unit> scanUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
+    if (limit <= 0 || UnitKeys.compare(from, to) >= 0) {
+      return List.of();
+    }
+    RangeScan scan = new RangeScan(this, buffer, from, to, isDescending);
+    List<Unit> result = scan.mergeUnits(rootRecord, limit);
+    if (!isNew) {
+      getTransaction().countUnit(from.length);
+      getTransaction().countScannedUnits(result);
+      scan.addClaims(result.size() < limit ? null : result.getLast().key());
+    }
+    return result;
+  }
+
+  /**
+   * Passes every unit in {@code [from, to)} to {@code action}, in ascending order, and guards the
+   * range.
+   */
+  public void forEachUnit(byte[] from, byte[] to, Consumer<Unit> action) {
+    byte[] start = from;
+    while (true) {
+      List<Unit> page = scanUnits(start, to, false, SCAN_PAGE_UNITS);
+      getTransaction().countSteps(page.size());
+      page.forEach(action);
+      if (page.size() < SCAN_PAGE_UNITS) {
+        return;
+      }
+      start = UnitKeys.getSuccessor(page.getLast().key());
+    }
+  }
+
+  /** Returns units in {@code [from, to)} as they were before this run, with no guard. */
+  public List<Unit> peekStoredUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
+    if (isNew) {
+      return List.of();
+    } else if (isRangeInPage(to)) {
+      return listPageUnits(from, to, isDescending, limit);
+    }
+    try {
+      return getTransaction().getView().scanUnits(shard, getKey(), from, to, isDescending, limit);
+    } catch (CacheMissException e) {
+      missedKey = from;
+      throw getTransaction().abortOnMiss();
+    }
+  }
+
+  /** See {@link Transaction#prefetchContext}. */
+  public void prefetchContext(ContextKey context) {
+    getTransaction().prefetchContext(context);
+  }
+
+  void bindKey(ContextKey newKey, int hashShard) {
+    key = newKey;
+    shard = hashShard;
+  }
+
+  /** Passes to {@code action} the start of each scan, and the key of the last miss. */
+  void forEachFetchedKey(Consumer<byte[]> action) {
+    UnitRecords records = buffer.records;
+    for (int record = records.findFirst(rootRecord);
+        record != UnitRecords.NONE;
+        record = records.findNext(record, /* isDescending= */ false)) {
+      if (records.isRange(record)) {
+        action.accept(records.copyKey(record));
+      }
+    }
+    if (missedKey != null) {
+      action.accept(missedKey);
+    }
+  }
+
+  /**
+   * Reads the header, after any {@link #setPage}.
+   *
+   * @throws CacheMissException if the view does
+   */
+  void loadHeader() {
+    if (hasPage()) {
+      loadPageHeader();
+    } else {
+      setStoredHeader(getTransaction().getView().readUnit(shard, getKey(), UnitKeys.HEADER));
+    }
+  }
+
+  void discardHeaderWrite() {
+    writtenHeader = null;
+    isHeaderWritten = false;
+  }
+
+  /** See {@link UnitRecords#openRecord}. */
+  int openRecord(byte[] data, int offset, int length, boolean isRange) {
+    int record = buffer.records.openRecord(rootRecord, data, offset, length, isRange);
+    if (rootRecord == UnitRecords.NONE) {
+      rootRecord = record;
+    }
+    return record;
+  }
+
+  /** Adds this context's claims to {@code footprint}, if it has any. */
+  void writeClaims(FootprintWriter footprint) {
+    ContextKey context = getKey();
+    if (isNew) {
+      boolean isCreated = writtenHeader != null;
+      int hashShard = context.getHashShard(getTransaction().getView().getShardCount());
+      if (!isCreated || shard != hashShard) {
+        footprint.writeHeaderGuard(UnitKeys.MIN, 0, 0);
+        footprint.writeHeaderEffect(isCreated, new Header.Forward(shard));
+        footprint.finishContext(hashShard, context, 0);
+      }
+      if (!isCreated) {
+        return;
+      }
+    }
+    if (!context.isSystem()) {
+      writeHeaderGuard(footprint);
+      footprint.writeHeaderEffect(
+          isHeaderWritten && !Objects.equals(writtenHeader, decodeStoredHeader()), writtenHeader);
+    }
+    if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
+      footprint.finishContext(shard, context, isStoredResident() ? storedHeader.getLevel() : 0);
+    } else {
+      footprint.discardContext();
+    }
+  }
+
+  private int openUnit(byte[] unitKey) {
+    return openUnit(unitKey, 0, unitKey.length);
+  }
+
+  private int openUnit(byte[] data, int offset, int length) {
+    int nextRecord = buffer.records.getNextRecord();
+    int unit = openRecord(data, offset, length, /* isRange= */ false);
+    if (unit == nextRecord) {
+      getTransaction().countUnit(length);
+    }
+    return unit;
+  }
+
+  private boolean mayAssume(int unit, byte[] unitKey) {
+    return !isNew && !isInPage(unitKey) && buffer.isUnused(unit);
+  }
+
+  private byte @Nullable [] readValue(int unit, byte[] unitKey) {
+    if (buffer.isChanged(unit)) {
+      return buffer.readChangedValue(unit);
+    }
+    guardUnit(unit, unitKey, BufferedUnits.ON_VALUE);
+    return buffer.getStoredValue(unit, getPageData());
+  }
+
+  private boolean readPresence(int unit, byte[] unitKey) {
+    if (buffer.isChanged(unit)) {
+      return buffer.readChangedValue(unit) != null;
+    }
+    guardUnit(unit, unitKey, BufferedUnits.ON_PRESENCE);
+    return buffer.isStored(unit);
+  }
+
+  private void guardUnit(int unit, byte[] unitKey, int dependency) {
+    if (buffer.getDependency(unit) < dependency) {
+      loadStoredValue(unit, unitKey);
+      buffer.setDependency(unit, dependency);
+    }
+  }
+
+  private void loadStoredValue(int unit, byte[] unitKey) {
+    if (isNew || buffer.isLoaded(unit)) {
+      return;
+    } else if (!isInPage(unitKey)) {
+      byte[] value = readFromView(unitKey);
+      if (value == null && buffer.isStored(unit)) {
+        // The run assumed that the unit is present, and the view has since learned otherwise.
+        throw getTransaction().abortOnMiss();
+      }
+      buffer.setStoredValue(unit, value);
+      return;
+    }
+    int index = findIndex(unitKey);
+    if (index < 0) {
+      buffer.setStoredSlice(unit, 0, BufferedUnits.ABSENT);
+    } else {
+      int offset = getValueOffset(index);
+      buffer.setStoredSlice(unit, offset, getValueEnd(index) - offset);
+    }
+  }
+
+  private void replaceValue(int unit, byte @Nullable [] value) {
+    byte[] previous = buffer.getWrittenValue(unit);
+    getTransaction()
+        .countBytes((value == null ? 0 : value.length) - (previous == null ? 0 : previous.length));
+    buffer.setWrittenValue(unit, value);
+  }
+
+  private byte @Nullable [] readFromView(byte[] unitKey) {
+    try {
+      return getTransaction().getView().readUnit(shard, getKey(), unitKey);
+    } catch (CacheMissException e) {
+      missedKey = unitKey;
+      throw getTransaction().abortOnMiss();
+    }
+  }
+
+  private Transaction getTransaction() {
+    return Objects.requireNonNull(transaction);
+  }
+}

@@ -1,0 +1,368 @@
+package dev.tenure.core.transaction;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.escrow.CounterProfile;
+import dev.tenure.core.hook.AbortReason;
+import dev.tenure.core.hook.RunAbortedError;
+import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The buffer of one run: everything that it has read from a {@link StateView} and would write. It
+ * changes nothing outside itself, and ends by yielding a {@link Footprint}.
+ *
+ * <p>A cache miss or an exceeded limit aborts the run's {@link RunScope}. One thread uses a
+ * transaction.
+ */
+public final class Transaction implements AutoCloseable {
+  /** The most contexts, units and key ranges that one event may access. */
+  public static final int MAX_UNITS = 500_000;
+
+  /**
+   * The most bytes of context keys, unit keys and written values that one event may buffer. With
+   * their framing and the event's result, they must fit in one log entry.
+   */
+  public static final int MAX_BYTES = 24 << 20;
+
+  /** Buffering a unit takes about as long as this many steps of application code. */
+  private static final int STEPS_PER_UNIT = 8;
+
+  private static final int SCANNED_BYTES_PER_STEP = 64;
+
+  /** A run on a worker keeps only the units that it reads of any further context. */
+  private static final int MAX_COPIED_PAGES = 2_048;
+
+  private final StateView view;
+  private final RunScope scope;
+  private final CounterProfiles counterProfiles;
+  private final boolean isViewAtomic;
+  private final ByteReader reader = new ByteReader(UnitKeys.MIN);
+
+  private @Nullable Map<Location, ContextUnits> otherUnits;
+  private @Nullable ContextUnits firstOpened;
+  private @Nullable ContextUnits lastOpened;
+  private @Nullable List<ContextKey> prefetchHints;
+
+  /** Null once the transaction is closed, when another run may be using it. */
+  private @Nullable RunMemory memory;
+
+  private boolean isRolledBack;
+  private int unitCount;
+  private long byteCount;
+
+  private record Location(int shard, ContextKey context) {}
+
+  /**
+   * Starts a transaction in this thread's reused memory, which {@link #close} returns.
+   *
+   * @param isViewAtomic whether {@code view} cannot change until the footprint is built
+   */
+  public Transaction(
+      StateView view, boolean isViewAtomic, RunScope scope, CounterProfiles counterProfiles) {
+    this.view = view;
+    this.isViewAtomic = isViewAtomic;
+    this.scope = scope;
+    this.counterProfiles = counterProfiles;
+    this.memory = RunMemory.acquireMemory();
+  }
+
+  /**
+   * Ends the transaction, after which it opens no context. The caller must drop every {@link
+   * ContextUnits} and counter of it. A footprint that was built stays valid.
+   */
+  @Override
+  public void close() {
+    if (memory != null) {
+      memory.releaseMemory();
+      memory = null;
+      otherUnits = null;
+    }
+  }
+
+  public StateView getView() {
+    return view;
+  }
+
+  /**
+   * Returns the units of {@code context} at its home shard, or at its hash shard if it does not
+   * exist. This alone claims nothing.
+   */
+  public ContextUnits openContext(ContextKey context) {
+    ContextUnits units = getMemory().homeUnits.findValue(context);
+    if (units == null) {
+      units = loadContext(context);
+      getMemory().homeUnits.addValue(context, units);
+      registerUnits(units);
+    }
+    return units;
+  }
+
+  /** Returns whether the run has opened or created {@code context}. */
+  public boolean isOpen(ContextKey context) {
+    return getMemory().homeUnits.findValue(context) != null;
+  }
+
+  /** Returns the instance of a system context at {@code shard}. */
+  public ContextUnits openSystemContext(int shard, ContextKey context) {
+    return openAwayFromHome(shard, context, null);
+  }
+
+  /**
+   * Returns the units of the stored context {@code home} at {@code shard}, which is not its home.
+   * The header there follows from the directory's invariant, and so needs no fetch.
+   */
+  public ContextUnits openAtOtherShard(ContextUnits home, int shard) {
+    boolean isHashShard = shard == home.getKey().getHashShard(view.getShardCount());
+    return openAwayFromHome(
+        shard, home.getKey(), isHashShard ? new Header.Forward(home.getShard()).encode() : null);
+  }
+
+  /** Starts a new context. It joins the footprint when {@link #bindKey} gives it a key. */
+  public ContextUnits createContext(Header.Resident header) {
+    return getMemory().takeContext().openNew(this, header);
+  }
+
+  /**
+   * Gives the new context {@code created} its key and places it on its hash shard. An id that is
+   * not cached is assumed to be free.
+   *
+   * @return false if a context has that key, or had it earlier in this run
+   */
+  public boolean bindKey(ContextUnits created, ContextKey key) {
+    int hashShard = key.getHashShard(view.getShardCount());
+    if (isOpen(key) || view.readUnitOrAssume(hashShard, key, UnitKeys.HEADER, null) != null) {
+      ContextUnits existing = openContext(key);
+      if (existing.isNew() || existing.hasStoredHeader()) {
+        existing.claimHeader();
+        return false;
+      }
+    }
+    created.bindKey(key, hashShard);
+    getMemory().homeUnits.addValue(key, created);
+    registerUnits(created);
+    return true;
+  }
+
+  /**
+   * Notes that the run is likely to use {@code context}, so that a miss fetches it in the same
+   * batch.
+   */
+  public void prefetchContext(ContextKey context) {
+    if (prefetchHints == null) {
+      prefetchHints = new ArrayList<>();
+    }
+    if (prefetchHints.size() < MAX_UNITS) {
+      prefetchHints.add(context);
+    }
+  }
+
+  public List<ContextKey> getPrefetchHints() {
+    return prefetchHints == null ? List.of() : prefetchHints;
+  }
+
+  /**
+   * Returns, by root class id, the entry prefixes of the collections that the run scanned or
+   * missed.
+   */
+  public Map<Integer, Set<byte[]>> findReadCollections() {
+    Map<Integer, Set<byte[]>> prefixesByClass = new HashMap<>();
+    for (ContextUnits units = firstOpened; units != null; units = units.next) {
+      int classId = units.getKey().getClassId();
+      units.forEachFetchedKey(key -> {
+        if (key.length >= UnitKeys.ENTRY_PREFIX_LENGTH
+            && UnitKeys.hasPrefix(key, UnitKeys.ENTRIES)) {
+          prefixesByClass
+              .computeIfAbsent(classId, _ -> new TreeSet<>(UnitKeys.ORDER))
+              .add(Arrays.copyOf(key, UnitKeys.ENTRY_PREFIX_LENGTH));
+        }
+      });
+    }
+    return prefixesByClass;
+  }
+
+  public void countSteps(int stepCount) {
+    scope.countSteps(stepCount);
+  }
+
+  /**
+   * Aborts the run because the view missed or contradicted itself, and returns the error to throw.
+   */
+  public RunAbortedError abortOnMiss() {
+    return scope.abort(AbortReason.CACHE_MISS, "");
+  }
+
+  /** Applies {@code action} to every item even if some miss, so that one batch fetches for all. */
+  public <T> void forEachBatchingMisses(Iterable<T> items, Consumer<T> action) {
+    for (T item : items) {
+      try {
+        action.accept(item);
+      } catch (RunAbortedError e) {
+        if (!hasMissed()) {
+          throw e;
+        }
+      }
+    }
+    if (hasMissed()) {
+      throw abortOnMiss();
+    }
+  }
+
+  /** Drops every write so far and keeps the guards. Later accesses are exempt from the limits. */
+  public void discardWrites() {
+    isRolledBack = true;
+    getMemory().buffer.discardWrites();
+    for (ContextUnits units = firstOpened; units != null; units = units.next) {
+      units.discardHeaderWrite();
+    }
+  }
+
+  /** Returns the run's guards and, if {@code hasEffects}, its writes. */
+  public Footprint buildFootprint(boolean hasEffects) {
+    if (!hasEffects) {
+      discardWrites();
+    }
+    FootprintWriter footprint = getMemory().footprint;
+    for (ContextUnits units = firstOpened; units != null; units = units.next) {
+      if (!isReplacedByNewContext(units)) {
+        units.writeClaims(footprint);
+      }
+    }
+    return footprint.finishFootprint();
+  }
+
+  Counter createCounter(long base, CounterProfile profile) {
+    return getMemory().takeCounter(base, profile);
+  }
+
+  /** Returns the transaction's only reader, at a slice of {@code data}. */
+  ByteReader openReader(byte[] data, int offset, int length) {
+    reader.reset(data, offset, length);
+    return reader;
+  }
+
+  void countUnit(int keyLength) {
+    if (++unitCount > MAX_UNITS && !isRolledBack) {
+      throw scope.abort(
+          AbortReason.LIMIT_EXCEEDED,
+          "the event accesses more than "
+              + MAX_UNITS
+              + " contexts, fields and collection entries; split it into several events");
+    }
+    countBytes(keyLength);
+    if (!hasMissed() && !isRolledBack) {
+      countSteps(STEPS_PER_UNIT);
+    }
+  }
+
+  /** Counts the copying and digesting of {@code units}, so that large ones are read on a worker. */
+  void countScannedUnits(List<Unit> units) {
+    long valueBytes = 0;
+    for (int index = 0; index < units.size(); index++) {
+      valueBytes += units.get(index).value().length;
+    }
+    if (!hasMissed() && !isRolledBack) {
+      countSteps((int) (valueBytes / SCANNED_BYTES_PER_STEP));
+    }
+  }
+
+  /** Counts {@code addedBytes}, which may be negative, towards {@link #MAX_BYTES}. */
+  public void countBytes(int addedBytes) {
+    byteCount += addedBytes;
+    if (byteCount > MAX_BYTES && !isRolledBack) {
+      throw scope.abort(
+          AbortReason.LIMIT_EXCEEDED,
+          "the event buffers more than " + MAX_BYTES + " bytes; split it into several events");
+    }
+  }
+
+  CounterProfile getCounterProfile(ContextKey context, byte[] unitKey) {
+    return counterProfiles.getProfile(context, unitKey);
+  }
+
+  /**
+   * Returns whether the run found no context in {@code units} and then created it, with the same
+   * guard.
+   */
+  private boolean isReplacedByNewContext(ContextUnits units) {
+    if (units.isNew() || units.hasStoredHeader()) {
+      return false;
+    }
+    ContextUnits current = getMemory().homeUnits.findValue(units.getKey());
+    return current != null && current.isNew();
+  }
+
+  private ContextUnits openAwayFromHome(int shard, ContextKey context, byte @Nullable [] header) {
+    if (otherUnits == null) {
+      otherUnits = new HashMap<>();
+    }
+    Location location = new Location(shard, context);
+    ContextUnits units = otherUnits.get(location);
+    if (units == null) {
+      units = getMemory().takeContext().openStored(this, shard, context);
+      units.setStoredHeader(header);
+      otherUnits.put(location, units);
+      registerUnits(units);
+    }
+    return units;
+  }
+
+  private boolean hasMissed() {
+    return scope.getAbortReason() == AbortReason.CACHE_MISS;
+  }
+
+  private void registerUnits(ContextUnits units) {
+    if (lastOpened == null) {
+      firstOpened = units;
+    } else {
+      lastOpened.next = units;
+    }
+    lastOpened = units;
+    countUnit(units.getKey().getByteCount());
+  }
+
+  private ContextUnits loadContext(ContextKey context) {
+    try {
+      int shard = view.locateContext(context);
+      ContextUnits units = getMemory().takeContext().openStored(this, shard, context);
+      if (isViewAtomic || getMemory().homeUnits.getCount() < MAX_COPIED_PAGES) {
+        view.openPage(shard, context, /* isCopied= */ !isViewAtomic, units);
+      }
+      units.loadHeader();
+      if (units.isResident()
+          || (!units.hasStoredHeader() && shard == context.getHashShard(view.getShardCount()))) {
+        return units;
+      }
+    } catch (CacheMissException e) {
+      throw abortOnMiss();
+    }
+    // The context moved between the two reads.
+    throw abortOnMiss();
+  }
+
+  private RunMemory getMemory() {
+    if (memory == null) {
+      throw createClosedException();
+    }
+    return memory;
+  }
+
+  private static IllegalStateException createClosedException() {
+    return new IllegalStateException("a context was used after its run had ended");
+  }
+}

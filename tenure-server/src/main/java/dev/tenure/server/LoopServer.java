@@ -1,0 +1,128 @@
+package dev.tenure.server;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.deployment.ApplicationDownload;
+import dev.tenure.core.deployment.DeploymentService;
+import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.ProcessResources;
+import dev.tenure.core.environment.Tracer;
+import dev.tenure.core.map.Member;
+import dev.tenure.core.node.ContextMoveRequest;
+import dev.tenure.core.node.Node;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.server.fault.FaultInjection;
+import dev.tenure.server.loop.NodeLoop;
+import dev.tenure.server.monitor.InspectionCommands;
+import dev.tenure.server.storage.FileDisk;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.LoopMesh;
+import dev.tenure.transport.TcpNetwork;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the {@link Node} of one event loop to real sockets, files and threads. */
+final class LoopServer {
+  /** What the loops of a process are created from. */
+  record SharedParts(
+      NodeConfig config,
+      Credentials credentials,
+      VersionedRunner runner,
+      LoopMesh mesh,
+      WorkerPool workers,
+      Tracer tracer,
+      ProcessResources process,
+      boolean isFaultInjectionEnabled) {}
+
+  private final LoopStorage storage;
+  private final EventLoop loop;
+  private final VersionedRunner runner;
+  private final TcpNetwork network;
+  private final @Nullable FaultInjection faults;
+  private final Node node;
+
+  LoopServer(LoopStorage storage, SharedParts shared, Consumer<Throwable> failureHandler)
+      throws IOException {
+    this.storage = storage;
+    loop = storage.loop();
+    runner = storage.address().loop() == 0 ? shared.runner() : shared.runner().createSibling();
+    FileDisk disk = storage.disk();
+    disk.getDirectory().upgradeFormat();
+    network =
+        shared
+            .mesh()
+            .createNetwork(loop, storage.address(), shared.credentials(), storage.counters());
+    Environment environment =
+        new Environment(
+            loop,
+            network,
+            new WorkerPool(loop, shared.workers()),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            storage.counters(),
+            shared.tracer(),
+            shared.process());
+    FaultInjection injection =
+        shared.isFaultInjectionEnabled() ? new FaultInjection(environment, disk) : null;
+    faults = injection;
+    node =
+        loop.callAndWait(() ->
+            injection == null
+                ? new Node(environment, disk, shared.config(), runner)
+                : new Node(
+                    injection.getEnvironment(), injection.getDisk(), shared.config(), runner));
+    disk.getDirectory()
+        .startMonitor(failureHandler, file -> loop.execute(() -> node.replaceLostSegment(file)));
+    loop.execute(() -> startServices(environment));
+  }
+
+  NodeLoop toNodeLoop() {
+    return new NodeLoop(storage.address(), loop, node);
+  }
+
+  LoopStorage getStorage() {
+    return storage;
+  }
+
+  TcpNetwork getNetwork() {
+    return network;
+  }
+
+  @Nullable FaultInjection getFaults() {
+    return faults;
+  }
+
+  /** Recovers the loop's data, on the loop. */
+  void start() {
+    loop.execute(() -> {
+      node.start();
+      node.runWhenReady(this::preconnectToMembers);
+    });
+  }
+
+  private void startServices(Environment environment) {
+    node.getRouter().addMapListener(network::updateMap);
+    InspectionCommands.registerCommands(loop, node, runner);
+    DeploymentService.start(environment, node, runner);
+    ApplicationDownload.registerCommand(node);
+    node.getAdminRegistry()
+        .registerCommand(ContextMoveRequest.PARSE_COMMAND, this::parseContextName);
+  }
+
+  private void preconnectToMembers() {
+    List<Member> members = Objects.requireNonNull(node.getMap()).members();
+    network.preconnectToNodes(members.stream().map(Member::address).toList());
+  }
+
+  private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {
+    ContextKey context = runner.getApplication().runner().parseContextKey(arguments.readString());
+    callback.accept(AdminResult.ofSuccess(context::writeTo));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tenure.server.http;
+
+import dev.tenure.server.http.HttpEndpoint.Handler;
+import dev.tenure.transport.Credentials;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the route of a request, and checks the request's credential. Thread-safe. */
+final class RouteTable {
+  /** What answers the requests with one method and path. */
+  sealed interface Route {
+    String method();
+
+    List<String> template();
+  }
+
+  record HandlerRoute(String method, List<String> template, Access access, Handler handler)
+      implements Route {}
+
+  record HealthCheck(
+      String method, List<String> template, Supplier<CompletableFuture<RouteResponse>> check)
+      implements Route {}
+
+  private final Credentials credentials;
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+  RouteTable(Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  void addRoute(String method, String pathTemplate, Access access, Handler handler) {
+    routes.add(
+        new HandlerRoute(method, RequestTarget.parse(pathTemplate).segments(), access, handler));
+  }
+
+  void addHealthCheck(String path, Supplier<CompletableFuture<RouteResponse>> check) {
+    routes.add(new HealthCheck("GET", RequestTarget.parse(path).segments(), check));
+  }
+
+  /** Throws {@link HttpException} if there is no such route, or the request may not use it. */
+  Route selectRoute(String method, List<String> segments, @Nullable String authorization) {
+    List<Route> candidates = routes.stream().filter(route -> matchesPath(route, segments)).toList();
+    if (candidates.isEmpty()) {
+      throw new HttpException(HttpStatus.NOT_FOUND, "unknown path " + String.join("/", segments));
+    }
+    for (Route route : candidates) {
+      if (route.method().equals(method)) {
+        if (route instanceof HandlerRoute protectedRoute) {
+          protectedRoute.access().authorizeRequest(method, authorization, credentials);
+        }
+        return route;
+      }
+    }
+    String methods = candidates.stream().map(Route::method).collect(Collectors.joining(", "));
+    throw new HttpException(HttpStatus.METHOD_NOT_ALLOWED, "this path takes " + methods)
+        .addHeader("Allow", methods);
+  }
+
+  private static boolean matchesPath(Route route, List<String> segments) {
+    List<String> template = route.template();
+    return segments.size() == template.size()
+        && IntStream.range(0, segments.size())
+            .filter(index -> !template.get(index).startsWith("{"))
+            .allMatch(index -> template.get(index).equals(segments.get(index)));
+  }
+}

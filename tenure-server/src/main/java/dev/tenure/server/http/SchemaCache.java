@@ -1,0 +1,73 @@
+package dev.tenure.server.http;
+
+import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.VersionPin;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application by which a node converts JSON. It is a guess, since a node may store no replica
+ * or miss a deployment, so each request is pinned to it and a shard refuses a stale pin.
+ * Thread-safe.
+ */
+public final class SchemaCache {
+  /** The schema of the application that {@code pin} names. */
+  public record PinnedSchema(VersionPin pin, Schema schema) {}
+
+  /** Loads the application that a shard's leader stores, blocking for up to {@code timeout}. */
+  @FunctionalInterface
+  public interface Fetcher {
+    PinnedSchema fetchSchema(int shard, Duration timeout) throws IOException;
+  }
+
+  private final Supplier<PinnedSchema> localSchema;
+  private final Fetcher fetcher;
+  private final ReentrantLock refreshLock = new ReentrantLock();
+
+  /** Null while the node's own application is believed to be current. */
+  private volatile @Nullable PinnedSchema fetchedSchema;
+
+  /** {@code localSchema} supplies the newest application that the node has loaded by itself. */
+  public SchemaCache(Supplier<PinnedSchema> localSchema, Fetcher fetcher) {
+    this.localSchema = localSchema;
+    this.fetcher = fetcher;
+  }
+
+  PinnedSchema getSchema() {
+    PinnedSchema fetched = fetchedSchema;
+    return fetched != null ? fetched : localSchema.get();
+  }
+
+  /**
+   * Returns the best guess after {@code shard} has reported that it runs {@code current}.
+   *
+   * @throws HttpException if that takes until {@code deadlineNs}
+   */
+  PinnedSchema refreshSchema(VersionPin current, int shard, long deadlineNs) {
+    try {
+      long remainingNs = deadlineNs - System.nanoTime();
+      if (remainingNs <= 0 || !refreshLock.tryLock(remainingNs, TimeUnit.NANOSECONDS)) {
+        throw new IOException("timed out");
+      }
+      try {
+        if (localSchema.get().pin().equals(current)) {
+          fetchedSchema = null;
+        } else if (!getSchema().pin().equals(current)) {
+          fetchedSchema =
+              fetcher.fetchSchema(shard, Duration.ofNanos(deadlineNs - System.nanoTime()));
+        }
+        return getSchema();
+      } finally {
+        refreshLock.unlock();
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new HttpException(
+          HttpStatus.BAD_GATEWAY,
+          "this node cannot load the cluster's application: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.tenure.server.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that a data directory was deleted, moved, mounted over or overwritten under its node.
+ * Writes to an open log segment still succeed then, but no restart would find them.
+ *
+ * <p>Each check reads back, by its path, the number that the previous check wrote to the heartbeat
+ * file. Unlike an inode number, that also reveals a copy that overwrote the files in place. The
+ * check also reports each log segment that has disappeared from an otherwise intact directory.
+ */
+final class DirectoryMonitor {
+  static final String HEARTBEAT_FILE = "tenure-heartbeat";
+
+  private static final Pattern SEGMENT_PATTERN = Pattern.compile("log-[0-9]+");
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Path directory;
+  private final Path heartbeatFile;
+
+  private final Set<String> knownSegments = new TreeSet<>();
+
+  private long heartbeat = new SecureRandom().nextLong();
+  private boolean isHeartbeatWritten;
+  private volatile boolean isStopped;
+
+  DirectoryMonitor(Path directory) {
+    this.directory = directory;
+    this.heartbeatFile = directory.resolve(HEARTBEAT_FILE);
+  }
+
+  void start(Consumer<? super IOException> onLoss, Consumer<String> onSegmentLoss) {
+    String initialLoss = findLoss(onSegmentLoss);
+    Thread.ofPlatform()
+        .name("tenure-directory")
+        .daemon()
+        .start(() -> {
+          String loss = initialLoss;
+          while (loss == null && !isStopped) {
+            LockSupport.parkNanos(INTERVAL_NS);
+            loss = isStopped ? null : findLoss(onSegmentLoss);
+          }
+          // The owner may delete the directory once it has stopped this monitor.
+          if (loss != null && !isStopped) {
+            onLoss.accept(
+                new IOException(
+                    "the data directory %s was deleted or replaced while the node ran: %s"
+                        .formatted(directory, loss)));
+          }
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private @Nullable String findLoss(Consumer<String> onSegmentLoss) {
+    try {
+      if (isHeartbeatWritten
+          && !Arrays.equals(Files.readAllBytes(heartbeatFile), encodeHeartbeat())) {
+        return HEARTBEAT_FILE + " has other content than this node wrote";
+      }
+      writeHeartbeat();
+      reportMissingSegments(onSegmentLoss);
+    } catch (NoSuchFileException e) {
+      return e.getFile() + " is missing";
+    } catch (IOException | UncheckedIOException _) {
+      // A full or failing disk is no loss of the directory, and the log reports it.
+    }
+    return null;
+  }
+
+  private void reportMissingSegments(Consumer<String> onSegmentLoss) throws IOException {
+    Set<String> segments;
+    try (Stream<Path> files = Files.list(directory)) {
+      segments =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(SEGMENT_PATTERN.asMatchPredicate())
+              .collect(Collectors.toSet());
+    }
+    knownSegments.removeAll(segments);
+    knownSegments.forEach(onSegmentLoss);
+    knownSegments.clear();
+    knownSegments.addAll(segments);
+  }
+
+  private void writeHeartbeat() throws IOException {
+    // Without CREATE, a deletion since the read is still detected.
+    Set<StandardOpenOption> options =
+        isHeartbeatWritten
+            ? Set.of(StandardOpenOption.WRITE)
+            : Set.of(
+                StandardOpenOption.WRITE,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING);
+    isHeartbeatWritten = false;
+    heartbeat++;
+    try (FileChannel file =
+        FileChannel.open(
+            heartbeatFile,
+            options,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      isHeartbeatWritten = file.write(ByteBuffer.wrap(encodeHeartbeat())) == Long.BYTES;
+    }
+  }
+
+  private byte[] encodeHeartbeat() {
+    return ByteBuffer.allocate(Long.BYTES).putLong(heartbeat).array();
+  }
+}

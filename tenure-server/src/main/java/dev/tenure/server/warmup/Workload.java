@@ -1,0 +1,247 @@
+package dev.tenure.server.warmup;
+
+import static dev.tenure.client.TenureClient.asContext;
+
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import dev.tenure.server.warmup.application.Budget;
+import dev.tenure.server.warmup.application.Company;
+import dev.tenure.server.warmup.application.Customer;
+import dev.tenure.server.warmup.application.Lot;
+import dev.tenure.server.warmup.application.Offer;
+import dev.tenure.server.warmup.application.OrderException;
+import dev.tenure.server.warmup.application.Product;
+import dev.tenure.server.warmup.application.Warehouse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The requests of the warm-up, in a closed loop. One thread calls all methods. */
+final class Workload {
+  /** The top-level classes of the application. */
+  static final List<Class<?>> APPLICATION_CLASSES =
+      List.of(
+          Budget.class,
+          Company.class,
+          Customer.class,
+          Lot.class,
+          Offer.class,
+          OrderException.class,
+          Product.class,
+          Warehouse.class);
+
+  private static final Ref<Company> COMPANY = Ref.of(Company.class, "company");
+  private static final int WAREHOUSE_COUNT = 12;
+  private static final int PRODUCTS_PER_WAREHOUSE = 16;
+  private static final int LOTS_PER_PRODUCT = 3;
+  private static final int LOT_CAPACITY = 40;
+  private static final int MAX_WAREHOUSE_ORDER_COUNT = 1_200;
+  private static final long CREDIT_LIMIT = 500;
+  private static final int MAX_CONCURRENCY = 32;
+
+  /** New customers keep the caches missing, and each batch is a bulk import. */
+  private static final int NEW_CUSTOMERS_PER_BATCH = 60;
+
+  private record Order(int customerIndex, Ref<Lot> lot) {}
+
+  private final TenureClient client;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Queue<Order> openOrders = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger committedCount = new AtomicInteger();
+  private int customerCount;
+
+  /** Creates the contexts on the empty cluster of {@code client}. */
+  Workload(TenureClient client) {
+    this.client = client.withDirectCallbacks();
+    client.create(Company::new, COMPANY.getId());
+    for (int index = 0; index < WAREHOUSE_COUNT; index++) {
+      createWarehouse(index);
+    }
+  }
+
+  int getCommittedCount() {
+    return committedCount.get();
+  }
+
+  /** Runs {@code eventCount} events at a random concurrency, and waits for their outcomes. */
+  void runBatch(int eventCount) throws InterruptedException {
+    addCustomers();
+    int concurrency = random.nextInt(2, MAX_CONCURRENCY + 1);
+    Semaphore permits = new Semaphore(concurrency);
+    for (int index = 0; index < eventCount; index++) {
+      permits.acquire();
+      var _ =
+          submitEvent()
+              .whenComplete((outcome, _) -> {
+                if (outcome instanceof Outcome.Committed) {
+                  committedCount.incrementAndGet();
+                }
+                permits.release();
+              });
+    }
+    permits.acquire(concurrency);
+  }
+
+  private void createWarehouse(int warehouseIndex) {
+    Ref<Warehouse> warehouse = getWarehouse(warehouseIndex);
+    client.create(Warehouse::new, warehouse.getId(), MAX_WAREHOUSE_ORDER_COUNT);
+    client.call(COMPANY, Company::addWarehouse, asContext(warehouse));
+    List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
+    for (int index = 0; index < PRODUCTS_PER_WAREHOUSE; index++) {
+      String productId = getProductId(warehouseIndex, index);
+      Offer.Size size = new Offer.Size(index, 40 * index, index / 4.0, index % 2 == 0);
+      List<Offer> offers =
+          IntStream.range(0, LOTS_PER_PRODUCT)
+              .mapToObj(lot ->
+                  new Offer(productId + lot, productId, warehouse.getId(), 40L * (lot + 1), size))
+              .toList();
+      outcomes.add(client.submit(warehouse, Warehouse::addProduct, offers, LOT_CAPACITY));
+    }
+    outcomes.forEach(outcome -> outcome.join().getOrThrow());
+  }
+
+  private void addCustomers() {
+    Map<Integer, List<Integer>> indexesByShard =
+        IntStream.range(customerCount, customerCount + NEW_CUSTOMERS_PER_BATCH)
+            .boxed()
+            .collect(Collectors.groupingBy(index -> client.getHashShard(getCustomer(index))));
+    customerCount += NEW_CUSTOMERS_PER_BATCH;
+    indexesByShard.entrySet().stream()
+        .map(entry -> importCustomers(client.withShard(entry.getKey()), entry.getValue()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static CompletableFuture<Outcome<Void>> importCustomers(
+      TenureClient shardClient, List<Integer> indexes) {
+    List<Customer.Definition> definitions = new ArrayList<>();
+    List<Company.Registration> registrations = new ArrayList<>();
+    for (int index : indexes) {
+      Ref<Customer> customer = getCustomer(index);
+      definitions.add(new Customer.Definition(customer.getId(), CREDIT_LIMIT));
+      List<Warehouse> warehouses = new ArrayList<>();
+      warehouses.add(asContext(getWarehouse(index)));
+      if (index % 5 < 2) {
+        warehouses.add(asContext(getWarehouse(0)));
+      }
+      registrations.add(new Company.Registration(asContext(customer), warehouses));
+    }
+    return shardClient
+        .submit(COMPANY, Company::createCustomers, definitions)
+        .thenCompose(_ -> shardClient.submit(COMPANY, Company::registerCustomers, registrations));
+  }
+
+  private CompletableFuture<? extends Outcome<?>> submitEvent() {
+    int customerIndex = random.nextInt(customerCount);
+    int warehouseIndex = chooseWarehouseIndex(customerIndex);
+    Ref<Customer> customer = getCustomer(customerIndex);
+    Ref<Warehouse> warehouse = getWarehouse(warehouseIndex);
+    Ref<Lot> lot = chooseLot(warehouseIndex);
+    return switch (random.nextInt(50)) {
+      case 0 -> client.submit(warehouse, Warehouse::auditSales);
+      case 1 -> client.submit(warehouse, Warehouse::listCustomerIds, customer.getId(), 5);
+      case 2, 3 -> client.submit(warehouse, Warehouse::replaceOldestShipment, asContext(lot), 8);
+      case 4, 5 ->
+          client.submit(
+              COMPANY,
+              Company::toggleRegistration,
+              asContext(customer),
+              asContext(getWarehouse(customerIndex + 1)));
+      case 6 -> client.submit(lot, Lot::setCapacity, random.nextInt(2 * LOT_CAPACITY));
+      case 7 -> client.submit(lot, Lot::listBuyerIds);
+      case 8 -> submitRareEvent(customer, lot);
+      case 9, 10 -> client.submit(customer, Customer::addBalance, random.nextLong(100));
+      case 11, 12, 13 ->
+          client.submit(
+              COMPANY,
+              Company::transferBalance,
+              asContext(customer),
+              asContext(getCustomer(random.nextInt(customerCount))),
+              random.nextLong(CREDIT_LIMIT));
+      case 14, 15, 16, 17 -> client.submit(lot, Lot::getStock);
+      case 18, 19, 20, 21 -> client.submit(customer, Customer::getStatement);
+      case 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 ->
+          changeOldestOrder(new Order(customerIndex, lot));
+      default -> placeOrder(new Order(customerIndex, lot));
+    };
+  }
+
+  private CompletableFuture<? extends Outcome<?>> submitRareEvent(
+      Ref<Customer> customer, Ref<Lot> lot) {
+    return switch (random.nextInt(6)) {
+      case 0 -> client.submit(customer, Customer::changeProfile, lot.getId());
+      case 1 -> client.submit(customer, Customer::scheduleReminder, random.nextInt(2_000));
+      case 2 -> client.withExclusiveAdmission().submit(lot, Lot::getStock);
+      case 3 ->
+          client
+              .withIdempotencyKey(Long.toString(random.nextLong()))
+              .submit(customer, Customer::setStatus, "active");
+      case 4 -> client.submit(customer, Customer::projectBalance);
+      default -> client.submit(lot, Lot::addNote, customer.getId());
+    };
+  }
+
+  private CompletableFuture<Outcome<Integer>> placeOrder(Order order) {
+    Customer customer = asContext(getCustomer(order.customerIndex()));
+    return recordOrder(
+        order, client.submit(COMPANY, Company::placeOrder, customer, asContext(order.lot())));
+  }
+
+  /** Cancels or replaces the oldest order, or {@code defaultOrder} if none is open. */
+  private CompletableFuture<Outcome<Integer>> changeOldestOrder(Order defaultOrder) {
+    Order order = openOrders.isEmpty() ? defaultOrder : openOrders.remove();
+    Customer customer = asContext(getCustomer(order.customerIndex()));
+    if (random.nextBoolean()) {
+      return client.submit(COMPANY, Company::cancelOrder, customer, asContext(order.lot()));
+    }
+    Ref<Lot> lot = chooseLot(chooseWarehouseIndex(order.customerIndex()));
+    return recordOrder(
+        new Order(order.customerIndex(), lot),
+        client.submit(
+            COMPANY, Company::replaceOrder, customer, asContext(order.lot()), asContext(lot)));
+  }
+
+  private CompletableFuture<Outcome<Integer>> recordOrder(
+      Order order, CompletableFuture<Outcome<Integer>> outcome) {
+    return outcome.whenComplete((result, _) -> {
+      if (result instanceof Outcome.Committed) {
+        openOrders.add(order);
+      }
+    });
+  }
+
+  /** Warehouse 0 is hot, and rejects the customers that are not registered there. */
+  private int chooseWarehouseIndex(int customerIndex) {
+    return random.nextInt(4) == 0 ? 0 : customerIndex % WAREHOUSE_COUNT;
+  }
+
+  /** Prefers the products with a low index. */
+  private Ref<Lot> chooseLot(int warehouseIndex) {
+    int productIndex = random.nextInt(1 + random.nextInt(PRODUCTS_PER_WAREHOUSE));
+    return Ref.of(
+        Lot.class, getProductId(warehouseIndex, productIndex) + random.nextInt(LOTS_PER_PRODUCT));
+  }
+
+  private static String getProductId(int warehouseIndex, int productIndex) {
+    return "p" + warehouseIndex + "-" + productIndex + "-";
+  }
+
+  private static Ref<Warehouse> getWarehouse(int index) {
+    return Ref.of(Warehouse.class, "w" + index % WAREHOUSE_COUNT);
+  }
+
+  /** Every seventh id is as long as a UUID. */
+  private static Ref<Customer> getCustomer(int index) {
+    return Ref.of(
+        Customer.class, (index % 7 == 0 ? "customer-of-the-warm-up-number-" : "c") + index);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tenure.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.server.Account;
+import dev.tenure.server.storage.BootMarker;
+import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.transport.ClusterDescriptor;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Power loss, damaged files and {@code tenure recover}, on real processes. */
+class DiskRecoveryIT {
+  private static final String DAMAGED_ID = "the-account-in-the-damaged-frame";
+
+  @TempDir Path directory;
+
+  @Test
+  void twoRebootedNodesOfThreeServeOnceTheirDisksAreDeclaredIntact() throws Exception {
+    try (ManualCluster cluster = new ManualCluster(directory, 3)) {
+      cluster.foundCluster();
+      cluster.awaitHealth();
+      createAccount(cluster, "a");
+      losePower(cluster);
+      cluster.startNode(0, Map.of());
+      cluster.startNode(1, Map.of());
+      awaitProblem(cluster, "unverified until [" + cluster.addresses.getLast() + "]", 2);
+
+      assertThat(cluster.runCommand(0, "recover --disks-intact")).contains("Nothing was discarded");
+
+      assertThat(readBalance(cluster, "a")).isEqualTo(5);
+      assertThat(cluster.runCommand(1, "status --check")).contains("has 2 of 3 current voters");
+    }
+  }
+
+  @Test
+  void damagedSoleNodeServesNothingUntilTheLossIsAccepted() throws Exception {
+    Path data = Files.createDirectory(directory.resolve("node-0"));
+    Path userFile = Files.writeString(data.resolve("snapshot-2026.backup"), "the user's");
+    try (ManualCluster cluster = new ManualCluster(directory, 1)) {
+      Map<String, String> options = Map.of("--shards", "1");
+      cluster.writeDescriptor(cluster.addresses);
+      cluster.startNode(0, options);
+      cluster.runCommand(0, "found");
+      cluster.awaitHealth();
+      createAccount(cluster, "before");
+      createAccount(cluster, DAMAGED_ID);
+      cluster.runCommand(0, "status --check");
+      losePower(cluster);
+      for (Path file : listFiles(data)) {
+        if (!file.equals(userFile)) {
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+              .as("mode of %s", file)
+              .isEqualTo("rw-------");
+          flipBitInId(file);
+        }
+      }
+      cluster.startNode(0, options);
+      awaitProblem(cluster, "no intact copy", 1);
+
+      assertThat(cluster.runCommand(1, "recover --disks-intact")).contains("damaged");
+      cluster.runCommand(0, "recover --shard 0 --accept-data-loss");
+
+      cluster.awaitHealth();
+      assertThat(readBalance(cluster, "before")).isEqualTo(5);
+      assertThat(userFile).hasContent("the user's");
+    }
+  }
+
+  private static void createAccount(ManualCluster cluster, String id) throws IOException {
+    try (TenureClient client = TenureClient.connect(cluster.getDescriptorFile())) {
+      client.call(client.create(Account::new, id), Account::deposit, 5L);
+    }
+  }
+
+  private static long readBalance(ManualCluster cluster, String id) throws IOException {
+    try (TenureClient client = TenureClient.connect(cluster.getDescriptorFile())) {
+      return client.call(Ref.of(Account.class, id), Account::deposit, 0L);
+    }
+  }
+
+  private static void losePower(ManualCluster cluster) throws IOException {
+    for (int index = 0; index < cluster.addresses.size(); index++) {
+      cluster.killNode(index);
+      BootMarker.delete(cluster.addresses.get(index));
+    }
+  }
+
+  private static void awaitProblem(ManualCluster cluster, String text, int nodeCount)
+      throws IOException {
+    try (AdminSession session =
+        new AdminSession(ClusterDescriptor.read(cluster.getDescriptorFile()))) {
+      new ClusterOperator(session)
+          .awaitStatus(
+              "the report of " + text,
+              Duration.ofMinutes(1),
+              status ->
+                  status.getProblems().stream().filter(line -> line.contains(text)).count()
+                      == nodeCount);
+    }
+  }
+
+  private static List<Path> listFiles(Path data) throws IOException {
+    try (Stream<Path> files = Files.list(data)) {
+      return files.toList();
+    }
+  }
+
+  private static void flipBitInId(Path file) throws IOException {
+    byte[] contents = Files.readAllBytes(file);
+    int offset = new String(contents, StandardCharsets.ISO_8859_1).indexOf(DAMAGED_ID);
+    if (offset >= 0) {
+      contents[offset] ^= 1;
+      Files.write(file, contents);
+    }
+  }
+}

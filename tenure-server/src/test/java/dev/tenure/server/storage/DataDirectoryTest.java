@@ -1,0 +1,82 @@
+package dev.tenure.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DataDirectoryTest {
+  /** What happens to the directory of a running node. */
+  enum Loss {
+    DELETED,
+    MOVED,
+    REPLACED_BY_COPY,
+    OVERWRITTEN_BY_COPY
+  }
+
+  @TempDir Path parent;
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsLoss(Loss loss) throws Exception {
+    Path path = parent.resolve("data");
+    Path copy = parent.resolve("copy");
+    CompletableFuture<IOException> report = new CompletableFuture<>();
+    CompletableFuture<String> lostSegment = new CompletableFuture<>();
+    try (DataDirectory directory = new DataDirectory(path)) {
+      Files.writeString(path.resolve("log-1"), "1");
+      Files.writeString(path.resolve("log-2"), "2");
+      directory.startMonitor(report::complete, lostSegment::complete);
+      copyFiles(path, copy);
+      Files.delete(path.resolve("log-2"));
+      assertThat(lostSegment.get(10, TimeUnit.SECONDS)).isEqualTo("log-2");
+      Files.writeString(path.resolve("notes.txt"), "");
+      assertThatThrownBy(() -> report.get(1, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+
+      switch (loss) {
+        case DELETED -> {
+          for (String name : path.toFile().list()) {
+            Files.delete(path.resolve(name));
+          }
+        }
+        case MOVED -> Files.move(path, parent.resolve("moved"));
+        case REPLACED_BY_COPY -> {
+          Files.move(path, parent.resolve("moved"));
+          Files.move(copy, path);
+        }
+        case OVERWRITTEN_BY_COPY -> copyFiles(copy, path);
+      }
+
+      assertThat(report.get(10, TimeUnit.SECONDS))
+          .hasMessageContaining(path + " was deleted or replaced");
+    }
+  }
+
+  @Test
+  void changesTheFormatOnlyWhenAsked() throws IOException {
+    Files.createFile(parent.resolve("format-1"));
+    Files.createFile(parent.resolve("format-notes.txt"));
+    try (DataDirectory directory = new DataDirectory(parent)) {
+      assertThat(parent.toFile().list()).containsOnly("format-1", "format-notes.txt");
+      directory.upgradeFormat();
+      assertThat(parent.toFile().list()).containsOnly("format-2", "format-notes.txt");
+    }
+  }
+
+  private static void copyFiles(Path source, Path destination) throws IOException {
+    Files.createDirectories(destination);
+    for (String name : source.toFile().list()) {
+      Files.write(destination.resolve(name), Files.readAllBytes(source.resolve(name)));
+    }
+  }
+}

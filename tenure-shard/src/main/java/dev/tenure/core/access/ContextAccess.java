@@ -1,0 +1,416 @@
+package dev.tenure.core.access;
+
+import dev.tenure.core.unit.AccessMode;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The holders of one context's units, and the queue of requests that wait for any of them. */
+final class ContextAccess extends HashChains.Entry<ContextAccess> {
+  /** A holder is presumed stalled after this long. */
+  private static final long STALL_TIMEOUT_NS = 30_000_000;
+
+  private static final long REPORT_INTERVAL_NS = 10_000_000;
+
+  final ContextKey context;
+
+  /** Exclusively admitted events by rank, then the others in order of arrival. */
+  List<ContextRequest> waiters = Collections.emptyList();
+
+  private final AccessTable table;
+  private HeldUnits units = HeldUnits.NONE;
+
+  /** Holders of equal ranges share an element, so a write checks each distinct range once. */
+  private HeldUnits ranges = HeldUnits.NONE;
+
+  private List<ContextRequest> rankedHolders = Collections.emptyList();
+  private @Nullable ContextRequest firstHolder;
+  private @Nullable ContextRequest lastHolder;
+  private long lastHoldNumber;
+
+  /** Most contexts only ever have one holder, whose claims are not indexed until another comes. */
+  private boolean isIndexed;
+
+  /**
+   * Most shared claims are on units that nobody writes, such as headers and edges. So they are only
+   * summarized in {@link #readKeyBits}, until a claim in another mode matches that Bloom filter.
+   */
+  private boolean areReadsIndexed;
+
+  private long readKeyBits;
+
+  /**
+   * Has a bit for the first byte of each key that has been in {@link #units} since the context was
+   * last free, so that a claim on a header or an edge normally needs no search.
+   */
+  private long unitKindBits;
+
+  ContextAccess(AccessTable table, ContextKey context) {
+    this.table = table;
+    this.context = context;
+  }
+
+  boolean isUnused() {
+    return firstHolder == null && waiters.isEmpty();
+  }
+
+  boolean isHeld(byte[] key) {
+    indexReads();
+    int index = units.findCeilingIndex(key, 0, key.length);
+    return index < units.getSize() && units.getUnit(index).compareKey(key, 0, key.length) == 0;
+  }
+
+  /**
+   * Passes each holder of the unit {@code key}, and of each range that starts there, to {@code
+   * visitor}.
+   */
+  void visitHolders(byte[] key, BiConsumer<ContextRequest, AccessMode> visitor) {
+    indexReads();
+    for (HeldUnits held : List.of(units, ranges)) {
+      for (int index = held.findCeilingIndex(key, 0, key.length);
+          index < held.getSize() && held.getUnit(index).compareKey(key, 0, key.length) == 0;
+          index++) {
+        UnitAccess unit = held.getUnit(index);
+        for (ContextRequest holder = findOldestHolder(unit);
+            holder != null;
+            holder = findNextHolder(unit, holder)) {
+          visitor.accept(holder, unit.mode);
+        }
+      }
+    }
+  }
+
+  /** Decides whether {@code request} can be granted, and records in it why it has to wait. */
+  Verdict evaluateRequest(ContextRequest request, long nowNs) {
+    if (request.blocker != null && request.blocker.isBlockingQueue()) {
+      return Verdict.WAIT;
+    }
+    // A request that assumed another level would wait, or hold, at the wrong position in the order.
+    if (!table.validator.isHeaderValid(request.claims)) {
+      return Verdict.TURN_BACK;
+    }
+    request.isStalled = false;
+    request.blocker = request.isRetained ? null : findBlockingWaiter(request);
+    request.contendedKey =
+        request.blocker == null ? null : request.findContendedKey(request.blocker);
+    if (request.blocker != null) {
+      request.awaitedKey = request.blocker.awaitedKey;
+      return Verdict.WAIT;
+    }
+    return evaluateHolders(request, nowNs);
+  }
+
+  /** Decides whether the current holders allow {@code request}. */
+  Verdict evaluateHolders(ContextRequest request, long nowNs) {
+    if (firstHolder == null) {
+      return Verdict.GRANT;
+    }
+    indexSoleHolder();
+    Verdict verdict = Verdict.GRANT;
+    for (ClaimCursor claim = openClaims(request); claim.advance(); ) {
+      Verdict next =
+          claim.isRange()
+              ? evaluateRange(request, claim, nowNs)
+              : evaluateUnit(request, claim, nowNs);
+      if (next == Verdict.WAIT) {
+        request.awaitedKey = claim.copyKey();
+      }
+      verdict = next.compareTo(verdict) > 0 ? next : verdict;
+    }
+    return verdict;
+  }
+
+  /**
+   * Returns whether another request here has at least the rank of {@code request}, and is not
+   * shared.
+   */
+  boolean isOutranked(ContextRequest request) {
+    for (ContextRequest holder : rankedHolders) {
+      if (holder.demand.rank() >= request.demand.rank()) {
+        return true;
+      }
+    }
+    ContextRequest first = waiters.getFirst();
+    return first != request && first.demand.rank() > request.demand.rank();
+  }
+
+  void addWaiter(ContextRequest request) {
+    if (waiters.isEmpty()) {
+      waiters = new ArrayList<>();
+    }
+    int index = waiters.size();
+    while (index > 0 && !waiters.get(index - 1).isQueuedBefore(request)) {
+      index--;
+    }
+    waiters.add(index, request);
+  }
+
+  void addHolder(ContextRequest request) {
+    request.holdNumber = ++lastHoldNumber;
+    if (lastHolder == null) {
+      firstHolder = request;
+    } else {
+      indexSoleHolder();
+      indexClaims(request);
+      request.previousHolder = lastHolder;
+      lastHolder.nextHolder = request;
+    }
+    lastHolder = request;
+  }
+
+  void removeHolder(ContextRequest request) {
+    if (request.previousHolder == null) {
+      firstHolder = request.nextHolder;
+    } else {
+      request.previousHolder.nextHolder = request.nextHolder;
+    }
+    if (request.nextHolder == null) {
+      lastHolder = request.previousHolder;
+    } else {
+      request.nextHolder.previousHolder = request.previousHolder;
+    }
+    request.previousHolder = null;
+    request.nextHolder = null;
+    if (isIndexed) {
+      removeClaims(request);
+    }
+    if (firstHolder == null) {
+      isIndexed = false;
+      areReadsIndexed = false;
+      readKeyBits = 0;
+      unitKindBits = 0;
+    }
+  }
+
+  private void indexSoleHolder() {
+    if (!isIndexed && firstHolder != null) {
+      isIndexed = true;
+      indexClaims(firstHolder);
+    }
+  }
+
+  private void indexClaims(ContextRequest request) {
+    for (ClaimCursor claim = openClaims(request); claim.advance(); ) {
+      if (isSummarized(request, claim)) {
+        readKeyBits |= computeKeyBit(claim);
+      } else {
+        indexClaim(request, claim);
+      }
+    }
+    if (request.demand.rank() != Demand.SHARED_RANK) {
+      if (rankedHolders.isEmpty()) {
+        rankedHolders = new ArrayList<>();
+      }
+      rankedHolders.add(request);
+    }
+  }
+
+  private void indexReads() {
+    indexSoleHolder();
+    if (areReadsIndexed || firstHolder == null) {
+      return;
+    }
+    // The table's cursor may be in use.
+    ClaimCursor claim = new ClaimCursor();
+    for (ContextRequest holder = firstHolder; holder != null; holder = holder.nextHolder) {
+      for (claim.moveTo(holder.claims); claim.advance(); ) {
+        if (isSummarized(holder, claim)) {
+          indexClaim(holder, claim);
+        }
+      }
+    }
+    areReadsIndexed = true;
+  }
+
+  private void indexClaim(ContextRequest request, ClaimCursor claim) {
+    if (claim.isRange()) {
+      ranges = ranges.toMutable();
+    } else {
+      units = units.toMutable();
+      unitKindBits |= computeKindBit(claim);
+    }
+    HeldUnits held = claim.isRange() ? ranges : units;
+    int index = held.findIndex(claim);
+    if (index < 0) {
+      index = ~index;
+      held.insertUnit(index, new UnitAccess(claim, request));
+    }
+    held.getUnit(index).addHolder(claim);
+    request.indexedClaimCount++;
+  }
+
+  private boolean isSummarized(ContextRequest request, ClaimCursor claim) {
+    return !areReadsIndexed
+        && !claim.isRange()
+        && request.demand.getMode(claim) == AccessMode.SHARED;
+  }
+
+  private static long computeKeyBit(ClaimCursor claim) {
+    return 1L << UnitKeys.hashKey(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+  }
+
+  private static long computeKindBit(ClaimCursor claim) {
+    return claim.getKeyLength() == 0 ? 1 : 1L << claim.getData()[claim.getKeyOffset()];
+  }
+
+  private void removeClaims(ContextRequest request) {
+    for (ClaimCursor claim = openClaims(request);
+        request.indexedClaimCount > 0 && claim.advance(); ) {
+      if (isSummarized(request, claim)) {
+        continue;
+      }
+      request.indexedClaimCount--;
+      HeldUnits held = claim.isRange() ? ranges : units;
+      int index = held.findIndex(claim);
+      UnitAccess unit = held.getUnit(index);
+      unit.removeHolder(claim, request);
+      if (unit.getHolderCount() == 0) {
+        held.removeUnit(index);
+      }
+    }
+    if (request.demand.rank() != Demand.SHARED_RANK) {
+      rankedHolders.remove(request);
+    }
+  }
+
+  private ClaimCursor openClaims(ContextRequest request) {
+    units.rewindSearch();
+    ranges.rewindSearch();
+    return table.cursor.moveTo(request.claims);
+  }
+
+  private @Nullable ContextRequest findBlockingWaiter(ContextRequest request) {
+    for (int index = waiters.size() - 1; index >= 0; index--) {
+      ContextRequest waiter = waiters.get(index);
+      if (waiter.isBlockingQueue()
+          && waiter.isQueuedBefore(request)
+          && waiter.conflictsWith(request)) {
+        return waiter;
+      }
+    }
+    return null;
+  }
+
+  private Verdict evaluateUnit(ContextRequest request, ClaimCursor claim, long nowNs) {
+    AccessMode mode = request.demand.getMode(claim);
+    if (mode != AccessMode.SHARED
+        && !areReadsIndexed
+        && (readKeyBits & computeKeyBit(claim)) != 0) {
+      indexReads();
+    }
+    Verdict verdict = Verdict.GRANT;
+    int index = (unitKindBits & computeKindBit(claim)) == 0 ? -1 : units.findIndex(claim);
+    UnitAccess unit = index < 0 ? null : units.getUnit(index);
+    if (unit != null && (mode != AccessMode.SHARED || unit.mode != AccessMode.SHARED)) {
+      verdict =
+          mode == AccessMode.ESCROW && unit.mode == AccessMode.ESCROW
+              ? unit.evaluateEscrow(claim, table.validator.readCounter(context, claim), firstHolder)
+              : Verdict.WAIT;
+      if (verdict == Verdict.WAIT) {
+        reportBlockingHolders(request, unit, nowNs);
+        if (mode != AccessMode.SHARED && unit.mode != AccessMode.SHARED) {
+          request.contendedKey = claim.copyKey();
+        }
+      }
+    }
+    if (verdict == Verdict.TURN_BACK || !claim.hasEffect()) {
+      return verdict;
+    }
+    for (int rangeIndex = 0; rangeIndex < ranges.getSize(); rangeIndex++) {
+      UnitAccess range = ranges.getUnit(rangeIndex);
+      if (range.compareKey(claim.getData(), claim.getKeyOffset(), claim.getKeyLength()) > 0) {
+        break;
+      }
+      if (range.compareEnd(claim.getData(), claim.getKeyOffset(), claim.getKeyLength()) > 0) {
+        verdict = Verdict.WAIT;
+        reportBlockingHolders(request, range, nowNs);
+      }
+    }
+    return verdict;
+  }
+
+  private Verdict evaluateRange(ContextRequest request, ClaimCursor claim, long nowNs) {
+    Verdict verdict = Verdict.GRANT;
+    byte[] data = claim.getData();
+    for (int index = units.findCeilingIndex(data, claim.getKeyOffset(), claim.getKeyLength());
+        index < units.getSize();
+        index++) {
+      UnitAccess unit = units.getUnit(index);
+      if (unit.compareKey(data, claim.getRangeEndOffset(), claim.getRangeEndLength()) >= 0) {
+        break;
+      }
+      if (unit.mode != AccessMode.SHARED) {
+        verdict = Verdict.WAIT;
+        reportBlockingHolders(request, unit, nowNs);
+      }
+    }
+    return verdict;
+  }
+
+  private void reportBlockingHolders(ContextRequest request, UnitAccess unit, long nowNs) {
+    ContextRequest oldest = findOldestHolder(unit);
+    reportAwaitedHolders(unit, oldest);
+    if (!isStalled(oldest, request, nowNs)) {
+      return;
+    }
+    request.isStalled = true;
+    if (nowNs - unit.lastReportNs >= REPORT_INTERVAL_NS) {
+      unit.lastReportNs = nowNs;
+      for (ContextRequest holder = oldest;
+          holder != null && isStalled(holder, request, nowNs);
+          holder = findNextHolder(unit, holder)) {
+        table.reportStalledHolder(holder.acquisition);
+      }
+    }
+  }
+
+  /** Reports each holder of {@code unit} that has not been reported as awaited before. */
+  private void reportAwaitedHolders(UnitAccess unit, ContextRequest oldest) {
+    for (ContextRequest holder = unit.getHolderCount() == 1 ? oldest : lastHolder;
+        holder != null
+            && holder.holdNumber > unit.awaitedHoldNumber
+            && holder.holdNumber >= oldest.holdNumber;
+        holder = holder.previousHolder) {
+      if (holder == oldest || unit.findClaim(holder) != null) {
+        table.reportAwaitedHolder(holder.acquisition);
+      }
+    }
+    unit.awaitedHoldNumber = lastHoldNumber;
+  }
+
+  private ContextRequest findOldestHolder(UnitAccess unit) {
+    if (unit.oldestHolder == null) {
+      unit.oldestHolder = Objects.requireNonNull(findHolderFrom(unit, firstHolder));
+    }
+    return unit.oldestHolder;
+  }
+
+  private static @Nullable ContextRequest findNextHolder(UnitAccess unit, ContextRequest holder) {
+    return unit.getHolderCount() == 1 ? null : findHolderFrom(unit, holder.nextHolder);
+  }
+
+  private static @Nullable ContextRequest findHolderFrom(
+      UnitAccess unit, @Nullable ContextRequest first) {
+    ContextRequest holder = first;
+    while (holder != null && unit.findClaim(holder) == null) {
+      holder = holder.nextHolder;
+    }
+    return holder;
+  }
+
+  private static boolean isStalled(ContextRequest holder, ContextRequest waiter, long nowNs) {
+    // A holder that overtook the waiter gets more time the later it came. Otherwise, if every hold
+    // outlasts the timeout, each overtaker would let in the next and the waiter would starve.
+    long overtakenNs =
+        waiter.state == ContextRequest.State.WAITING
+            ? Math.max(0, holder.sinceNs - waiter.sinceNs)
+            : 0;
+    return nowNs - holder.sinceNs > STALL_TIMEOUT_NS + overtakenNs / 2;
+  }
+}

@@ -1,0 +1,346 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Stall;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.Effect;
+import dev.tenure.core.unit.OutboxKeys;
+import dev.tenure.core.unit.OutboxKeys.StreamId;
+import dev.tenure.core.unit.UnitKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a shard's follow-up events in order of their due time.
+ *
+ * <p>A follow-up's run deletes its own outbox unit, so it takes effect exactly once however often
+ * it is started, by this leader or the next. The next follow-up of its {@linkplain OutboxKeys
+ * stream} starts after that deletion, and so follows it in the log.
+ *
+ * <p>Two kinds of follow-up leave the running ones, so that they delay no others. One that stalls
+ * like an earlier one is <i>suspended</i>. One that overruns a small step budget waits for one of
+ * the {@link LongRunSlots}, and becomes a dead letter if it overruns there too.
+ */
+public final class FollowUpScheduler {
+  private static final int MAX_RUNNING_EVENTS = 256;
+  private static final long SHORT_RUN_STEPS = 1 << 20;
+  private static final long RETRY_DELAY_NS = 1_000_000_000;
+  private static final long STALL_CHECK_INTERVAL_NS = 50_000_000;
+
+  /** The wall clock may jump, so it is read at least this often while a timer is pending. */
+  private static final long MAX_SLEEP_MS = 500;
+
+  /** A stream with due follow-ups. It is ready, running, suspended, delayed or awaiting a slot. */
+  private static final class Stream {
+    final StreamId id;
+    final TreeSet<byte[]> batchPrefixes = new TreeSet<>(UnitKeys.ORDER);
+
+    /** The undecided run of its first follow-up. */
+    @Nullable Run run;
+
+    /** The stall for which it was last suspended, until it next makes progress. */
+    @Nullable Stall stall;
+
+    /** The key of its last follow-up to overrun a short run. */
+    byte @Nullable [] longRunKey;
+
+    Stream(StreamId id) {
+      this.id = id;
+    }
+  }
+
+  /** One try at a follow-up. */
+  private static final class Run {
+    final Stream stream;
+    final byte[] key;
+    final boolean isLong;
+    boolean isStoringDeadLetter;
+    @Nullable RunningEvent event;
+    @Nullable Stall suspension;
+
+    Run(Stream stream, byte[] key, boolean isLong) {
+      this.stream = stream;
+      this.key = key;
+      this.isLong = isLong;
+    }
+  }
+
+  private final LeaderTerm leader;
+  private final EventCoordinator events;
+  private final LongRunSlots longRunSlots;
+  private final FollowUpRefusals refusals;
+  private final OutboxCursor cursor;
+  private final Map<StreamId, Stream> streams = new HashMap<>();
+  private final ArrayDeque<Stream> readyStreams = new ArrayDeque<>();
+  private final Map<Stall, ArrayDeque<Stream>> suspendedStreams = new HashMap<>();
+
+  /** In order of starting. */
+  private final Set<Run> runs = new LinkedHashSet<>();
+
+  private int heldSlotCount;
+  private boolean isScanScheduled;
+  private boolean isClosed;
+  private Scheduler.@Nullable Cancellable wakeUp;
+
+  public FollowUpScheduler(LeaderTerm leader, EventCoordinator events, LongRunSlots longRunSlots) {
+    this.leader = leader;
+    this.events = events;
+    this.longRunSlots = longRunSlots;
+    this.refusals = new FollowUpRefusals(leader);
+    this.cursor = new OutboxCursor(leader.getStore());
+    scheduleScan();
+  }
+
+  /** Reports the {@code claims} on the outbox of an event that has just been applied. */
+  public void onOutboxChanged(List<Claim> claims) {
+    for (Claim claim : claims) {
+      if (claim.effect() instanceof Effect.Put) {
+        cursor.rewindTo(claim.key());
+      } else if (claim.hasEffect()) {
+        Stream stream = streams.get(OutboxKeys.getStreamId(claim.key()));
+        if (stream != null && stream.run != null && Arrays.equals(stream.run.key, claim.key())) {
+          advanceStream(stream);
+        }
+      }
+    }
+    scheduleScan();
+  }
+
+  /** Ends the term. */
+  public void close() {
+    isClosed = true;
+    longRunSlots.releaseSlots(heldSlotCount);
+  }
+
+  private void scheduleScan() {
+    if (!isScanScheduled) {
+      isScanScheduled = true;
+      leader.scheduleTask(0, this::startDueEvents);
+    }
+  }
+
+  private void startDueEvents() {
+    isScanScheduled = false;
+    if (wakeUp != null) {
+      wakeUp.cancel();
+    }
+    long nowMs = leader.getEnvironment().clock().getTimeUs() / 1_000;
+    enqueueDueBatches(nowMs);
+    if (runs.size() >= MAX_RUNNING_EVENTS) {
+      suspendStalledRuns();
+    }
+    for (int count = 0;
+        count < MAX_RUNNING_EVENTS && runs.size() < MAX_RUNNING_EVENTS && !readyStreams.isEmpty();
+        count++) {
+      continueStream(readyStreams.remove(), false);
+    }
+    if (runs.size() >= MAX_RUNNING_EVENTS) {
+      wakeUp = leader.scheduleTask(STALL_CHECK_INTERVAL_NS, this::scheduleScan);
+      return;
+    }
+    enqueueDueBatches(nowMs);
+    byte[] timer = cursor.findNextTimer();
+    if (!readyStreams.isEmpty()) {
+      scheduleScan();
+    } else if (timer != null) {
+      long delayMs = Math.clamp(OutboxKeys.getDueMs(timer) - nowMs, 0, MAX_SLEEP_MS);
+      wakeUp = leader.scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMs), this::scheduleScan);
+    }
+  }
+
+  private void enqueueDueBatches(long nowMs) {
+    while (readyStreams.size() < MAX_RUNNING_EVENTS) {
+      byte[] prefix = cursor.pollDueBatch(nowMs);
+      if (prefix == null) {
+        return;
+      }
+      StreamId id = OutboxKeys.getStreamId(prefix);
+      Stream stream = streams.get(id);
+      if (stream == null) {
+        stream = new Stream(id);
+        streams.put(id, stream);
+        Scheduler scheduler = leader.getEnvironment().scheduler();
+        enqueueStream(stream, OutboxKeys.isTimer(prefix) ? 0 : scheduler.drawReorderingDelayNs());
+      }
+      stream.batchPrefixes.add(prefix);
+    }
+  }
+
+  private void enqueueStream(Stream stream, long delayNs) {
+    if (delayNs == 0) {
+      readyStreams.add(stream);
+      return;
+    }
+    leader.scheduleTask(
+        delayNs,
+        () -> {
+          readyStreams.add(stream);
+          scheduleScan();
+        });
+  }
+
+  /** Starts the first follow-up of {@code stream}, or forgets the stream if none is due. */
+  private void continueStream(Stream stream, boolean holdsSlot) {
+    byte[] key = null;
+    while (key == null && !stream.batchPrefixes.isEmpty()) {
+      key = cursor.findFirstKey(stream.batchPrefixes.first());
+      if (key == null) {
+        stream.batchPrefixes.removeFirst();
+      }
+    }
+    if (key == null) {
+      streams.remove(stream.id);
+      if (holdsSlot) {
+        releaseSlot();
+      }
+    } else if (!holdsSlot && Arrays.equals(key, stream.longRunKey)) {
+      longRunSlots.requestSlot(() -> acceptSlot(stream));
+    } else {
+      leader.incrementCounter("outbox.started_events");
+      long stepBudget = holdsSlot ? EventInput.MAX_FOLLOW_UP_STEPS : SHORT_RUN_STEPS;
+      startRun(
+          new Run(stream, key, holdsSlot),
+          EventSpec.createFollowUp(key, stepBudget, leader.getNowNs()));
+    }
+  }
+
+  private void startRun(Run run, EventSpec spec) {
+    run.stream.run = run;
+    runs.add(run);
+    run.event = events.startEvent(spec, end -> endRun(run, end));
+  }
+
+  /** Continues {@code stream}, whose running follow-up has left the outbox. */
+  private void advanceStream(Stream stream) {
+    stream.run = null;
+    readyStreams.add(stream);
+    if (stream.stall != null) {
+      // Each success resumes two, so the suspended streams drain at a growing rate.
+      resumeStream(stream.stall);
+      resumeStream(stream.stall);
+      stream.stall = null;
+    }
+  }
+
+  private void endRun(Run run, EventEnd end) {
+    if (isClosed) {
+      return;
+    }
+    runs.remove(run);
+    scheduleScan();
+    if (run.isLong) {
+      releaseSlot();
+    }
+    Stream stream = run.stream;
+    if (stream.run != run) {
+      return;
+    }
+    stream.run = null;
+    boolean hasOverrun = run.event != null && run.event.hasOverrun();
+    EventOutcome refusal =
+        end instanceof EventEnd.Completed completed
+                && completed.outcome().status() == Reply.Status.REFUSED
+            ? completed.outcome()
+            : null;
+    if (run.suspension != null) {
+      suspendStream(stream, run.suspension);
+    } else if (hasOverrun && run.isLong) {
+      storeDeadLetter(run, "the event's code ran until its deadline");
+    } else if (hasOverrun) {
+      stream.longRunKey = run.key;
+      readyStreams.add(stream);
+    } else if (refusal != null && refusal.isTooLarge() && !run.isStoringDeadLetter) {
+      storeDeadLetter(run, new String(refusal.body(), StandardCharsets.UTF_8));
+    } else {
+      if (refusal != null) {
+        refusals.reportRefusal(run.key, refusal);
+      }
+      enqueueStream(stream, RETRY_DELAY_NS);
+    }
+  }
+
+  private void storeDeadLetter(Run failed, String reason) {
+    Run run = new Run(failed.stream, failed.key, false);
+    run.isStoringDeadLetter = true;
+    byte[] payload = SystemEvents.encodeStoreDeadLetter(run.key, reason);
+    startRun(run, EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()));
+  }
+
+  /** Of the runs with one stall, keeps the oldest, whose success resumes the others. */
+  private void suspendStalledRuns() {
+    Set<Stall> stalls = new HashSet<>();
+    for (Run run : List.copyOf(runs)) {
+      RunningEvent event = Objects.requireNonNull(run.event);
+      Stall stall = event.findStall();
+      if (stall != null) {
+        run.stream.stall = stall;
+        if (!stalls.add(stall)) {
+          run.suspension = stall;
+          event.refuseEvent("suspended");
+        }
+      }
+    }
+  }
+
+  private void suspendStream(Stream stream, Stall stall) {
+    leader.incrementCounter("outbox.suspended_events");
+    if (!suspendedStreams.containsKey(stall)) {
+      scheduleResumption(stall);
+    }
+    suspendedStreams.computeIfAbsent(stall, _ -> new ArrayDeque<>()).add(stream);
+  }
+
+  /** Resumes a stream periodically, since the run that was kept may never succeed. */
+  private void scheduleResumption(Stall stall) {
+    leader.scheduleTask(
+        RETRY_DELAY_NS,
+        () -> {
+          if (resumeStream(stall)) {
+            scheduleResumption(stall);
+            scheduleScan();
+          } else {
+            suspendedStreams.remove(stall);
+          }
+        });
+  }
+
+  /** Resumes the first stream that is suspended for {@code stall}, and returns false if none is. */
+  private boolean resumeStream(Stall stall) {
+    ArrayDeque<Stream> suspended = suspendedStreams.get(stall);
+    return suspended != null && !suspended.isEmpty() && readyStreams.add(suspended.remove());
+  }
+
+  private boolean acceptSlot(Stream stream) {
+    if (isClosed) {
+      return false;
+    }
+    heldSlotCount++;
+    leader.scheduleTask(0, () -> continueStream(stream, true));
+    return true;
+  }
+
+  private void releaseSlot() {
+    heldSlotCount--;
+    longRunSlots.releaseSlots(1);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.OutboxKeys;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the batches of a shard's outbox in order of their due time, by merging the key range of
+ * the follow-ups that have no delay with that of the timers. A batch may be visited again.
+ */
+final class OutboxCursor {
+  private static final byte[] TIMER_LOWER_BOUND = OutboxKeys.createTimerLowerBound();
+
+  private final UnitStore store;
+  private byte[] immediatePosition = UnitKeys.MIN;
+  private byte[] timerPosition = TIMER_LOWER_BOUND;
+
+  OutboxCursor(UnitStore store) {
+    this.store = store;
+  }
+
+  /** Returns the prefix of the next batch that is due at {@code nowMs}, or null, and passes it. */
+  byte @Nullable [] pollDueBatch(long nowMs) {
+    byte[] immediate = findFirstKey(immediatePosition, TIMER_LOWER_BOUND);
+    byte[] timer = findNextTimer();
+    if (timer != null
+        && OutboxKeys.getDueMs(timer) <= nowMs
+        && (immediate == null || OutboxKeys.getDueMs(timer) < OutboxKeys.getDueMs(immediate))) {
+      byte[] prefix = OutboxKeys.getBatchPrefix(timer);
+      timerPosition = UnitKeys.getPrefixEnd(prefix);
+      return prefix;
+    } else if (immediate != null) {
+      byte[] prefix = OutboxKeys.getBatchPrefix(immediate);
+      immediatePosition = UnitKeys.getPrefixEnd(prefix);
+      return prefix;
+    }
+    return null;
+  }
+
+  /** Returns the key of the next timer, due or not, or null. */
+  byte @Nullable [] findNextTimer() {
+    return findFirstKey(timerPosition, UnitKeys.MAX);
+  }
+
+  /** Returns the first key of the batch with {@code prefix}, or null if none is left. */
+  byte @Nullable [] findFirstKey(byte[] prefix) {
+    return findFirstKey(prefix, UnitKeys.getPrefixEnd(prefix));
+  }
+
+  /** Moves back if {@code addedKey} has been passed. */
+  void rewindTo(byte[] addedKey) {
+    if (!OutboxKeys.isTimer(addedKey)) {
+      immediatePosition = findMinimum(immediatePosition, addedKey);
+    } else {
+      timerPosition = findMinimum(timerPosition, addedKey);
+    }
+  }
+
+  private static byte[] findMinimum(byte[] left, byte[] right) {
+    return UnitKeys.compare(left, right) <= 0 ? left : right;
+  }
+
+  private byte @Nullable [] findFirstKey(byte[] from, byte[] to) {
+    List<Unit> units = store.scanUnits(SystemContexts.OUTBOX, from, to, false, 1);
+    return units.isEmpty() ? null : units.getFirst().key();
+  }
+}

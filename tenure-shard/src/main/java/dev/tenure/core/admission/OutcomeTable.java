@@ -1,0 +1,256 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.request.OutcomeKeys;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.store.RowCursor;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's stored outcomes, which make each request take effect at most once.
+ *
+ * <p>The table has a unit per outcome, keyed by session and sequence number; a unit per session,
+ * with the <em>floor</em> below which the client has acknowledged every outcome; and the current
+ * <em>epoch</em>, which a leader advances by its monotonic clock. Units older than the watermark
+ * are deleted. A request below its session's floor or the watermark is expired: it is neither
+ * admitted nor called refused, since its outcome may have been deleted.
+ *
+ * <p>All calls with one idempotency key share an outcome, which may be older than a call's id. So a
+ * repeated call renews the outcome, and the absence of an outcome proves less for a keyed id.
+ */
+final class OutcomeTable {
+  /**
+   * A request's epoch may be two old when it is sent, so this keeps its outcome for five epochs.
+   */
+  private static final int RETAINED_EPOCHS = 7;
+
+  /** For how many epochs an idempotency key is promised to repeat its outcome. */
+  private static final int PROMISED_EPOCHS = 5;
+
+  private static final byte[] EPOCH_KEY = {0};
+
+  /** How much of the current epoch earlier leaders have measured, in ns. */
+  private static final byte[] ELAPSED_KEY = {0, 1};
+
+  /** Keyed requests of this epoch or an earlier one are refused unless they have an outcome. */
+  private static final byte[] CLOSED_EPOCH_KEY = {0, 2};
+
+  private static final long MIN_CHECKPOINT_INTERVAL_NS = 500_000_000;
+  private static final int MAX_SCAN_BYTES = 1 << 20;
+
+  /** Compacting after one outcome in so many keeps its cost per event small. */
+  private static final int COMPACTION_INTERVAL = 16;
+
+  private static final int MAX_COMPACTION_UNITS = 256;
+  private static final int SWEEP_UNITS = 512;
+  private static final long SWEEP_PAUSE_NS = 2_000_000;
+
+  private final LeaderTerm leader;
+  private final RowCursor row;
+
+  private final ByteWriter scratch = new ByteWriter();
+
+  /** Always committed, so that no client learns an epoch that a later leader lacks. */
+  private long epoch;
+
+  private final long termStartNs;
+  private long epochStartNs;
+  private Scheduler.@Nullable Cancellable epochTimer;
+
+  OutcomeTable(LeaderTerm leader) {
+    this.leader = leader;
+    this.row = leader.getStore().openCursor(SystemContexts.OUTCOMES);
+    this.epoch = 1 + CounterCodec.decode(readUnit(EPOCH_KEY));
+    this.termStartNs = leader.getNowNs();
+    this.epochStartNs = termStartNs - CounterCodec.decode(readUnit(ELAPSED_KEY));
+    scheduleClockTick();
+    if (getWatermark() > 1) {
+      // The previous leader may not have finished its sweep.
+      leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(OutcomeKeys.SESSIONS));
+    }
+  }
+
+  /** Cancels the timer, which would keep the whole ended term reachable for an epoch. */
+  void close() {
+    if (epochTimer != null) {
+      epochTimer.cancel();
+    }
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  boolean isExpired(RequestId id, byte[] key) {
+    return id.epoch() < getWatermark() || id.sequence() < readFloor(key);
+  }
+
+  /**
+   * Returns whether an outcome that the keyed call {@code id} was promised may have been deleted
+   * since, although the call itself has not expired.
+   */
+  boolean mayHaveDeletedKey(RequestId id) {
+    return id.isKeyed() && getWatermark() > Math.max(1, id.epoch() - PROMISED_EPOCHS);
+  }
+
+  /** Keeps the stored outcome at {@code key} until {@code id}, which repeats it, has expired. */
+  void renewOutcome(RequestId id, byte[] key, EventOutcome outcome) {
+    if (id.isKeyed()
+        && new ByteReader(Objects.requireNonNull(readUnit(key))).readVarLong()
+            < Math.min(id.epoch(), epoch)) {
+      storeOutcome(key, 0, key.length, outcome.encode());
+    }
+  }
+
+  /** Refuses all keyed requests so far that have no outcome, with one unit instead of one each. */
+  void closeEpoch() {
+    if (CounterCodec.decode(readUnit(CLOSED_EPOCH_KEY)) < epoch) {
+      writeUnit(CLOSED_EPOCH_KEY, CounterCodec.encode(epoch));
+    }
+  }
+
+  boolean isEpochClosed(RequestId id) {
+    byte[] closedEpoch = readUnit(CLOSED_EPOCH_KEY);
+    return closedEpoch != null && Math.min(id.epoch(), epoch) <= CounterCodec.decode(closedEpoch);
+  }
+
+  @Nullable EventOutcome findOutcome(byte[] key) {
+    return row.findUnit(key, 0, key.length) ? EventOutcome.readFrom(skipEpoch()) : null;
+  }
+
+  void storeOutcome(byte[] keyData, int keyOffset, int keyLength, byte[] outcome) {
+    byte[] value = scratch.writeVarLong(epoch).writeRaw(outcome).getBuffer();
+    leader
+        .getLog()
+        .writeUnit(
+            SystemContexts.OUTCOMES, keyData, keyOffset, keyLength, value, 0, scratch.getSize());
+    scratch.clear();
+  }
+
+  /** Compacts the session of {@code request}, which was logged: always if its outcome is large. */
+  void sampleCompaction(Request request, boolean isOutcomeLarge) {
+    if (leader.getEnvironment().random().nextInt(COMPACTION_INTERVAL) == 0 || isOutcomeLarge) {
+      compactSession(request);
+    }
+  }
+
+  /** Deletes the outcomes that {@code request} acknowledges. */
+  void compactSession(Request request) {
+    long floor = Math.min(request.acknowledgedBelow(), request.id().sequence());
+    byte[] end = OutcomeKeys.createKey(request.id(), floor);
+    List<Unit> acknowledged =
+        scanUnits(OutcomeKeys.createKey(request.id(), 0), end, MAX_COMPACTION_UNITS);
+    if (floor > 0 && !acknowledged.isEmpty()) {
+      byte[] sessionKey = OutcomeKeys.getSessionKey(end);
+      writeUnit(
+          sessionKey,
+          new ByteWriter()
+              .writeVarLong(epoch)
+              .writeVarLong(Math.max(floor, readFloor(sessionKey)))
+              .toByteArray());
+      int byteCount = 0;
+      for (Unit unit : acknowledged) {
+        writeUnit(unit.key(), null);
+        byteCount += unit.value().length;
+      }
+      if (byteCount >= MAX_SCAN_BYTES) {
+        leader.scheduleTask(SWEEP_PAUSE_NS, () -> compactSession(request));
+      }
+    }
+  }
+
+  /** Returns a reader of what follows the epoch in the value that {@link #row} has selected. */
+  private ByteReader skipEpoch() {
+    ByteReader reader = new ByteReader(row.getData(), row.getValueOffset(), row.getValueLength());
+    reader.readVarLong();
+    return reader;
+  }
+
+  private long getWatermark() {
+    return epoch - RETAINED_EPOCHS;
+  }
+
+  /** Returns the floor of the session with whose key {@code key} starts. */
+  private long readFloor(byte[] key) {
+    if (!row.findUnit(key, 0, OutcomeKeys.SESSION_KEY_LENGTH)) {
+      return 0;
+    }
+    int epochLength =
+        ByteWriter.measureVarLong(ByteReader.decodeVarLong(row.getData(), row.getValueOffset()));
+    return ByteReader.decodeVarLong(row.getData(), row.getValueOffset() + epochLength);
+  }
+
+  /**
+   * Ticks double with the age of the term, so a change of leader loses at most half of that age.
+   */
+  private void scheduleClockTick() {
+    long nowNs = leader.getNowNs();
+    long remainingNs = epochStartNs + leader.getOptions().outcomeEpochNs() - nowNs;
+    long intervalNs = Math.max(MIN_CHECKPOINT_INTERVAL_NS, nowNs - termStartNs);
+    epochTimer =
+        remainingNs <= intervalNs
+            ? leader.scheduleTask(Math.max(0, remainingNs), this::advanceEpoch)
+            : leader.scheduleTask(intervalNs, this::storeElapsedTime);
+  }
+
+  private void storeElapsedTime() {
+    if (scanUnits(OutcomeKeys.SESSIONS, UnitKeys.MAX, 1).isEmpty()) {
+      scheduleClockTick();
+    } else {
+      writeUnit(ELAPSED_KEY, CounterCodec.encode(leader.getNowNs() - epochStartNs));
+      leader.getLog().runAfterCommit(this::scheduleClockTick);
+    }
+  }
+
+  private void advanceEpoch() {
+    writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
+    writeUnit(ELAPSED_KEY, null);
+    leader
+        .getLog()
+        .runAfterCommit(() -> {
+          epoch++;
+          epochStartNs = leader.getNowNs();
+          scheduleClockTick();
+          sweepExpired(OutcomeKeys.SESSIONS);
+        });
+  }
+
+  private List<Unit> scanUnits(byte[] from, byte[] to, int limit) {
+    return leader
+        .getStore()
+        .scanUnitsUpToBytes(SystemContexts.OUTCOMES, from, to, limit, MAX_SCAN_BYTES);
+  }
+
+  private void sweepExpired(byte[] from) {
+    List<Unit> units = scanUnits(from, UnitKeys.MAX, SWEEP_UNITS);
+    for (Unit unit : units) {
+      if (new ByteReader(unit.value()).readVarLong() < getWatermark()) {
+        leader.incrementCounter("outcome.expired_units");
+        writeUnit(unit.key(), null);
+      }
+    }
+    if (!units.isEmpty()) {
+      byte[] next = UnitKeys.getSuccessor(units.getLast().key());
+      leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(next));
+    }
+  }
+
+  private byte @Nullable [] readUnit(byte[] key) {
+    return leader.getStore().getValue(SystemContexts.OUTCOMES, key);
+  }
+
+  private void writeUnit(byte[] key, byte @Nullable [] value) {
+    leader.getLog().writeUnit(SystemContexts.OUTCOMES, key, value);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.access.HashChains;
+import dev.tenure.core.commit.RetryTimer;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A request that its shard has admitted and not yet answered. Later copies join it. */
+final class PendingRequest extends HashChains.Entry<PendingRequest> {
+  private static final int MAX_COPIES = 64;
+
+  record Copy(Address client, RequestId id, int number) {}
+
+  final Request request;
+  final byte[] outcomeKey;
+  final long arrivalNs;
+  final long deadlineNs;
+
+  /** The copies to answer. Callers that share an idempotency key each send their own. */
+  final List<Copy> copies = new ArrayList<>(1);
+
+  EventTrace trace = EventTrace.UNSAMPLED;
+  boolean isAnswered;
+
+  /** Whether a timer ends it at the earlier deadline of a copy that joined. */
+  boolean hasEarlierDeadline;
+
+  /** What it holds of the memory for events, while a large outcome waits for the log. */
+  long reservedBytes;
+
+  /**
+   * Whether a copy outside {@link #copies} may be alive, so that only a logged outcome is final.
+   */
+  boolean needsLoggedOutcome;
+
+  /** Whether a refusal was logged in place of its large result. */
+  boolean isResultDiscarded;
+
+  /** Set once its event has started. */
+  AdmissionQueue.@Nullable Ticket ticket;
+
+  /** The contended context for which it was last handed down. */
+  @Nullable ContextKey handedFor;
+
+  /** The shard whose answer it awaits, or -1. */
+  int handedToShard = -1;
+
+  /** How often a shard has declined to coordinate it. */
+  int declineCount;
+
+  long handedDownNs;
+  byte @Nullable [] handedSlices;
+  @Nullable RetryTimer handDownTimer;
+
+  PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
+
+    this.request = request;
+    this.outcomeKey = outcomeKey;
+    this.arrivalNs = nowNs;
+    this.copies.add(new Copy(client, request.id(), request.copy()));
+    this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
+    this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
+  }
+
+  /**
+   * Returns whether another shard was ever asked to coordinate it, and so may claim its outcome.
+   */
+  boolean wasHandedDown() {
+    return handedFor != null;
+  }
+
+  void addCopy(PendingRequest other) {
+    // A reply to each of a client's consecutive copies ends them all.
+    Copy last = copies.getLast();
+    Copy added = other.copies.getFirst();
+    needsLoggedOutcome |=
+        other.request.kind() == Request.Kind.LOOK_UP
+            || !added.client().equals(last.client())
+            || added.number() != last.number() + 1;
+    if (copies.size() == MAX_COPIES) {
+      copies.removeFirst();
+    }
+    copies.addAll(other.copies);
+  }
+
+  /** Returns whether an earlier copy than that at {@code index} has the same client and id. */
+  boolean isRepeatedCopy(int index) {
+    Copy copy = copies.get(index);
+    for (int earlier = 0; earlier < index; earlier++) {
+      if (copies.get(earlier).client().equals(copy.client())
+          && copies.get(earlier).id().equals(copy.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static long computeDeadline(long nowNs, int timeoutMs) {
+    return nowNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS);
+  }
+}

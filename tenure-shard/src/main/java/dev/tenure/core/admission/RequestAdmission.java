@@ -1,0 +1,543 @@
+package dev.tenure.core.admission;
+
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.HashChains;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.ShardMessage.HandBack;
+import dev.tenure.core.commit.TermMemory;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.EventTrace.Phase;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.request.OutcomeKeys;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.schema.VersionPin;
+import dev.tenure.core.store.StorageLevel;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
+ * only.
+ *
+ * <p>Every attempt that writes also takes the request's outcome unit here, whichever shard
+ * coordinates it, so at most one commits. An outcome that wrote nothing is answered without a log
+ * entry only if the client sent a single copy, or it is a refusal that answers every copy, and no
+ * attempt holds the outcome unit. The request is then no longer pending, and only a pending
+ * request's outcome unit can be taken.
+ */
+public final class RequestAdmission {
+  /** Counts the requests whose events have started, which excludes those refused on arrival. */
+  public static final String STARTED_COUNTER_NAME = "admission.started_requests";
+
+  /**
+   * A request follows a moving context only so often, or duplicated answers would multiply its
+   * hand-downs without bound.
+   */
+  private static final int MAX_DECLINES = 4;
+
+  private static final long MEMORY_POLL_INTERVAL_NS = 20_000_000;
+
+  /** The deadlines of one call's copies differ only by their transit times. */
+  private static final long MAX_DEADLINE_EXCESS_NS = 250_000_000;
+
+  private static final EventOutcome DEADLINE_REFUSAL =
+      EventOutcome.createRefusal("deadline exceeded before the request was decided");
+
+  /** Stored in place of a large result that wrote nothing. It only has to stop the other copies. */
+  private static final EventOutcome DISCARDED_RESULT =
+      EventOutcome.createRefusal(
+          "overloaded: the event changed nothing, and its result was too large to keep for a repeated request");
+
+  private final LeaderTerm leader;
+  private final Coordinator coordinator;
+  private final EventCoordinator events;
+  private final OutcomeTable outcomes;
+  private final AdmissionQueue queue;
+
+  /** Version queries run no code and complete a look-up, so a backlog of events sheds none. */
+  private final AdmissionQueue versionQueries;
+
+  private final HashChains<PendingRequest> pendingRequests = new HashChains<>();
+  private final HandDownTracker handDowns;
+  private final Counters.Counter startedCounter;
+  private final List<Counters.Counter> replyCounters = new ArrayList<>();
+
+  public RequestAdmission(LeaderTerm leader, Coordinator coordinator, EventCoordinator events) {
+    this.leader = leader;
+    this.coordinator = coordinator;
+    this.events = events;
+    this.startedCounter = leader.getEnvironment().counters().getCounter(STARTED_COUNTER_NAME);
+    this.outcomes = new OutcomeTable(leader);
+    this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+    this.versionQueries = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+    this.handDowns =
+        new HandDownTracker(
+            leader,
+            events,
+            (pending, outcome) -> settleRequest(pending, outcome, -1),
+            this::enqueueRequest);
+    for (Reply.Status status : Reply.Status.values()) {
+      replyCounters.add(
+          leader
+              .getEnvironment()
+              .counters()
+              .getCounter("reply." + status.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  public int getPendingCount() {
+    return pendingRequests.getSize();
+  }
+
+  public void handleRequest(Address client, Request request) {
+    PendingRequest pending =
+        new PendingRequest(client, request, OutcomeKeys.createKey(request.id()), leader.getNowNs());
+    if (request.kind() == Request.Kind.PROBE) {
+      sendStatus(pending, Reply.Status.READY);
+      return;
+    }
+    String versionRefusal =
+        request.id().isKeyed() ? events.findVersionRefusal(request.payload()) : null;
+    if (versionRefusal != null) {
+      // Final for this copy, but not the key's outcome: its sender repeats the key with the current
+      // application, by which it then decodes any stored outcome.
+      sendReply(pending, EventOutcome.createRefusal(versionRefusal), true, -1);
+      return;
+    }
+    PendingRequest running = findRequest(pending.outcomeKey, 0, pending.outcomeKey.length);
+    if (running != null) {
+      leader.incrementCounter("admission.joined_copies");
+      running.addCopy(pending);
+      if (running.deadlineNs - pending.deadlineNs > MAX_DEADLINE_EXCESS_NS
+          && !running.hasEarlierDeadline) {
+        running.hasEarlierDeadline = true;
+        // The event outlives this refusal, so only a log entry stops it from committing.
+        running.needsLoggedOutcome = true;
+        // This copy's caller would give up first, as when another call with its key came later.
+        leader.scheduleTask(
+            pending.deadlineNs - leader.getNowNs(),
+            () -> settleRequest(running, DEADLINE_REFUSAL, -1));
+      }
+      return;
+    }
+    pendingRequests.addEntry(
+        pending, UnitKeys.hashKey(pending.outcomeKey, 0, pending.outcomeKey.length));
+    if (!answerFromTable(pending)) {
+      admitRequest(pending);
+    }
+  }
+
+  public void handleHandBack(HandBack message) {
+    PendingRequest pending = findRequest(message.outcomeKey(), 0, message.outcomeKey().length);
+    EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
+    if (pending != null) {
+      handDowns.handleHandBack(pending, outcome);
+    }
+  }
+
+  public boolean isOutcomeOpen(ClaimCursor claim, boolean isCoordinatedHere) {
+    PendingRequest pending =
+        findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+    // An earlier leader's attempt may have committed, and been compacted, since this copy was
+    // admitted.
+    return pending != null
+        && (isCoordinatedHere || pending.wasHandedDown())
+        && !outcomes.isExpired(pending.request.id(), pending.outcomeKey);
+  }
+
+  public void storeOutcome(ClaimCursor claim, byte[] outcome, boolean isCoordinatedHere) {
+    outcomes.storeOutcome(claim.getData(), claim.getKeyOffset(), claim.getKeyLength(), outcome);
+    PendingRequest pending =
+        isCoordinatedHere
+            ? null
+            : findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+    if (pending != null) {
+      // The decision is durable at the coordinator, so the answer need not wait for this shard's
+      // log.
+      finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
+    }
+  }
+
+  public void onLeaderChanged(int shard) {
+    handDowns.onLeaderChanged(shard);
+  }
+
+  /**
+   * Resends and refuses handed-down requests as time requires, and returns whether any is handed
+   * down or queued.
+   */
+  public boolean checkTimeouts(long nowNs) {
+    return handDowns.checkTimeouts(nowNs)
+        || queue.hasQueuedEvents()
+        || versionQueries.hasQueuedEvents();
+  }
+
+  public void reviewQueue() {
+    queue.reviewWindow();
+    versionQueries.reviewWindow();
+  }
+
+  /** Tells the clients with pending requests to look for the next leader. */
+  public void close() {
+    outcomes.close();
+    // The id is that of a probe, so the reply ends no copy: a pending request may still commit.
+    RequestId probeId = RequestId.createAnonymous(leader.getShard());
+    Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
+    pendingRequests.listEntries().stream()
+        .flatMap(pending -> pending.copies.stream())
+        .map(PendingRequest.Copy::client)
+        .distinct()
+        .forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
+  }
+
+  private @Nullable PendingRequest findRequest(byte[] keyData, int keyOffset, int keyLength) {
+    PendingRequest pending =
+        pendingRequests.findFirstMatch(UnitKeys.hashKey(keyData, keyOffset, keyLength));
+    while (pending != null
+        && UnitKeys.compare(keyData, keyOffset, keyLength, pending.outcomeKey) != 0) {
+      pending = pending.findNextMatch();
+    }
+    return pending;
+  }
+
+  private void enqueueRequest(PendingRequest pending) {
+    byte[] payload = pending.request.payload();
+    AdmissionQueue target = VersionPin.isQuery(payload) ? versionQueries : queue;
+    target.admitEvent(
+        payload.length,
+        pending.deadlineNs,
+        ticket -> startRequest(pending, ticket),
+        refusal -> settleRequest(pending, refusal, -1));
+  }
+
+  private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {
+    if (pending.isAnswered) {
+      ticket.releaseTicket();
+    } else {
+      startedCounter.increment();
+      pending.ticket = ticket;
+      ticket.setEvent(startEvent(pending));
+    }
+  }
+
+  private void admitRequest(PendingRequest pending) {
+    Request request = pending.request;
+    if (request.kind() == Request.Kind.LOOK_UP && outcomes.mayHaveDeletedKey(request.id())) {
+      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+    } else if (request.id().isKeyed() && isRefusedByEpoch(pending)) {
+      EventOutcome refusal = EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON);
+      leader.getLog().runAfterCommit(() -> finishRequest(pending, refusal, true, -1));
+    } else if (request.kind() == Request.Kind.LOOK_UP) {
+      settleRequest(
+          pending,
+          EventOutcome.createRefusal("the request had not committed when it was looked up"),
+          -1);
+    } else if (request.kind() == Request.Kind.TIMED_OUT) {
+      settleRequest(pending, DEADLINE_REFUSAL, -1);
+    } else if (request.kind() == Request.Kind.SHED) {
+      settleRequest(
+          pending,
+          EventOutcome.createRefusal("overloaded: the client has too many requests pending"),
+          -1);
+    } else if (request.payload().length > Request.MAX_PAYLOAD_BYTES) {
+      settleRequest(
+          pending,
+          EventOutcome.createRefusal(
+              "the arguments take "
+                  + request.payload().length
+                  + " bytes; the limit is "
+                  + Request.MAX_PAYLOAD_BYTES),
+          -1);
+    } else {
+      pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
+      pending.trace.enterPhase(Phase.QUEUEING);
+      enqueueRequest(pending);
+    }
+  }
+
+  /** Returns whether the keyed request {@code pending} is refused without an outcome of its own. */
+  private boolean isRefusedByEpoch(PendingRequest pending) {
+    if (isStorageAt(StorageLevel.OUTCOMES_FULL)) {
+      outcomes.closeEpoch();
+    }
+    return outcomes.isEpochClosed(pending.request.id()) && !isOutcomeHeld(pending);
+  }
+
+  private boolean isStorageAt(StorageLevel level) {
+    return leader.getMemory().getStorageLevel().isAtLeast(level);
+  }
+
+  private boolean isOutcomeHeld(PendingRequest pending) {
+    return leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, pending.outcomeKey);
+  }
+
+  private static boolean isLarge(EventOutcome outcome) {
+    return outcome.body().length > TermMemory.SMALL_RESULT_BYTES;
+  }
+
+  private RunningEvent startEvent(PendingRequest pending) {
+    Request request = pending.request;
+    ContextClaims outcomeClaim = Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey);
+    return events.startEvent(
+        new EventSpec(
+            EventInput.Origin.CLIENT,
+            request.payload(),
+            outcomeClaim,
+            pending.deadlineNs,
+            request.isExclusive(),
+            // Another coordinator would not know that the outcome has no room here.
+            pending.declineCount < MAX_DECLINES && !isStorageAt(StorageLevel.OUTCOMES_FULL),
+            null),
+        pending.trace,
+        end -> handleEventEnd(pending, end));
+  }
+
+  private void handleEventEnd(PendingRequest pending, EventEnd end) {
+    if (pending.isAnswered) {
+      return;
+    }
+    if (end instanceof EventEnd.Completed completed) {
+      if (completed.isLogged()) {
+        finishRequest(pending, completed.outcome(), true, completed.routingShard());
+      } else {
+        settleRequest(pending, completed.outcome(), completed.routingShard());
+      }
+    } else if (end instanceof EventEnd.HandedDown target) {
+      handDowns.handDown(pending, target);
+    } else if (end == EventEnd.Aborted.SUPERSEDED) {
+      answerSuperseded(pending);
+    } else if (!pending.wasHandedDown()) {
+      sendStatus(pending, Reply.Status.NOT_LEADER);
+    }
+  }
+
+  /**
+   * Makes an outcome that wrote nothing final, unless another attempt of the request has committed.
+   */
+  private void settleRequest(PendingRequest pending, EventOutcome result, int routingShard) {
+    if (pending.isAnswered || answerFromTable(pending)) {
+      return;
+    }
+    if (pending.request.id().isKeyed() && isVersionRefusal(result)) {
+      // A deployment overtook the request. Its next copy is refused on arrival.
+      removeRequest(pending);
+      return;
+    }
+    EventOutcome outcome = isLarge(result) ? admitLargeResult(pending, result) : result;
+    // A further copy would run the event again, unless the log has its result.
+    boolean isResentResult = pending.copies.size() > 1 && outcome.status() != Reply.Status.REFUSED;
+    if (!pending.needsLoggedOutcome && !isResentResult && !isOutcomeHeld(pending)) {
+      finishRequest(pending, outcome, false, routingShard);
+    } else if (isStorageAt(StorageLevel.EXHAUSTED)) {
+      // No answer would be final without a stored outcome.
+      removeRequest(pending);
+    } else {
+      leader.incrementCounter("admission.logged_outcomes");
+      reserveMemory(pending, outcome);
+      new OutcomeWriter(
+              pending, outcome.withFingerprint(pending.request.id().fingerprint()), routingShard)
+          .attempt.preparePlan(
+              Plan.of(Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey)));
+    }
+  }
+
+  private static boolean isVersionRefusal(EventOutcome outcome) {
+    return outcome.status() == Reply.Status.REFUSED
+        && VersionPin.findInRefusal(new String(outcome.body(), StandardCharsets.UTF_8)) != null;
+  }
+
+  /** Returns {@code result}, which wrote nothing, or the refusal that replaces it. */
+  private EventOutcome admitLargeResult(PendingRequest pending, EventOutcome result) {
+    if (!hasRoomForReply(pending, result.body().length)) {
+      leader.incrementCounter("event.memory_refusals");
+      return EventOutcome.createRefusal(
+          "overloaded: shard "
+              + leader.getShard()
+              + " has too many large results that clients have yet to read");
+    }
+    return pending.request.id().isKeyed() && isStorageAt(StorageLevel.OUTCOMES_FULL)
+        ? EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON)
+        : result;
+  }
+
+  private boolean hasRoomForReply(PendingRequest pending, int byteCount) {
+    TermMemory memory = leader.getMemory();
+    return memory.hasRoomForEvent(byteCount)
+        && !memory.isBacklogFull(pending.copies.getLast().client());
+  }
+
+  private void reserveMemory(PendingRequest pending, EventOutcome outcome) {
+    if (isLarge(outcome)) {
+      // The outcome, and its copy in a log entry.
+      long byteCount = 2L * outcome.body().length;
+      pending.reservedBytes += byteCount;
+      leader.getMemory().addEventBytes(byteCount);
+    }
+  }
+
+  /** A stored outcome cannot be refused, so its reply of {@code byteCount} waits for memory. */
+  private void awaitRoomForReply(PendingRequest pending, int byteCount) {
+    leader.scheduleTask(
+        MEMORY_POLL_INTERVAL_NS,
+        () -> {
+          if (pending.isAnswered) {
+            return;
+          }
+          if (leader.getNowNs() - pending.arrivalNs > EventSpec.MAX_TIMEOUT_NS) {
+            removeRequest(pending);
+          } else if (!hasRoomForReply(pending, byteCount)) {
+            awaitRoomForReply(pending, byteCount);
+          } else if (!answerFromTable(pending)) {
+            finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+          }
+        });
+  }
+
+  /**
+   * Answers a request that has a stored outcome or has expired, and returns false for any other.
+   */
+  private boolean answerFromTable(PendingRequest pending) {
+    EventOutcome stored = outcomes.findOutcome(pending.outcomeKey);
+    if (stored != null && isLarge(stored) && !hasRoomForReply(pending, stored.body().length)) {
+      awaitRoomForReply(pending, stored.body().length);
+    } else if (stored != null) {
+      leader.incrementCounter("admission.stored_outcomes");
+      reserveMemory(pending, stored);
+      if (pending.request.id().matchesFingerprint(stored.fingerprint())) {
+        outcomes.renewOutcome(pending.request.id(), pending.outcomeKey, stored);
+      }
+      leader.getLog().runAfterCommit(() -> finishRequest(pending, stored, true, -1));
+    } else if (outcomes.isExpired(pending.request.id(), pending.outcomeKey)) {
+      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void answerSuperseded(PendingRequest pending) {
+    if (!pending.isAnswered && !answerFromTable(pending)) {
+      throw new IllegalStateException(
+          "request " + pending.request.id() + " is superseded, but has no outcome");
+    }
+  }
+
+  private void finishRequest(
+      PendingRequest pending, EventOutcome outcome, boolean isLogged, int routingShard) {
+    if (pending.isAnswered) {
+      return;
+    }
+    removeRequest(pending);
+    leader
+        .getEnvironment()
+        .counters()
+        .getRequestLatency()
+        .recordDuration(leader.getNowNs() - pending.arrivalNs);
+    pending.trace.endTrace(outcome.status().name());
+    sendReply(pending, outcome, isLogged, routingShard == leader.getShard() ? -1 : routingShard);
+    if (isLogged) {
+      outcomes.sampleCompaction(pending.request, isLarge(outcome));
+    } else if (isStorageAt(StorageLevel.NEARLY_FULL)) {
+      // Acknowledged outcomes may be why no request is logged.
+      outcomes.compactSession(pending.request);
+    }
+  }
+
+  private void removeRequest(PendingRequest pending) {
+    pending.isAnswered = true;
+    leader.getMemory().addEventBytes(-pending.reservedBytes);
+    pendingRequests.removeEntry(pending);
+    if (pending.wasHandedDown()) {
+      handDowns.removeRequest(pending);
+    }
+    if (pending.ticket != null) {
+      pending.ticket.releaseTicket();
+    }
+  }
+
+  private void sendStatus(PendingRequest pending, Reply.Status status) {
+    sendReply(pending, EventOutcome.ofStatus(status), false, -1);
+  }
+
+  private void sendReply(
+      PendingRequest pending, EventOutcome outcome, boolean isLogged, int homeShard) {
+    replyCounters.get(outcome.status().ordinal()).increment();
+    for (int index = 0; index < pending.copies.size(); index++) {
+      if (isLogged && isLarge(outcome) && pending.isRepeatedCopy(index)) {
+        continue;
+      }
+      PendingRequest.Copy copy = pending.copies.get(index);
+      boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
+      Reply reply =
+          new Reply(
+              isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH,
+              copy.id(),
+              copy.number(),
+              isLogged,
+              pending.isResultDiscarded,
+              outcomes.getEpoch(),
+              outcome.shardCount(),
+              homeShard,
+              isSameCall ? outcome.body() : new byte[0]);
+      leader.getEnvironment().network().send(copy.client(), Channel.CLIENT, reply);
+    }
+  }
+
+  /** Logs an outcome by itself. It waits for any prepared attempt that holds the outcome unit. */
+  private final class OutcomeWriter implements Attempt.Listener {
+    final Attempt attempt =
+        coordinator.startAttempt(
+            Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+    private final PendingRequest pending;
+    private final EventOutcome outcome;
+    private final int routingShard;
+
+    OutcomeWriter(PendingRequest pending, EventOutcome outcome, int routingShard) {
+      this.pending = pending;
+      this.outcome = outcome;
+      this.routingShard = routingShard;
+    }
+
+    @Override
+    public void onPrepared() {
+      pending.isResultDiscarded = isLarge(outcome) && !pending.request.id().isKeyed();
+      EventOutcome stored = pending.isResultDiscarded ? DISCARDED_RESULT : outcome;
+      attempt.commitPlan(
+          stored.encode(), () -> finishRequest(pending, outcome, true, routingShard));
+    }
+
+    @Override
+    public void onStale() {
+      attempt.abortAttempt();
+      answerSuperseded(pending);
+    }
+
+    /** The outcome depends on a shard that cannot be reached, so no answer would be true. */
+    @Override
+    public void onFailed(Attempt.Failure failure, String reason) {
+      if (!pending.isAnswered) {
+        removeRequest(pending);
+      }
+    }
+  }
+}

@@ -1,0 +1,501 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Granted;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Stale;
+import dev.tenure.core.commit.ShardMessage.Waiting;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the access that successive plans of one event need, and ends in a commit, a confirmation or
+ * an abort. Event loop only.
+ *
+ * <pre>
+ * PLANNING -> PREPARING -> PREPARED -> ENDED (commit)
+ *     ^___________|            |-----> CONFIRMING -> ENDED
+ * </pre>
+ *
+ * <p>Other shards are asked in parallel. A plan that meets no contention takes the coordinator's
+ * own units meanwhile, in a {@link Stage}. Otherwise they are taken last, at the instant of the
+ * decision, so they are never held across a round trip. An attempt that keeps losing them falls
+ * back to holding them like any others. {@link Parts} tracks what each shard has been asked, and
+ * {@link WaitPolicy} decides how long to wait.
+ */
+public final class Attempt extends AttemptTable.Entry<Attempt> {
+  /** Receives an attempt's results. */
+  public interface Listener {
+    /** Every guard holds and all access is held. Commit or confirm before returning. */
+    void onPrepared();
+
+    /** The plan was stale. Prepare another or abort. */
+    void onStale();
+
+    /** The attempt has been aborted, and will never commit. */
+    void onFailed(Failure failure, String reason);
+
+    /** Reports why a part was stale, ahead of {@link #onStale}. Must not call the attempt. */
+    default void onCorrections(int shard, List<Correction> corrections) {}
+
+    /** A remote part is queued. The listener may abort the attempt. */
+    default void onWaiting(Wait wait) {}
+
+    /** The part on this shard is queued. Must not call the attempt. */
+    default void onWaitingLocally(Wait wait) {}
+  }
+
+  /** Why an attempt failed. */
+  public enum Failure {
+    /** The deadline passed, a shard is unreachable, or a limit is exceeded. */
+    REFUSED,
+    /** A participant lost an unlogged grant in a change of leader. Another attempt may succeed. */
+    ACCESS_LOST,
+    LEADERSHIP_LOST
+  }
+
+  private enum State {
+    PLANNING,
+    PREPARING,
+    PREPARED,
+    CONFIRMING,
+    ENDED
+  }
+
+  /** How much of the plan the attempt may hold. */
+  private enum Scope {
+    EVERYTHING,
+    UP_TO_FRONTIER,
+    NOTHING
+  }
+
+  /** Whether a participant has reported that a request waits for its grant. */
+  boolean isAwaited;
+
+  private final Coordinator coordinator;
+  private final LeaderTerm leader;
+  final Listener listener;
+  private final boolean isExclusive;
+  private final long deadlineNs;
+  private final Parts parts;
+  private final WaitPolicy waitPolicy;
+  private State state = State.PLANNING;
+  private Scope scope = Scope.EVERYTHING;
+  private Plan plan = Plan.EMPTY;
+
+  /**
+   * How many contexts have been asked for one at a time; the plan's size once all are asked for.
+   */
+  private int sequentialCount;
+
+  /**
+   * Present until the attempt meets a wait or a stale part, so a staged plan never waits for
+   * access.
+   */
+  private @Nullable Stage stage;
+
+  private Scheduler.@Nullable Cancellable graceTimer;
+  private int pendingConfirmationCount;
+  private @Nullable Runnable onConfirmed;
+
+  /**
+   * That of the commit notices if nobody waits for them. It is chosen while the plan is in the
+   * processor's cache.
+   */
+  private Urgency plannedUrgency = Urgency.IMMEDIATE;
+
+  Attempt(
+      Coordinator coordinator,
+      LeaderTerm leader,
+      AttemptId id,
+      long rank,
+      long deadlineNs,
+      Listener listener) {
+    super(id);
+    this.coordinator = coordinator;
+    this.leader = leader;
+
+    this.listener = listener;
+    this.isExclusive = Demand.isExclusiveRank(rank);
+    this.deadlineNs = deadlineNs;
+    this.parts =
+        new Parts(leader, id, rank, new LocalPart(leader, this, coordinator.awaitedContexts));
+    this.waitPolicy =
+        new WaitPolicy(rank != Demand.SHARED_RANK || !leader.isEnabled(Feature.OWN_UNITS_LAST));
+  }
+
+  public AttemptId getId() {
+    return attemptId;
+  }
+
+  /** Returns how many shards the current plan touches, counting the coordinator's. */
+  public int getShardCount() {
+    return parts.countPlannedShards();
+  }
+
+  /** Returns why this attempt makes no progress, or null if it does. */
+  public @Nullable Stall findStall() {
+    return parts.findStall(waitPolicy.isStalled(leader.getNowNs()));
+  }
+
+  /** Returns a context in whose queue this attempt waits, or null. */
+  public @Nullable ContextKey findAwaitedContext() {
+    Stall stall = parts.findStall(true);
+    return stall == null ? null : stall.awaitedContext();
+  }
+
+  /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
+  public void preparePlan(Plan next) {
+    preparePlan(next, null);
+  }
+
+  /**
+   * Prepares {@code next}, and may stage it unless {@code outcome} is null. Once {@code outcome}
+   * has been called, the plan can commit even after an abort, until the log's next commit.
+   */
+  public void preparePlan(Plan next, @Nullable Supplier<byte[]> outcome) {
+    requireState(State.PLANNING);
+    state = State.PREPARING;
+    scope = Scope.EVERYTHING;
+    boolean isParallel = leader.isEnabled(Feature.PARALLEL_PREPARE) || !plan.contexts().isEmpty();
+    sequentialCount = isParallel ? next.contexts().size() : 1;
+    plan = next;
+    plannedUrgency = NoticeUrgency.chooseUrgency(next, leader.getShard(), leader.borrowCursor());
+    parts.assignPlan(next, coordinator.partsByShard);
+    requestAccess();
+    if (outcome != null && isParallel && waitPolicy.allowsStaging()) {
+      stage = Stage.tryStagePlan(leader, attemptId, parts, outcome);
+    }
+    onPartChanged();
+  }
+
+  /** Takes {@code claims} without logging them, and holds them until the attempt is aborted. */
+  public void holdAccess(ContextClaims claims) {
+    waitPolicy.holdOwnUnits();
+    preparePlan(new Plan(List.of(claims), false, Demand.NO_TIME));
+  }
+
+  /**
+   * Gives up the coordinator's own units, which were kept for a new plan that now needs a round
+   * trip.
+   */
+  public void releaseOwnUnits() {
+    if (!waitPolicy.shouldHoldOwnUnits(parts.local) && parts.local.state != Part.State.IDLE) {
+      leader.incrementCounter("coordinator.own_unit_losses");
+      waitPolicy.recordOwnUnitLoss();
+      if (!waitPolicy.shouldHoldOwnUnits(parts.local)) {
+        parts.local.releaseAccess();
+      }
+    }
+  }
+
+  /**
+   * Appends the coordinator's effects and the decision as one atomic write, and frees its units.
+   *
+   * @param outcome the value of the plan's outcome unit, if it has one
+   * @param onCommitted runs when the commit is durable, unless leadership ends first
+   */
+  public void commitPlan(byte @Nullable [] outcome, Runnable onCommitted) {
+    requireState(State.PREPARED);
+    List<DecisionLog.Notice> notices = parts.createNotices(outcome);
+    leader.units.applyEffects(parts.getPlannedDemand(parts.local), outcome, true);
+    parts.local.releaseAccess();
+    endAttempt();
+    Urgency urgency =
+        notices.isEmpty() || isAwaited || waitPolicy.hasWaitedRemotely() || isExclusive
+            ? Urgency.IMMEDIATE
+            : plannedUrgency;
+    if (stage != null && !parts.hasFencedGrant()) {
+      coordinator.decisions.logStagedDecision(attemptId, notices, urgency);
+      stage.runWhenDurable(onCommitted);
+      return;
+    }
+    coordinator.decisions.logDecision(attemptId, notices, urgency, onCommitted);
+  }
+
+  /**
+   * Ends a plan that writes nothing. {@code callback} runs once every shard has confirmed that it
+   * held the access until now, that it still leads, and that the state that was read is committed.
+   */
+  public void confirmPlan(Runnable callback) {
+    requireState(State.PREPARED);
+    state = State.CONFIRMING;
+    onConfirmed = callback;
+    pendingConfirmationCount = 1 + parts.requestConfirmations();
+    parts.local.releaseAccess();
+    leader.getLog().runAfterConfirmation(this::countConfirmation);
+  }
+
+  /** Releases everything. Has no effect on an attempt that has ended. */
+  public void abortAttempt() {
+    if (state != State.ENDED) {
+      withdrawStage();
+      parts.releaseAll();
+      endAttempt();
+    }
+  }
+
+  void handleAnswer(int shard, Answer answer) {
+    RemotePart part = parts.findRemotePart(shard);
+    if (state != State.PREPARING
+        || part == null
+        || part.state != Part.State.PENDING
+        || answer.sequence() != part.sequence) {
+      return;
+    }
+    part.leaveWindow();
+    if (!(answer instanceof Granted)) {
+      withdrawStage();
+    }
+    switch (answer) {
+      case Granted granted -> part.recordGrant(granted);
+      case Stale stale -> {
+        part.state = Part.State.STALE;
+        reportCorrections(shard, stale.corrections());
+      }
+      case Waiting waiting -> {
+        handleWaiting(part, waiting.queuedAt());
+        return;
+      }
+    }
+    part.queuedAt = null;
+    onPartChanged();
+  }
+
+  void handleConfirmed(int shard, boolean wasHeld) {
+    RemotePart part = parts.findRemotePart(shard);
+    if (state != State.CONFIRMING || part == null || part.state != Part.State.PENDING) {
+      return;
+    }
+    if (wasHeld) {
+      part.state = Part.State.IDLE;
+      countConfirmation();
+    } else {
+      leader.incrementCounter("coordinator.lost_read_grants");
+      failAttempt(Failure.ACCESS_LOST, "shard " + shard + " changed its leader");
+    }
+  }
+
+  void handleInquiry(int shard, Inquire inquiry) {
+    RemotePart part = parts.findRemotePart(shard);
+    if (part != null && inquiry.sequence() < part.sequence) {
+      part.resendRequest();
+    } else if (inquiry.isContended()) {
+      onContention();
+    }
+  }
+
+  void reportCorrections(int shard, List<Correction> corrections) {
+    if (!corrections.isEmpty()) {
+      listener.onCorrections(shard, corrections);
+    }
+  }
+
+  void onPartChanged() {
+    waitPolicy.recordProgress(leader.getNowNs());
+    advanceAttempt();
+  }
+
+  /** Gives up access that others wait for, if this attempt is stuck. */
+  void onContention() {
+    boolean isUndecided = state == State.PLANNING || state == State.PREPARING;
+    long nowNs = leader.getNowNs();
+    if (!isUndecided
+        || scope == Scope.NOTHING
+        || !waitPolicy.isStuck(plan, leader.getLinks().getStuckTimeoutNs(), nowNs)
+        || (isExclusive && parts.findSilentPart(nowNs) == null)) {
+      return;
+    }
+    leader.incrementCounter("coordinator.stuck_yields");
+    waitPolicy.recordStuckYield();
+    scope = Scope.NOTHING;
+    withdrawStage();
+    parts.yieldAll();
+    advanceAttempt();
+  }
+
+  void onLeaderChanged(int shard) {
+    RemotePart part = parts.findRemotePart(shard);
+    if (part != null && part.state == Part.State.PENDING) {
+      part.resendRequest();
+    }
+  }
+
+  /** Resends and refuses as time requires. */
+  void checkTimeouts(long nowNs) {
+    if (state == State.ENDED) {
+      return;
+    }
+    String refusalReason = findRefusalReason(nowNs);
+    if (refusalReason == null) {
+      parts.resendDueRequests(nowNs);
+    } else {
+      failAttempt(Failure.REFUSED, refusalReason);
+    }
+  }
+
+  void failAttempt(Failure failure, String reason) {
+    if (state != State.ENDED) {
+      abortAttempt();
+      listener.onFailed(failure, reason);
+    }
+  }
+
+  private @Nullable String findRefusalReason(long nowNs) {
+    RemotePart silent = parts.findSilentPart(nowNs);
+    if (silent != null
+        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
+      return ShardLinks.describeUnreachable(silent.shard);
+    }
+    if (nowNs - deadlineNs >= 0) {
+      return "deadline exceeded while "
+          + state.name().toLowerCase(Locale.ROOT)
+          + (silent == null ? "" : ", waiting for shard " + silent.shard);
+    }
+    return parts.describeOversizedPart();
+  }
+
+  private void handleWaiting(RemotePart part, Wait wait) {
+    part.lastContactNs = leader.getNowNs();
+    if (part.queuedAt == null || !part.queuedAt.position().equals(wait.position())) {
+      waitPolicy.recordProgress(part.lastContactNs);
+    }
+    part.queuedAt = wait;
+    waitPolicy.recordRemoteWait(wait);
+    listener.onWaiting(wait);
+    advanceAttempt();
+  }
+
+  private void advanceAttempt() {
+    while (state == State.PREPARING) {
+      if (scope != Scope.EVERYTHING) {
+        if (applyScope()) {
+          return;
+        }
+        scope = Scope.EVERYTHING;
+        requestAccess();
+      } else if (parts.hasPartIn(Part.State.PENDING)) {
+        startGraceIfWaiting();
+        return;
+      } else if (parts.hasPartIn(Part.State.STALE)) {
+        state = State.PLANNING;
+        listener.onStale();
+        return;
+      } else if (sequentialCount < plan.contexts().size()) {
+        sequentialCount++;
+        requestAccess();
+      } else if (takeOwnUnits()) {
+        state = State.PREPARED;
+        listener.onPrepared();
+      }
+    }
+  }
+
+  /** Gives up what the scope excludes, and returns whether the reason for the scope remains. */
+  private boolean applyScope() {
+    if (scope == Scope.NOTHING) {
+      if (parts.hasPartIn(Part.State.PENDING)) {
+        parts.yieldAll();
+      }
+      return parts.hasPartIn(Part.State.PENDING);
+    }
+    Part frontier = parts.findFrontier();
+    if (frontier != null) {
+      if (frontier != parts.local) {
+        releaseOwnUnits();
+      }
+      parts.yieldTo(frontier);
+    }
+    return parts.findFrontier() != null;
+  }
+
+  private void requestAccess() {
+    boolean isRoundTripPending = false;
+    for (RemotePart part = parts.local.next; part != null; part = part.next) {
+      requestPart(part);
+      isRoundTripPending |= part.state == Part.State.PENDING;
+    }
+    if (isRoundTripPending) {
+      releaseOwnUnits();
+    }
+    if (waitPolicy.shouldHoldOwnUnits(parts.local)) {
+      requestPart(parts.local);
+    }
+  }
+
+  private void requestPart(Part part) {
+    if (sequentialCount < plan.contexts().size()) {
+      parts.requestUpTo(part, OwnershipOrder.of(plan.contexts().get(sequentialCount - 1)));
+    } else {
+      parts.requestPlanned(part);
+    }
+  }
+
+  /** Asks for the coordinator's own units, and returns whether they are granted. */
+  private boolean takeOwnUnits() {
+    if (waitPolicy.isHoldingOwnUnits()
+        || !parts.local.tryGrantInstantly(parts.getPlannedDemand(parts.local))) {
+      parts.requestPlanned(parts.local);
+    }
+    return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
+  }
+
+  private void startGraceIfWaiting() {
+    Part frontier = graceTimer == null ? parts.findFrontier() : null;
+    if (frontier != null) {
+      long graceNs =
+          waitPolicy.startGrace(
+              plan, Objects.requireNonNull(frontier.queuedAt), frontier == parts.local);
+      graceTimer = leader.scheduleTask(graceNs, this::endGrace);
+    }
+  }
+
+  private void endGrace() {
+    graceTimer = null;
+    if (state == State.PREPARING && scope == Scope.EVERYTHING && parts.findFrontier() != null) {
+      leader.incrementCounter("coordinator.ordered_waits");
+      scope = Scope.UP_TO_FRONTIER;
+      advanceAttempt();
+    }
+  }
+
+  private void withdrawStage() {
+    if (stage != null) {
+      stage.withdrawPlan();
+      stage = null;
+    }
+  }
+
+  private void countConfirmation() {
+    if (state == State.CONFIRMING && --pendingConfirmationCount == 0) {
+      endAttempt();
+      Objects.requireNonNull(onConfirmed).run();
+    }
+  }
+
+  private void endAttempt() {
+    state = State.ENDED;
+    coordinator.removeAttempt(this);
+    if (graceTimer != null) {
+      graceTimer.cancel();
+    }
+  }
+
+  private void requireState(State expected) {
+    if (state != expected) {
+      throw new IllegalStateException(attemptId + " is " + state + ", expected " + expected);
+    }
+  }
+}

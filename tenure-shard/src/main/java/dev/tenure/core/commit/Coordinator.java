@@ -1,0 +1,138 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Applied;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that a shard's leader coordinates: creates them, and passes them messages and time.
+ */
+public final class Coordinator {
+  final DecisionLog decisions;
+  final AwaitedContexts awaitedContexts = new AwaitedContexts();
+
+  /** Scratch space for {@link Parts#assignPlan}, which leaves it empty. */
+  final @Nullable Part[] partsByShard;
+
+  private final LeaderTerm leader;
+  private final AttemptTable<Attempt> attempts = new AttemptTable<>();
+  private final Map<AttemptId, StageRecovery> recoveries = new LinkedHashMap<>();
+  private long lastAttemptNumber;
+
+  public Coordinator(LeaderTerm leader) {
+    this.leader = leader;
+    this.decisions = new DecisionLog(leader);
+    this.partsByShard = new Part[leader.getLinks().getShardCount()];
+    for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
+      AttemptId attempt = AttemptId.readFrom(new ByteReader(record.key()));
+      StagedPlan staged = StagedPlan.decode(record.value(), leader.getShard());
+      if (staged == null) {
+        decisions.recoverDecision(attempt, record.value());
+      } else {
+        recoveries.put(attempt, new StageRecovery(leader, decisions, attempt, staged));
+      }
+    }
+  }
+
+  /** Starts an attempt with the {@code rank} of its demands, which fails at {@code deadlineNs}. */
+  public Attempt startAttempt(long rank, long deadlineNs, Attempt.Listener listener) {
+    AttemptId id = new AttemptId(leader.getShard(), leader.getTerm(), ++lastAttemptNumber);
+    Attempt attempt = new Attempt(this, leader, id, rank, deadlineNs, listener);
+    attempts.addEntry(attempt);
+    leader.requestTick();
+    return attempt;
+  }
+
+  /** Returns the listener of the attempt {@code id}, or null if that attempt has ended. */
+  public Attempt.@Nullable Listener findListener(AttemptId id) {
+    Attempt attempt = attempts.findEntry(id);
+    return attempt == null ? null : attempt.listener;
+  }
+
+  public int getAttemptCount() {
+    return attempts.getSize();
+  }
+
+  public void handleAnswer(int shard, Answer answer) {
+    Attempt attempt = attempts.findEntry(answer.attempt());
+    if (attempt != null) {
+      attempt.handleAnswer(shard, answer);
+      return;
+    }
+    StageRecovery recovery = recoveries.get(answer.attempt());
+    if (recovery != null && recovery.handleAnswer(shard, answer)) {
+      recoveries.remove(answer.attempt());
+    }
+  }
+
+  public void handleConfirmed(int shard, Confirmed confirmed) {
+    Attempt attempt = attempts.findEntry(confirmed.attempt());
+    if (attempt != null) {
+      attempt.handleConfirmed(shard, confirmed.wasHeld());
+    }
+  }
+
+  public void handleApplied(int shard, Applied applied) {
+    for (ByteReader reader = new ByteReader(applied.attempts()); reader.hasRemaining(); ) {
+      decisions.handleApplied(shard, AttemptId.readFrom(reader));
+    }
+  }
+
+  public void handleAwaited(int shard, AttemptId id) {
+    Attempt attempt = attempts.findEntry(id);
+    if (attempt != null) {
+      attempt.isAwaited = true;
+    } else {
+      decisions.hastenNotice(shard, id);
+    }
+  }
+
+  public void handleInquiry(Address sender, int shard, Inquire inquiry) {
+    Attempt attempt = attempts.findEntry(inquiry.attempt());
+    StageRecovery recovery = recoveries.get(inquiry.attempt());
+    if (attempt != null) {
+      attempt.handleInquiry(shard, inquiry);
+    } else if (recovery != null) {
+      recovery.resendPin(shard);
+    } else if (inquiry.attempt().term() <= leader.getTerm()) {
+      // A deposed leader knows nothing of later terms, so it must not call their attempts aborted.
+      decisions.answerInquiry(sender, shard, inquiry.attempt());
+    }
+  }
+
+  public void onLeaderChanged(int shard) {
+    attempts.listEntries().forEach(attempt -> attempt.onLeaderChanged(shard));
+    recoveries.values().forEach(recovery -> recovery.resendPin(shard));
+    decisions.onLeaderChanged(shard);
+  }
+
+  /** Resends and refuses as time requires, and returns whether anything is still pending. */
+  public boolean checkTimeouts(long nowNs) {
+
+    for (Attempt attempt : attempts.listEntries()) {
+      attempt.checkTimeouts(nowNs);
+    }
+    recoveries.values().forEach(recovery -> recovery.checkTimeouts(nowNs));
+    return decisions.checkTimeouts(nowNs) || !attempts.isEmpty() || !recoveries.isEmpty();
+  }
+
+  public void close() {
+    recoveries.values().forEach(StageRecovery::releaseAccess);
+    for (Attempt attempt : attempts.listEntries()) {
+      attempt.failAttempt(
+          Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");
+    }
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempts.removeEntry(attempt);
+  }
+}

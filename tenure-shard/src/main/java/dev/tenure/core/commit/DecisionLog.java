@@ -1,0 +1,226 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's commit decisions, each kept until every participant has durably applied it.
+ *
+ * <p>Aborts are not recorded. A leader has applied every entry of earlier terms, so an attempt of
+ * such a term that has no record here will never commit. That is how one change of term revokes all
+ * the access that a paused coordinator held.
+ */
+final class DecisionLog {
+  /** A participant applies and acknowledges lazily, so the first resend waits this much longer. */
+  private static final long APPLY_DELAY_NS = 300_000_000;
+
+  /** What to tell one participant. */
+  record Notice(int shard, GrantId grant, byte @Nullable [] outcome) {
+    static Notice readFrom(ByteReader reader) {
+      return new Notice(reader.readVarInt(), GrantId.readFrom(reader), reader.readNullableBytes());
+    }
+
+    void writeTo(ByteWriter writer) {
+      grant.writeTo(writer.writeVarInt(shard)).writeNullableBytes(outcome);
+    }
+  }
+
+  private final class Decision extends AttemptTable.Entry<Decision> {
+    final long createdNs = leader.getNowNs();
+    final List<Notice> unapplied;
+
+    /** Null until the decision is committed. No participant may hear of it before. */
+    @Nullable RetryTimer retryTimer;
+
+    /** How long the first notices may wait for a piggyback. */
+    Urgency urgency;
+
+    Decision(AttemptId attempt, List<Notice> unapplied, Urgency urgency) {
+      super(attempt);
+      this.urgency = urgency;
+      this.unapplied = unapplied;
+    }
+  }
+
+  private final LeaderTerm leader;
+  private final AttemptTable<Decision> decisions = new AttemptTable<>();
+  private long lastCheckNs;
+
+  DecisionLog(LeaderTerm leader) {
+    this.leader = leader;
+    this.lastCheckNs = leader.getNowNs();
+  }
+
+  /** The first byte distinguishes a decision from a {@link StagedPlan}. */
+  static ByteWriter writeNotices(ByteWriter writer, List<Notice> notices) {
+    writer.writeBoolean(false).writeVarInt(notices.size());
+    for (int index = 0; index < notices.size(); index++) {
+      notices.get(index).writeTo(writer);
+    }
+    return writer;
+  }
+
+  static List<Notice> decodeNotices(byte[] record) {
+    return new ByteReader(record, 1, record.length - 1).readList(Notice::readFrom);
+  }
+
+  /** Resumes announcing the decision in {@code record}, which an earlier leader logged. */
+  void recoverDecision(AttemptId attempt, byte[] record) {
+    Decision decision = new Decision(attempt, decodeNotices(record), Urgency.IMMEDIATE);
+    decisions.addEntry(decision);
+    leader.incrementCounter("coordinator.recovered_decisions");
+    announceDecision(decision);
+  }
+
+  /** Logs a decision. Once it is committed, tells the participants and runs {@code onCommitted}. */
+  void logDecision(AttemptId attempt, List<Notice> notices, Urgency urgency, Runnable onCommitted) {
+    if (notices.isEmpty()) {
+      leader.getLog().runAfterCommit(onCommitted);
+      return;
+    }
+    Decision decision = writeDecision(attempt, notices, urgency);
+    leader
+        .getLog()
+        .runAfterCommit(() -> {
+          announceDecision(decision);
+          onCommitted.run();
+        });
+  }
+
+  /** Logs the decision of a staged plan, for which only the participants wait. */
+  void logStagedDecision(AttemptId attempt, List<Notice> notices, Urgency urgency) {
+    Decision decision = writeDecision(attempt, notices, urgency);
+    leader.getLog().runAfterPromptCommit(() -> announceDecision(decision));
+    if (urgency == Urgency.IMMEDIATE) {
+      leader.getLog().scheduleFlush();
+    }
+  }
+
+  /** Gets any decision of {@code attempt} to {@code shard} without waiting for other writes. */
+  void hastenNotice(int shard, AttemptId attempt) {
+    Decision decision = decisions.findEntry(attempt);
+    if (decision == null || decision.urgency == Urgency.IMMEDIATE) {
+      return;
+    }
+    leader.incrementCounter("coordinator.hastened_notices");
+    if (decision.retryTimer == null) {
+      decision.urgency = Urgency.IMMEDIATE;
+      leader.getLog().scheduleFlush();
+      return;
+    }
+    for (Notice notice : decision.unapplied) {
+      if (notice.shard() == shard) {
+        sendCommit(decision, notice, Urgency.IMMEDIATE);
+      }
+    }
+  }
+
+  /**
+   * Tells {@code shard} that {@code attempt} has ended. This also frees a pinned grant, so the
+   * deletion of any staged plan must be committed first.
+   */
+  void announceAbort(Address node, int shard, AttemptId attempt) {
+    Release release = new Release(attempt, Release.FINAL);
+    leader.getLog().runAfterCommit(() -> leader.sendReply(node, shard, release, Urgency.IMMEDIATE));
+  }
+
+  void handleApplied(int shard, AttemptId attempt) {
+    Decision decision = decisions.findEntry(attempt);
+    if (decision == null) {
+      return;
+    }
+    for (int index = decision.unapplied.size() - 1; index >= 0; index--) {
+      if (decision.unapplied.get(index).shard() == shard) {
+        decision.unapplied.remove(index);
+      }
+    }
+    if (decision.unapplied.isEmpty()) {
+      decisions.removeEntry(decision);
+      leader.records.deleteRecord(SystemContexts.DECISIONS, attempt);
+    }
+  }
+
+  /** Answers an inquiry about an attempt of this term or an earlier one that is not running. */
+  void answerInquiry(Address sender, int shard, AttemptId attempt) {
+    Decision decision = decisions.findEntry(attempt);
+    if (decision != null) {
+      for (Notice notice : decision.unapplied) {
+        if (notice.shard() == shard) {
+          if (decision.retryTimer != null) {
+            leader.sendReply(
+                sender,
+                shard,
+                new Commit(attempt, notice.grant(), notice.outcome()),
+                Urgency.IMMEDIATE);
+          }
+          return;
+        }
+      }
+    }
+    leader.incrementCounter(
+        attempt.term() < leader.getTerm()
+            ? "coordinator.revoked_grants"
+            : "coordinator.orphaned_grants");
+    announceAbort(sender, shard, attempt);
+  }
+
+  void onLeaderChanged(int shard) {
+    for (Decision decision : decisions.listEntries()) {
+      for (Notice notice : decision.unapplied) {
+        if (notice.shard() == shard && decision.retryTimer != null) {
+          sendCommit(decision, notice, Urgency.IMMEDIATE);
+        }
+      }
+    }
+  }
+
+  boolean checkTimeouts(long nowNs) {
+    if (nowNs - lastCheckNs > ShardLinks.SILENCE_TIMEOUT_NS) {
+      for (Decision decision = decisions.getOldest(); decision != null; decision = decision.newer) {
+        if (nowNs - decision.createdNs < APPLY_DELAY_NS + RetryTimer.INITIAL_INTERVAL_NS) {
+          break;
+        }
+        if (decision.retryTimer != null
+            && decision.retryTimer.pollDue(
+                leader.getLinks(), decision.unapplied.getFirst().shard(), nowNs)) {
+          for (Notice notice : decision.unapplied) {
+            leader.getLinks().checkSilence(notice.shard(), lastCheckNs, nowNs);
+            sendCommit(decision, notice, Urgency.SOON);
+          }
+        }
+      }
+      lastCheckNs = nowNs;
+    }
+    return !decisions.isEmpty();
+  }
+
+  private Decision writeDecision(AttemptId attempt, List<Notice> notices, Urgency urgency) {
+    Decision decision = new Decision(attempt, notices, urgency);
+    decisions.addEntry(decision);
+    writeNotices(leader.records.startRecord(attempt), notices);
+    leader.records.putRecord(SystemContexts.DECISIONS);
+    return decision;
+  }
+
+  private void announceDecision(Decision decision) {
+    decision.retryTimer = new RetryTimer(leader.getNowNs() + APPLY_DELAY_NS);
+    for (int index = 0; index < decision.unapplied.size(); index++) {
+      Notice notice = decision.unapplied.get(index);
+      // The shard that gets the outcome answers the client.
+      sendCommit(decision, notice, notice.outcome() == null ? decision.urgency : Urgency.IMMEDIATE);
+    }
+    leader.requestTick();
+  }
+
+  private void sendCommit(Decision decision, Notice notice, Urgency urgency) {
+    leader.sendMessage(
+        notice.shard(), new Commit(decision.attemptId, notice.grant(), notice.outcome()), urgency);
+  }
+}

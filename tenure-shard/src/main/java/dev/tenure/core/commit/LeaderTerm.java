@@ -1,0 +1,218 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.AccessTable;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import java.util.Arrays;
+import java.util.List;
+
+/** What the components of one shard's leader share during one term. Event loop only. */
+public final class LeaderTerm {
+  private static final long TICK_INTERVAL_NS = 15_000_000;
+  private static final long MAX_TICK_DELAY_NS = 40_000_000;
+  private static final int SATURATED_TICK_COUNT = 2;
+
+  /** The parts of the leader that lie above the commit protocol. */
+  public interface Hooks {
+    /** Checks timeouts, and returns whether any are still pending. */
+    boolean onTick(long nowNs);
+
+    /**
+     * Returns whether an attempt, coordinated here or not, may still write the outcome unit of
+     * {@code claim}.
+     */
+    boolean isOutcomeOpen(ClaimCursor claim, boolean isCoordinatedHere);
+
+    /** Stores a decided outcome, in the same log entry as the event's effects. */
+    void storeOutcome(ClaimCursor claim, byte[] outcome, boolean isCoordinatedHere);
+
+    /** Reports the applied {@code claims} on the outbox. */
+    void onOutboxChanged(List<Claim> claims);
+
+    /** Reports the contexts of a prepare from another shard. */
+    void onPrepare(List<ContextClaims> contexts);
+  }
+
+  final SliceQueue slices = new SliceQueue(this);
+  final ShardUnits units;
+  final AttemptRecords records;
+
+  private final int shard;
+  private final long term;
+  private final Environment environment;
+  private final ShardLinks links;
+  private final ProtocolOptions options;
+
+  /** A bit for each enabled feature, since every event asks for several. */
+  private final int featureBits;
+
+  private final ShardLog log;
+  private final AccessTable accessTable;
+
+  private final Hooks hooks;
+  private final TermMemory memory;
+  private final ClaimCursor cursor = new ClaimCursor();
+  private boolean isTickScheduled;
+  private long tickDueNs;
+  private int lateTickCount;
+  private boolean isEnded;
+
+  public LeaderTerm(
+      int shard,
+      long term,
+      Environment environment,
+      ShardLinks links,
+      ProtocolOptions options,
+      ShardLog log,
+      NodeMemory nodeMemory,
+      Hooks hooks) {
+    this.shard = shard;
+    this.term = term;
+    this.environment = environment;
+    this.links = links;
+    this.options = options;
+    this.featureBits =
+        Arrays.stream(ProtocolOptions.Feature.values())
+            .filter(options::isEnabled)
+            .mapToInt(feature -> 1 << feature.ordinal())
+            .sum();
+    this.log = log;
+    this.hooks = hooks;
+    this.memory = new TermMemory(nodeMemory, environment.scheduler());
+    this.records = new AttemptRecords(log);
+    this.accessTable =
+        new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
+    this.units = new ShardUnits(this, log, accessTable.getValidator());
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public ShardLinks getLinks() {
+    return links;
+  }
+
+  public ProtocolOptions getOptions() {
+    return options;
+  }
+
+  public boolean isEnabled(ProtocolOptions.Feature feature) {
+    return (featureBits & (1 << feature.ordinal())) != 0;
+  }
+
+  public ShardLog getLog() {
+    return log;
+  }
+
+  public UnitStore getStore() {
+    return log.getStore();
+  }
+
+  public TermMemory getMemory() {
+    return memory;
+  }
+
+  public AccessTable getAccessTable() {
+    return accessTable;
+  }
+
+  /** Returns a cursor for an iteration that calls nothing else that borrows it. */
+  public ClaimCursor borrowCursor() {
+    return cursor;
+  }
+
+  public long getNowNs() {
+    return environment.scheduler().getNowNs();
+  }
+
+  public void incrementCounter(String name) {
+    environment.counters().increment(name);
+  }
+
+  public void sendMessage(int toShard, ShardMessage message, Urgency urgency) {
+    links.sendToLeader(new Envelope(shard, toShard, message), urgency);
+  }
+
+  /**
+   * Sends to the node from which {@code toShard} last wrote, which is more certain than the router.
+   */
+  public void sendReply(Address node, int toShard, ShardMessage message, Urgency urgency) {
+    links.sendToNode(node, new Envelope(shard, toShard, message), urgency);
+  }
+
+  /** Runs {@code task} after {@code delayNs}, unless the term has ended by then. */
+  public Scheduler.Cancellable scheduleTask(long delayNs, Runnable task) {
+    return environment.scheduler().schedule(delayNs, limitToTerm(task));
+  }
+
+  /** Runs {@code task} at the end of this loop iteration, unless the term has ended by then. */
+  public void runBeforeFlush(Runnable task) {
+    environment.scheduler().runBeforeFlush(limitToTerm(task));
+  }
+
+  /** Starts ticking, which continues while timeouts are pending. An idle shard has no tick. */
+  public void requestTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      tickDueNs = getNowNs() + TICK_INTERVAL_NS;
+      scheduleTask(
+          TICK_INTERVAL_NS,
+          () -> {
+            lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
+            isTickScheduled = false;
+            if (hooks.onTick(getNowNs())) {
+              requestTick();
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns whether the latest ticks were all late, which one collection or pause does not cause.
+   */
+  public boolean isLoopSaturated() {
+    return lateTickCount >= SATURATED_TICK_COUNT;
+  }
+
+  /** Returns whether the loop is behind with its timers, which also send the heartbeats. */
+  public boolean isTickLate() {
+    return isTickScheduled && getNowNs() - tickDueNs > MAX_TICK_DELAY_NS;
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  public void endTerm() {
+    isEnded = true;
+    memory.close();
+  }
+
+  private Runnable limitToTerm(Runnable task) {
+    return () -> {
+      if (!isEnded) {
+        task.run();
+      }
+    };
+  }
+
+  Hooks getHooks() {
+    return hooks;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.ProcessResources;
+import dev.tenure.core.environment.ProcessTally;
+import dev.tenure.core.store.StorageMeter;
+
+/**
+ * The shares of a node's heap that clients can fill, which docs/limits.md lists. Each leader draws
+ * on them through its {@link TermMemory}. Each loop has an instance, and all count against the same
+ * limits.
+ */
+public final class NodeMemory {
+  /** The application, the connections and the log's buffers need this much per loop. */
+  private static final long FIXED_BYTES = 32 << 20;
+
+  private static final long MAX_BACKLOG_BYTES_PER_CLIENT = 16 << 20;
+
+  final StorageMeter storage;
+  final Network network;
+
+  /** For the payloads of requests that are queued or running. */
+  final long requestLimitBytes;
+
+  /** For the plans and results of large events, and for replies that clients have yet to read. */
+  final long eventLimitBytes;
+
+  /** A write is copied into a batch, an entry, the log, the store and a message per follower. */
+  final long maxWriteBytes;
+
+  /** For the cached units of other shards that this loop's running events have pinned. */
+  final long maxPinnedBytes;
+
+  /** For the writes that other shards have prepared on one shard. More loops have more shards. */
+  final long maxPreparedBytes;
+
+  final long backlogLimitBytes;
+  final ProcessTally requestUsage;
+  final ProcessTally eventUsage;
+
+  /** Divides {@code heapBytes}. {@code onNearlyFull} is that of the {@link StorageMeter}. */
+  public NodeMemory(Environment environment, long heapBytes, Runnable onNearlyFull) {
+    ProcessResources process = environment.process();
+    long fixedBytes = FIXED_BYTES * process.getLoopCount();
+    this.requestUsage = process.createTally(ProcessResources.MemoryUse.REQUESTS);
+    this.eventUsage = process.createTally(ProcessResources.MemoryUse.EVENTS);
+    this.storage =
+        new StorageMeter(
+            process, Math.max(heapBytes - fixedBytes, heapBytes / 2) / 2, onNearlyFull);
+    this.network = environment.network();
+    this.requestLimitBytes = heapBytes / 12;
+    this.eventLimitBytes = heapBytes / 8;
+    this.maxWriteBytes = heapBytes / 20;
+    this.maxPreparedBytes = maxWriteBytes / 2 / process.getLoopCount();
+    this.maxPinnedBytes = heapBytes / 4 / process.getLoopCount();
+    this.backlogLimitBytes = Math.min(eventLimitBytes / 2, MAX_BACKLOG_BYTES_PER_CLIENT);
+    environment.counters().registerGauge("store.used_bytes", storage::getUsedBytes);
+    environment.counters().registerGauge("store.limit_bytes", storage::getLimitBytes);
+    environment.counters().registerGauge("admission.request_bytes", requestUsage::getLocalBytes);
+    environment.counters().registerGauge("event.reserved_bytes", eventUsage::getLocalBytes);
+  }
+
+  public StorageMeter getStorage() {
+    return storage;
+  }
+}

@@ -1,0 +1,348 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Acquisition;
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.LoggedDemand;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Awaited;
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Confirm;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Granted;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Pin;
+import dev.tenure.core.commit.ShardMessage.Prepare;
+import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.Stale;
+import dev.tenure.core.commit.ShardMessage.Waiting;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's side of the events that other shards coordinate.
+ *
+ * <p>A <em>grant</em> is what one attempt holds or awaits here. A logged grant is answered only
+ * once its record is committed, and the next leader recovers it. A participant never decides alone:
+ * a grant ends only on word from the coordinator's shard, which it asks about every grant that
+ * grows old. That also ends the grants that delayed or duplicated prepares create.
+ */
+public final class Participant {
+
+  private final LeaderTerm leader;
+  private final TermFences fences;
+
+  private final Acknowledgments acknowledgments;
+  private final AttemptTable<Grant> grants = new AttemptTable<>();
+
+  private long lastGrantNumber;
+
+  public Participant(LeaderTerm leader) {
+    this.leader = leader;
+    this.fences = new TermFences(leader);
+    this.acknowledgments = new Acknowledgments(leader);
+    leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
+  }
+
+  public int getGrantCount() {
+    return grants.getSize();
+  }
+
+  public void handlePrepare(Address sender, Prepare prepare) {
+    Grant known = grants.findEntry(prepare.attempt());
+    if (known != null && prepare.sequence() < known.sequence) {
+      leader.incrementCounter("participant.late_prepares");
+      return;
+    } else if (known != null && prepare.sequence() == known.sequence) {
+      known.coordinator = sender;
+      known.resendAnswer();
+      return;
+    }
+    Demand demand = prepare.demand();
+    leader.units.prefetchContexts(demand.contexts());
+    leader.getHooks().onPrepare(demand.contexts());
+    Grant grant = known == null ? addGrant(prepare.attempt(), demand) : known;
+    grant.coordinator = sender;
+    grant.withdrawAnswer();
+    grant.sequence = prepare.sequence();
+    grant.isLogged = prepare.isLogged();
+    grant.demand = demand;
+    grant.acquisition.requestAccessInSlices(demand);
+    grant.onProgress();
+  }
+
+  public void handlePin(Address sender, Pin pin) {
+    AttemptId attempt = pin.attempt();
+    Grant grant = grants.findEntry(attempt);
+    if (grant != null && grant.sequence == Pin.SEQUENCE) {
+      grant.coordinator = sender;
+      grant.resendAnswer();
+    } else if (grant != null && grant.sequence == pin.sequence() && grant.id != null) {
+      grant.coordinator = sender;
+      grant.sequence = Pin.SEQUENCE;
+      grant.grantAccess();
+    } else {
+      // A prepare that is still queued would otherwise be granted later, and so would a late one.
+      fences.fenceTerm(attempt);
+      Stale denial = new Stale(attempt, Pin.SEQUENCE, List.of());
+      leader
+          .getLog()
+          .runAfterCommit(
+              () -> leader.sendReply(sender, attempt.shard(), denial, Urgency.IMMEDIATE));
+    }
+  }
+
+  public void handleRelease(Release release) {
+    Grant grant = grants.findEntry(release.attempt());
+    if (grant == null) {
+      return;
+    }
+    if (release.sequence() > grant.sequence) {
+      removeGrant(grant);
+    } else {
+      leader.incrementCounter("participant.late_releases");
+    }
+  }
+
+  public void handleCommit(Address sender, Commit commit) {
+    if (commit.grant().term() > leader.getTerm()) {
+      // This leader is deposed and has never seen the grant, so it cannot say that it is applied.
+      return;
+    }
+    Grant grant = grants.findEntry(commit.attempt());
+    if (grant != null) {
+      if (commit.grant().equals(grant.id)) {
+        leader.units.applyEffects(grant.demand, commit.outcome(), false);
+      } else {
+        leader.incrementCounter("participant.duplicate_grants");
+      }
+      removeGrant(grant);
+    }
+    leader.getLog().endAtomicWrites();
+    acknowledgments.addAttempt(sender, commit.attempt());
+  }
+
+  public void handleConfirm(Address sender, Confirm confirm) {
+    AttemptId attempt = confirm.attempt();
+    Grant grant = grants.findEntry(attempt);
+    if (grant == null || !confirm.grant().equals(grant.id)) {
+      leader.sendReply(sender, attempt.shard(), new Confirmed(attempt, false), Urgency.IMMEDIATE);
+      return;
+    }
+    removeGrant(grant);
+    leader
+        .getLog()
+        .runAfterConfirmation(() ->
+            leader.sendReply(
+                sender, attempt.shard(), new Confirmed(attempt, true), Urgency.IMMEDIATE));
+  }
+
+  /** Asks the new leader of {@code shard} about the grants that its predecessors left. */
+  public void onLeaderChanged(int shard) {
+    for (Grant grant : grants.listEntries()) {
+      if (grant.attemptId.shard() == shard) {
+        grant.sendInquiry(false);
+      }
+    }
+  }
+
+  /** Acknowledges decisions, asks about old grants, and returns whether there are any grants. */
+  public boolean checkTimeouts(long nowNs) {
+    acknowledgments.sendWhenDurable();
+    for (Grant grant = grants.getOldest(); grant != null; grant = grant.newer) {
+      if (nowNs - grant.createdNs < RetryTimer.INITIAL_INTERVAL_NS) {
+        break;
+      }
+      leader.getLinks().checkSilence(grant.attemptId.shard(), grant.createdNs, nowNs);
+      if (grant.inquiryTimer == null) {
+        grant.inquiryTimer = new RetryTimer(grant.createdNs);
+      }
+      if (grant.inquiryTimer.pollDue(leader.getLinks(), grant.attemptId.shard(), nowNs)) {
+        grant.sendInquiry(false);
+      }
+    }
+    return !grants.isEmpty();
+  }
+
+  public void close() {
+    grants.listEntries().forEach(grant -> grant.acquisition.releaseAccess());
+  }
+
+  private void recoverGrant(Unit record) {
+    ByteReader reader = new ByteReader(record.value());
+    Grant grant =
+        addGrant(
+            AttemptId.readFrom(new ByteReader(record.key())),
+            LoggedDemand.readDemand(reader, leader.getShard()));
+    grant.sequence = reader.readVarInt();
+    grant.id = GrantId.readFrom(reader);
+    grant.isLogged = true;
+    grant.answer =
+        new Granted(grant.attemptId, grant.sequence, grant.id, fences.isFenced(grant.attemptId));
+    ShardUnits.recoverAccess(grant.acquisition, grant.demand, grant.attemptId);
+    leader.incrementCounter("participant.recovered_grants");
+    grant.sendInquiry(false);
+  }
+
+  /** Returns as many corrections as fit in a message. The next plan is told the others. */
+  private static List<Correction> limitSize(List<Correction> corrections) {
+    int count = 0;
+    for (long bytes = 0;
+        count < corrections.size() && bytes < Network.MAX_MESSAGE_BYTES / 4;
+        count++) {
+      byte[] value = corrections.get(count).value();
+      bytes += corrections.get(count).key().length + (value == null ? 0 : value.length);
+    }
+    return corrections.subList(0, count);
+  }
+
+  private Grant addGrant(AttemptId attempt, Demand demand) {
+    Grant grant = new Grant(attempt, demand);
+    grants.addEntry(grant);
+    leader.requestTick();
+    return grant;
+  }
+
+  private void removeGrant(Grant grant) {
+    grant.withdrawAnswer();
+    grant.acquisition.releaseAccess();
+    grants.removeEntry(grant);
+  }
+
+  private final class Grant extends AttemptTable.Entry<Grant> implements AttemptAccess {
+    final Acquisition acquisition = new Acquisition(leader.getAccessTable(), this);
+    final long createdNs = leader.getNowNs();
+    long lastInquiryNs = createdNs;
+    Demand demand;
+    int sequence;
+    boolean isLogged;
+
+    /** Whether the coordinator has been told of a wait, and so sends its decision at once. */
+    boolean hasReportedWait;
+
+    @Nullable Address coordinator;
+
+    /** Set once the access is held and validated. */
+    @Nullable GrantId id;
+
+    @Nullable Answer answer;
+    @Nullable SlicedValidation validation;
+    @Nullable RetryTimer inquiryTimer;
+
+    Grant(AttemptId attemptId, Demand demand) {
+      super(attemptId);
+      this.demand = demand;
+    }
+
+    @Override
+    public AttemptId getAttemptId() {
+      return attemptId;
+    }
+
+    @Override
+    public void onProgress() {
+      if (acquisition.isSubmitting()) {
+        return;
+      }
+      Wait wait = acquisition.getWait();
+      if (wait != null) {
+        hasReportedWait = true;
+        sendAnswer(new Waiting(attemptId, sequence, wait));
+      } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
+        validation = new SlicedValidation(leader, demand, false, this::answerPrepare);
+      } else {
+        answerPrepare(leader.units.validateClaims(demand, !acquisition.isTurnedBack(), false));
+      }
+    }
+
+    void answerPrepare(List<Correction> corrections) {
+      if (acquisition.isTurnedBack() || !corrections.isEmpty()) {
+        List<Correction> sent = limitSize(corrections);
+        sendAnswer(new Stale(attemptId, sequence, sent));
+        // The answer is retained for resends until the next plan, and nothing reserves its memory.
+        answer =
+            new Stale(attemptId, sequence, sent.stream().map(Correction::omitLargeValue).toList());
+        return;
+      }
+      grantAccess();
+    }
+
+    void grantAccess() {
+      id = new GrantId(leader.getTerm(), ++lastGrantNumber);
+      Granted granted = new Granted(attemptId, sequence, id, fences.isFenced(attemptId));
+      if (isLogged) {
+        logGrant(granted);
+      } else {
+        sendAnswer(granted);
+      }
+    }
+
+    @Override
+    public void onAwaited() {
+      if (isLogged && !hasReportedWait) {
+        hasReportedWait = true;
+        leader.sendMessage(attemptId.shard(), new Awaited(attemptId), Urgency.IMMEDIATE);
+      }
+    }
+
+    @Override
+    public void onContention() {
+      if (leader.getNowNs() - lastInquiryNs >= leader.getLinks().getStuckTimeoutNs()) {
+        sendInquiry(true);
+      }
+    }
+
+    void logGrant(Granted granted) {
+      ByteWriter record = leader.records.startRecord(attemptId);
+      LoggedDemand.writeDemand(record, demand, leader.borrowCursor());
+      granted.grant().writeTo(record.writeVarInt(sequence));
+      leader.records.putRecord(SystemContexts.PREPARES);
+      answer = null;
+      leader
+          .getLog()
+          .runAfterCommit(() -> {
+            if (granted.grant().equals(id)) {
+              sendAnswer(granted);
+            }
+          });
+    }
+
+    void withdrawAnswer() {
+      if (validation != null) {
+        validation.cancel();
+        validation = null;
+      }
+      if (isLogged && id != null) {
+        leader.records.deleteRecord(SystemContexts.PREPARES, attemptId);
+      }
+      id = null;
+      answer = null;
+    }
+
+    void sendAnswer(Answer next) {
+      answer = next;
+      resendAnswer();
+    }
+
+    void resendAnswer() {
+      if (answer != null && coordinator != null) {
+        leader.sendReply(coordinator, attemptId.shard(), answer, Urgency.IMMEDIATE);
+      }
+    }
+
+    void sendInquiry(boolean isContended) {
+      lastInquiryNs = leader.getNowNs();
+      leader.incrementCounter("participant.inquiries");
+      leader.sendMessage(
+          attemptId.shard(), new Inquire(attemptId, sequence, isContended), Urgency.IMMEDIATE);
+    }
+  }
+}

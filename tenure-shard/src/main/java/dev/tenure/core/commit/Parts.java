@@ -1,0 +1,308 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one attempt, and the waiting rule that says what each may hold.
+ *
+ * <p>An attempt asks for everything at once. If it has to wait beyond a short grace, it keeps only
+ * what precedes its <em>frontier</em>, the earliest context for which it waits. Lasting waits thus
+ * all point down the ownership order, and cannot form a cycle.
+ */
+final class Parts {
+  private static final int INITIAL_PART_CAPACITY = 5;
+
+  final LocalPart local;
+
+  private final LeaderTerm leader;
+  private final AttemptId attempt;
+  private final long rank;
+  private int remoteCount;
+
+  /** The shard of the plan's outcome unit, or -1. */
+  private int outcomeShard;
+
+  private boolean isLogged;
+  private long timeUs = Demand.NO_TIME;
+
+  Parts(LeaderTerm leader, AttemptId attempt, long rank, LocalPart local) {
+    this.leader = leader;
+    this.attempt = attempt;
+    this.rank = rank;
+    this.local = local;
+  }
+
+  @Nullable RemotePart findRemotePart(int shard) {
+    RemotePart part = local.next;
+    while (part != null && part.shard != shard) {
+      part = part.next;
+    }
+    return part;
+  }
+
+  /** Divides {@code plan} among the parts, and sends nothing. */
+  void assignPlan(Plan plan, @Nullable Part[] partsByShard) {
+    Part last = local;
+    for (Part part = local; part != null; part = part.next) {
+      last = part;
+      partsByShard[part.shard] = part;
+      part.planned = List.of();
+      part.plannedDemand = null;
+      if (part.state == Part.State.STALE
+          || (part.isAsked() && (part == local || plan.timeUs() != timeUs))) {
+        part.state = Part.State.OUTDATED;
+      }
+    }
+    isLogged = plan.hasEffect();
+    timeUs = plan.timeUs();
+    outcomeShard = -1;
+    for (int index = 0; index < plan.contexts().size(); index++) {
+      ContextClaims claims = plan.contexts().get(index);
+      Part part = partsByShard[claims.shard()];
+      if (part == null) {
+        last.next = new RemotePart(leader, attempt, claims.shard());
+        part = last.next;
+        last = part;
+        partsByShard[part.shard] = part;
+        remoteCount++;
+      }
+      if (part.planned.isEmpty()) {
+        part.planned = new ArrayList<>(INITIAL_PART_CAPACITY);
+      }
+      part.planned.add(claims);
+      if (claims.context().equals(SystemContexts.OUTCOMES)) {
+        outcomeShard = part.shard;
+      }
+    }
+    for (Part part = local; part != null; part = part.next) {
+      partsByShard[part.shard] = null;
+    }
+  }
+
+  boolean hasPartIn(Part.State state) {
+    for (Part part = local; part != null; part = part.next) {
+      if (part.state == state) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Demand getPlannedDemand(Part part) {
+    if (part.plannedDemand == null) {
+      part.plannedDemand = createDemand(part.planned);
+    }
+    return part.plannedDemand;
+  }
+
+  int countPlannedShards() {
+    int count = 1;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      count += part.planned.isEmpty() ? 0 : 1;
+    }
+    return count;
+  }
+
+  /**
+   * Returns the part with the earliest wait that obliges the attempt to give up access, or null.
+   */
+  @Nullable Part findFrontier() {
+    Part frontier = null;
+    OwnershipOrder earliest = null;
+    for (Part part = local; part != null; part = part.next) {
+      Wait wait = part.queuedAt;
+      // An attempt with a rank may wait in any order, since those in its way give up.
+      if (wait != null
+          && (rank == Demand.SHARED_RANK || wait.isOutranked())
+          && (earliest == null || wait.position().compareTo(earliest) < 0)) {
+        frontier = part;
+        earliest = wait.position();
+      }
+    }
+    return frontier;
+  }
+
+  /** Asks {@code part} for its whole share of the plan. */
+  void requestPlanned(Part part) {
+    if (part.planned.isEmpty()) {
+      part.releaseAccess();
+    } else if (isLogged
+        || part.state != Part.State.GRANTED
+        || !ClaimCoverage.coversReads(part.contexts, part.planned)) {
+      part.requestAccess(getPlannedDemand(part), isLogged);
+    }
+  }
+
+  /** Asks {@code part} for the planned contexts up to {@code last}, and gives up the others. */
+  void requestUpTo(Part part, OwnershipOrder last) {
+    requestSubset(part, position -> position.compareTo(last) <= 0);
+  }
+
+  /** Gives up everything on {@code part} but its position in a queue. */
+  void keepQueuePosition(Part part) {
+    Wait wait = part.queuedAt;
+    requestSubset(part, position -> wait != null && position.equals(wait.position()));
+  }
+
+  /** Applies the waiting rule. The local part is left alone if it has not been asked. */
+  void yieldTo(Part frontier) {
+    Wait wait = Objects.requireNonNull(frontier.queuedAt);
+    for (Part part = local; part != null; part = part.next) {
+      if (part == frontier) {
+        continue;
+      }
+      if (wait.isOutranked()) {
+        part.releaseAccess();
+      } else if (part != local || part.isAsked()) {
+        requestUpTo(part, wait.position());
+      }
+    }
+    if (wait.isOutranked()) {
+      keepQueuePosition(frontier);
+    }
+  }
+
+  /** Gives up all that is held, and keeps only queue positions and unanswered requests. */
+  void yieldAll() {
+    for (Part part = local; part != null; part = part.next) {
+      if (part.state != Part.State.PENDING || part.queuedAt != null) {
+        keepQueuePosition(part);
+      }
+    }
+  }
+
+  void releaseAll() {
+    for (Part part = local; part != null; part = part.next) {
+      part.releaseAccess();
+    }
+  }
+
+  /** Returns whether some prepare is unanswered, and none is for a silent shard. */
+  boolean isWorthStaging() {
+    boolean isPending = false;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.isAsked() && leader.getLinks().isSilent(part.shard)) {
+        return false;
+      }
+      isPending |= part.state == Part.State.PENDING;
+    }
+    return isPending;
+  }
+
+  int countAskedRemoteParts() {
+    int count = 0;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      count += part.isAsked() ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean hasFencedGrant() {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.isFenced) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns what to tell each shard that has granted access, once the decision is committed. */
+  List<DecisionLog.Notice> createNotices(byte @Nullable [] outcome) {
+    List<DecisionLog.Notice> notices = new ArrayList<>(remoteCount);
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.GRANTED) {
+        notices.add(
+            new DecisionLog.Notice(
+                part.shard, part.getGrant(), part.shard == outcomeShard ? outcome : null));
+      }
+    }
+    return notices;
+  }
+
+  /** Asks each other shard that has granted access to confirm it, and returns their count. */
+  int requestConfirmations() {
+    int count = 0;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.GRANTED) {
+        count++;
+        part.requestConfirmation();
+      }
+    }
+    return count;
+  }
+
+  void resendDueRequests(long nowNs) {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.PENDING) {
+        part.resendIfDue(nowNs);
+      }
+    }
+  }
+
+  /**
+   * Returns a stall at a silent shard, else one in a queue if {@code includesQueues}, else null.
+   */
+  @Nullable Stall findStall(boolean includesQueues) {
+    Part queued = local.queuedAt == null ? null : local;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.queuedAt != null) {
+        queued = part;
+      } else if (part.state == Part.State.PENDING && leader.getLinks().isSilent(part.shard)) {
+        return Stall.ofSilentShard(part.shard);
+      }
+    }
+    return queued != null && includesQueues
+        ? new Stall(queued.shard, Objects.requireNonNull(queued.queuedAt).position().context())
+        : null;
+  }
+
+  /** Checks every pending part's shard for silence, and returns a part whose answer is overdue. */
+  @Nullable RemotePart findSilentPart(long nowNs) {
+    RemotePart silent = null;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.PENDING
+          && leader.getLinks().checkSilence(part.shard, part.lastContactNs, nowNs)
+          && part.isAnswerOverdue(nowNs)) {
+        silent = part;
+      }
+    }
+    return silent;
+  }
+
+  /** Returns the reason for refusing a demand that exceeds the size of a message, or null. */
+  @Nullable String describeOversizedPart() {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.isOversized) {
+        return "too large: the footprint on shard %d exceeds %d bytes"
+            .formatted(part.shard, RemotePart.MAX_DEMAND_BYTES);
+      }
+    }
+    return null;
+  }
+
+  private void requestSubset(Part part, Predicate<OwnershipOrder> isKept) {
+    List<ContextClaims> contexts =
+        part.planned.stream().filter(claims -> isKept.test(OwnershipOrder.of(claims))).toList();
+    if (contexts.isEmpty()) {
+      part.releaseAccess();
+    } else {
+      part.requestAccess(createDemand(contexts), /* isLogged= */ false);
+    }
+  }
+
+  private Demand createDemand(List<ContextClaims> contexts) {
+    // Escrow can be turned back, and an exclusively admitted event must keep what it takes.
+    boolean isEscrowAllowed =
+        !Demand.isExclusiveRank(rank) && leader.isEnabled(ProtocolOptions.Feature.ESCROW);
+    return new Demand(contexts, rank, isEscrowAllowed, timeUs);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.store.StoreLayout;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * The protocol's switches and limits.
+ *
+ * @param disabledFeatures optimizations to leave out, in order to measure what each gains
+ * @param outcomeEpochNs the length of an outcome epoch
+ * @param standingReadThreshold how often a shard reads an unchanged remote unit before it asks for
+ *     standing access
+ * @param maxEventsInFlight the most events that one shard runs at once, however long they have
+ *     waited
+ * @param cacheCapacityBytes the largest size of a loop's cache of remote units
+ * @param heapBytes the memory from which a node's limits derive; see {@link NodeMemory}
+ * @param spreadsLoad whether a shard with too many prepares moves its busy subtrees away
+ * @param storeLayout the sizes of pages and slabs, which tests reduce
+ */
+public record ProtocolOptions(
+    Set<Feature> disabledFeatures,
+    long outcomeEpochNs,
+    int standingReadThreshold,
+    int maxEventsInFlight,
+    long cacheCapacityBytes,
+    long heapBytes,
+    boolean spreadsLoad,
+    StoreLayout storeLayout) {
+  public static final ProtocolOptions DEFAULT =
+      new ProtocolOptions(
+          Set.of(),
+          60_000_000_000L,
+          32,
+          2048,
+          1L << 30,
+          Runtime.getRuntime().maxMemory(),
+          false,
+          StoreLayout.DEFAULT);
+
+  /**
+   * An optimization. None of them changes any result; journal/admission-and-commit.md has their
+   * gains.
+   */
+  public enum Feature {
+    /** Without it every event is admitted exclusively, at its dominator. */
+    SHARED_ADMISSION,
+    /** Without it access is taken one context at a time. */
+    PARALLEL_PREPARE,
+    /** Without it no plan is staged, so the client waits for the decision to be replicated. */
+    PARALLEL_COMMIT,
+    /** Without it the coordinator holds its own shard's units while other shards prepare. */
+    OWN_UNITS_LAST,
+    /** Without it an addition to a counter takes exclusive access. */
+    ESCROW,
+    /** Without it an event is never handed to the shard of a contended unit. */
+    HAND_DOWN,
+    /** Without it every remote read goes to the unit's own shard. */
+    STANDING_ACCESS;
+
+    public String getOptionName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /** Returns the defaults without the features named by {@link Feature#getOptionName}. */
+  public static ProtocolOptions parse(List<String> disabledFeatures) {
+    List<String> names = Arrays.stream(Feature.values()).map(Feature::getOptionName).toList();
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    for (String name : disabledFeatures) {
+      if (!names.contains(name)) {
+        throw new IllegalArgumentException(
+            "unknown feature '" + name + "'; expected one of " + names);
+      }
+      features.add(Feature.values()[names.indexOf(name)]);
+    }
+    return DEFAULT.withDisabledFeatures(features);
+  }
+
+  public ProtocolOptions withDisabledFeatures(Set<Feature> features) {
+    return new ProtocolOptions(
+        features,
+        outcomeEpochNs,
+        standingReadThreshold,
+        maxEventsInFlight,
+        cacheCapacityBytes,
+        heapBytes,
+        spreadsLoad,
+        storeLayout);
+  }
+
+  public ProtocolOptions withLoadSpreading(boolean isEnabled) {
+    return new ProtocolOptions(
+        disabledFeatures,
+        outcomeEpochNs,
+        standingReadThreshold,
+        maxEventsInFlight,
+        cacheCapacityBytes,
+        heapBytes,
+        isEnabled,
+        storeLayout);
+  }
+
+  /** Returns these options for a simulated node, which shares its JVM's heap with others. */
+  public ProtocolOptions withHeapBytes(long byteCount) {
+    return new ProtocolOptions(
+        disabledFeatures,
+        outcomeEpochNs,
+        standingReadThreshold,
+        maxEventsInFlight,
+        cacheCapacityBytes,
+        byteCount,
+        spreadsLoad,
+        storeLayout);
+  }
+
+  /** Returns the size of each cache of a node with {@code loopCount} loops. */
+  public long computeCacheBytes(int loopCount) {
+    return Math.min(cacheCapacityBytes, heapBytes / 5 / loopCount);
+  }
+
+  public boolean isEnabled(Feature feature) {
+    return !disabledFeatures.contains(feature);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Acquisition;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.commit.ShardMessage.Confirm;
+import dev.tenure.core.commit.ShardMessage.Granted;
+import dev.tenure.core.commit.ShardMessage.Prepare;
+import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Another shard's part. Its prepares and releases are numbered, so that late ones are ignored. */
+final class RemotePart extends Part {
+  static final int MAX_DEMAND_BYTES = Network.MAX_MESSAGE_BYTES * 3 / 4;
+
+  int sequence;
+
+  /** When the pending request was sent or last answered. */
+  long lastContactNs;
+
+  /** Whether the last demand was not sent, because it exceeds the size of a message. */
+  boolean isOversized;
+
+  /** Whether the grant cannot commit a staged plan. */
+  boolean isFenced;
+
+  private final LeaderTerm leader;
+  private final AttemptId attempt;
+  private final RetryTimer retryTimer = new RetryTimer(0);
+  private @Nullable ShardMessage request;
+  private @Nullable GrantId grant;
+  private boolean isInWindow;
+
+  RemotePart(LeaderTerm leader, AttemptId attempt, int shard) {
+    super(shard);
+    this.leader = leader;
+    this.attempt = attempt;
+  }
+
+  @Override
+  void requestAccess(Demand demand, boolean isLogged) {
+    boolean isDurableEnough =
+        isAsked() && request instanceof Prepare last && (last.isLogged() || !isLogged);
+    if (isDurableEnough && contexts.equals(demand.contexts())) {
+      return;
+    }
+
+    contexts = demand.contexts();
+    if (queuedAt != null && !includesPosition(queuedAt.position())) {
+      queuedAt = null;
+    }
+    int prepareSequence = ++sequence;
+    if (!isInWindow) {
+      isInWindow = true;
+      leader.getLinks().getPrepareWindow(shard).addPrepare();
+    }
+    if (contexts.size() <= Acquisition.SLICE_CONTEXTS) {
+      sendPrepare(demand, isLogged);
+      return;
+    }
+    // A large demand is encoded in a task of its own, apart from those of the other shards.
+    isOversized = false;
+    sendRequest(null);
+    leader.slices.addSlice(() -> {
+      if (sequence == prepareSequence) {
+        sendPrepare(demand, isLogged);
+      }
+    });
+  }
+
+  @Override
+  void releaseAccess() {
+    if (state != State.IDLE) {
+      request = new Release(attempt, ++sequence);
+      resendRequest();
+    }
+    leaveWindow();
+    super.releaseAccess();
+  }
+
+  void leaveWindow() {
+    if (isInWindow) {
+      isInWindow = false;
+      leader.getLinks().getPrepareWindow(shard).removePrepare(lastContactNs);
+    }
+  }
+
+  void requestConfirmation() {
+    sendRequest(new Confirm(attempt, getGrant()));
+  }
+
+  void recordGrant(Granted granted) {
+    retryTimer.recordAnswer(leader.getLinks(), shard);
+    grant = granted.grant();
+    isFenced = granted.isFenced();
+    state = State.GRANTED;
+  }
+
+  GrantId getGrant() {
+    return Objects.requireNonNull(grant, "part is not granted");
+  }
+
+  /** A queued request is silent in the normal course, until a resend asks how it stands. */
+  boolean isAnswerOverdue(long nowNs) {
+    return queuedAt == null || nowNs - lastContactNs > 2 * RetryTimer.MAX_INTERVAL_NS;
+  }
+
+  void resendIfDue(long nowNs) {
+    if (retryTimer.pollDue(leader.getLinks(), shard, nowNs)) {
+      leader.incrementCounter("coordinator.resent_requests");
+      resendRequest();
+    }
+  }
+
+  void resendRequest() {
+    if (request != null) {
+      leader.sendMessage(shard, request, Urgency.IMMEDIATE);
+    }
+  }
+
+  private boolean includesPosition(OwnershipOrder position) {
+    return contexts.stream().anyMatch(claims -> OwnershipOrder.of(claims).equals(position));
+  }
+
+  private void sendPrepare(Demand demand, boolean isLogged) {
+    isOversized = demand.countBytes() > MAX_DEMAND_BYTES;
+    sendRequest(
+        isOversized
+            ? new Release(attempt, sequence)
+            : new Prepare(attempt, sequence, isLogged, demand));
+  }
+
+  /** Makes the part pending, and sends {@code message} unless it is null. */
+  private void sendRequest(@Nullable ShardMessage message) {
+    request = message;
+    state = State.PENDING;
+    lastContactNs = leader.getNowNs();
+    retryTimer.restart(lastContactNs);
+    resendRequest();
+  }
+}

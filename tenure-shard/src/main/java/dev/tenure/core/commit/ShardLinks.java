@@ -1,0 +1,176 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.request.ResendBudget;
+import dev.tenure.core.routing.ShardRouter;
+
+/**
+ * One node's contact with the leaders of all shards: sends to them, and notices which are silent.
+ */
+public final class ShardLinks {
+  /** After this long without an answer, a shard's leader is looked up again. */
+  static final long SILENCE_TIMEOUT_NS = 100_000_000;
+
+  /** A shard that has been silent for this long has failed to elect a leader many times over. */
+  private static final long UNREACHABLE_TIMEOUT_NS = 4_000_000_000L;
+
+  /** How long an event waits for an unreachable shard, in case it has just returned. */
+  private static final long MIN_WAIT_NS = 400_000_000;
+
+  static final long MIN_STUCK_TIMEOUT_NS = 25_000_000;
+  private static final long MAX_STUCK_TIMEOUT_NS = 1_000_000_000;
+
+  private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
+
+  private static final long BLIND_RESEND_INTERVAL_NS = 20_000_000;
+  private static final int MAX_BLIND_RESEND_BURST = 16;
+
+  private static final class Link {
+    final PrepareWindow prepareWindow;
+    final ResendBudget blindResends;
+
+    /** When the latest request that has been answered was sent. */
+    long answeredUpToNs;
+
+    long lastHeardNs;
+    long lastReportNs;
+    long silentSinceNs;
+    boolean isSilent;
+
+    Link(PrepareWindow prepareWindow, long nowNs) {
+      this.prepareWindow = prepareWindow;
+      this.blindResends = new ResendBudget(BLIND_RESEND_INTERVAL_NS, MAX_BLIND_RESEND_BURST, nowNs);
+    }
+  }
+
+  private final Environment environment;
+  private final ShardRouter router;
+  private final Link[] links;
+
+  /** The moving average of the time in which any shard answers a prepare or a fetch. */
+  private long meanRoundTripNs;
+
+  public ShardLinks(Environment environment, ShardRouter router, int shardCount) {
+    this.environment = environment;
+    this.router = router;
+    this.links = new Link[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      links[shard] =
+          new Link(
+              new PrepareWindow(environment.scheduler(), shardCount),
+              environment.scheduler().getNowNs());
+      recordContact(shard);
+      links[shard].answeredUpToNs = links[shard].lastHeardNs;
+    }
+  }
+
+  public PrepareWindow getPrepareWindow(int shard) {
+    return links[shard].prepareWindow;
+  }
+
+  /** Returns the reason for refusing an event because too many others wait for {@code shard}. */
+  public String describeBacklog(int shard) {
+    Link link = links[shard];
+    return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
+        ? describeUnreachable(shard)
+        : "overloaded: shard " + shard + " receives more prepares than it can answer";
+  }
+
+  /**
+   * Returns the reason for refusing an event with {@code stall} because too many events are
+   * stalled.
+   */
+  public String describeStall(Stall stall) {
+    return stall.isShardSilent()
+        ? describeBacklog(stall.shard())
+        : "overloaded: too many events wait for access on shard " + stall.shard();
+  }
+
+  /**
+   * Returns whether {@link #checkSilence} has found {@code shard} silent since its last message.
+   */
+  public boolean isSilent(int shard) {
+    return links[shard].isSilent;
+  }
+
+  public int getShardCount() {
+    return links.length;
+  }
+
+  /** Notes a message from the leader of {@code shard}. */
+  public void recordContact(int shard) {
+    links[shard].lastHeardNs = environment.scheduler().getNowNs();
+    links[shard].isSilent = false;
+  }
+
+  /**
+   * Reports that an answer from {@code shard} has been due since {@code sinceNs}, and returns
+   * whether the shard is silent. Called on every tick while the answer is due.
+   */
+  public boolean checkSilence(int shard, long sinceNs, long nowNs) {
+    Link link = links[shard];
+    if (nowNs - sinceNs < SILENCE_TIMEOUT_NS || nowNs - link.lastHeardNs < SILENCE_TIMEOUT_NS) {
+      return false;
+    }
+    // After a gap nobody was asking, or this node was itself paused, so the silence proves nothing.
+    if (!link.isSilent || nowNs - link.lastReportNs > MAX_REPORT_GAP_NS) {
+      link.isSilent = true;
+      link.silentSinceNs = nowNs;
+    }
+    link.lastReportNs = nowNs;
+    router.suspectLeader(shard);
+    return true;
+  }
+
+  /**
+   * Returns whether to refuse an event that has waited for a silent {@code shard} since {@code
+   * sinceNs}.
+   */
+  public boolean isUnreachable(int shard, long sinceNs, long nowNs) {
+    return router.isMajorityLost(shard, sinceNs)
+        || (nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
+            && nowNs - sinceNs > MIN_WAIT_NS);
+  }
+
+  /**
+   * Returns for how long an attempt may make no progress before it counts as stuck. On a slow
+   * cluster a fixed timeout would make every attempt seem stuck, and slow it further.
+   */
+  long getStuckTimeoutNs() {
+    return Math.clamp(4 * meanRoundTripNs, MIN_STUCK_TIMEOUT_NS, MAX_STUCK_TIMEOUT_NS);
+  }
+
+  void recordAnswer(int shard, long sentNs) {
+    meanRoundTripNs += (environment.scheduler().getNowNs() - sentNs - meanRoundTripNs) / 64;
+    links[shard].answeredUpToNs = Math.max(links[shard].answeredUpToNs, sentNs);
+  }
+
+  /**
+   * Returns whether to resend a request whose answer has been overdue since {@code dueNs}. It is
+   * lost if the shard has answered one that was sent after that. Otherwise the shard may just be
+   * slow, and resending everything would make it slower, so such resends are few.
+   */
+  boolean tryResend(int shard, long dueNs, long nowNs) {
+    Link link = links[shard];
+    return link.answeredUpToNs >= dueNs || link.blindResends.tryAcquirePermit(nowNs);
+  }
+
+  public static String describeUnreachable(int shard) {
+    return "no majority: shard " + shard + " has no reachable leader";
+  }
+
+  public Address getLeader(int shard) {
+    return router.getLeader(shard);
+  }
+
+  public void sendToLeader(Envelope envelope, Urgency urgency) {
+    sendToNode(getLeader(envelope.toShard()), envelope, urgency);
+  }
+
+  void sendToNode(Address node, Envelope envelope, Urgency urgency) {
+    environment.network().send(node, Channel.COMMIT, envelope, urgency);
+  }
+}

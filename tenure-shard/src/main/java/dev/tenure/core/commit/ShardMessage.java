@@ -1,0 +1,140 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.cache.Census;
+import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.Slice;
+import dev.tenure.core.store.StorageLevel;
+import dev.tenure.core.unit.ContextKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between the leaders of two shards. {@link Envelope} addresses and encodes it. */
+public sealed interface ShardMessage {
+  /** A participant's answer to the prepare numbered {@code sequence}. */
+  sealed interface Answer extends ShardMessage {
+    AttemptId attempt();
+
+    int sequence();
+  }
+
+  /**
+   * Replaces the attempt's access on a shard, unless the shard has seen a higher {@code sequence}.
+   *
+   * @param isLogged whether the grant must be durable, because a commit may depend on it
+   */
+  record Prepare(AttemptId attempt, int sequence, boolean isLogged, Demand demand)
+      implements ShardMessage {}
+
+  /**
+   * All access is held and every guard holds.
+   *
+   * @param isFenced whether the attempt's term is in the sender's {@link TermFences}
+   */
+  record Granted(AttemptId attempt, int sequence, GrantId grant, boolean isFenced)
+      implements Answer {}
+
+  /**
+   * Asks, for a later leader of the attempt's shard, whether the prepare numbered {@code sequence}
+   * is granted. If so the grant is renumbered, which takes it from the earlier leader, and the
+   * answer is {@link Granted}. Otherwise the earlier leader is fenced, and the answer is {@link
+   * Stale}.
+   */
+  record Pin(AttemptId attempt, int sequence) implements ShardMessage {
+    /** The sequence number of a pinned grant, and of both answers. */
+    static final int SEQUENCE = Release.FINAL - 1;
+  }
+
+  /** The prepare is queued, and another answer follows. */
+  record Waiting(AttemptId attempt, int sequence, Wait queuedAt) implements Answer {}
+
+  /** The plan was stale. The access that could be granted is kept for the next plan. */
+  record Stale(AttemptId attempt, int sequence, List<Correction> corrections) implements Answer {}
+
+  /** Gives up the access of every prepare with a lower {@code sequence}. */
+  record Release(AttemptId attempt, int sequence) implements ShardMessage {
+    /** The sequence number that ends an attempt. */
+    public static final int FINAL = Integer.MAX_VALUE;
+  }
+
+  /**
+   * A durable decision. Only the shard that stores the request's outcome is sent {@code outcome}.
+   */
+  record Commit(AttemptId attempt, GrantId grant, byte @Nullable [] outcome)
+      implements ShardMessage {}
+
+  /**
+   * The participant has durably applied the decisions of {@code attempts}, a series of encoded ids.
+   */
+  record Applied(byte[] attempts) implements ShardMessage {}
+
+  /** Ends a grant of an event that writes nothing, and asks whether it was held throughout. */
+  record Confirm(AttemptId attempt, GrantId grant) implements ShardMessage {}
+
+  /**
+   * Answers {@link Confirm}; positively only after a majority has confirmed the participant's term.
+   */
+  record Confirmed(AttemptId attempt, boolean wasHeld) implements ShardMessage {}
+
+  /** Asks the coordinator about a grant that has grown old, or that others have long waited for. */
+  record Inquire(AttemptId attempt, int sequence, boolean isContended) implements ShardMessage {}
+
+  /** A request waits for the attempt's grant, so the decision must not wait for a piggyback. */
+  record Awaited(AttemptId attempt) implements ShardMessage {}
+
+  /** Reads units to plan on, without taking access. */
+  record Fetch(long fetchId, List<RangeRead> reads, boolean acceptsReadAhead)
+      implements ShardMessage {}
+
+  /** Answers {@link Fetch}. {@code readAhead} has summaries that later runs are likely to need. */
+  record Fetched(
+      long fetchId, List<Slice> slices, List<Slice> readAhead, List<RangeRead> remainingReads)
+      implements ShardMessage {}
+
+  /** A message that warms an idle node's cache. It does not count as load. */
+  sealed interface Warming extends ShardMessage {}
+
+  /** Tells the addressed shard's node what lives on the sending shard. */
+  record CensusReport(Census census) implements Warming {}
+
+  /** Asks for the summaries of the contexts of {@code classIds}, from index {@code start} on. */
+  record FetchPage(long fetchId, List<Integer> classIds, int start) implements Warming {}
+
+  /** Answers {@link FetchPage}. {@code nextStart} is 0 after the last page. */
+  record FetchedPage(long fetchId, List<Slice> summaries, int nextStart) implements Warming {}
+
+  /**
+   * Asks the shard of a contended unit to coordinate a request that the sender admitted.
+   *
+   * @param slices what the sender's plan read from its own shard, so that no fetch is needed
+   */
+  record HandDown(
+      ContextKey contended,
+      byte[] outcomeKey,
+      int timeoutMs,
+      boolean isSenderCongested,
+      byte[] payload,
+      byte[] slices)
+      implements ShardMessage {}
+
+  /**
+   * Returns the outcome of a handed-down event that wrote nothing; NOT_LEADER if its context has
+   * moved, and READY if it is still running.
+   */
+  record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
+
+  /**
+   * Tells a sender of hand-downs that the unit {@code key} is still contended.
+   *
+   * @param eventCount how many events the whole cluster has lately handed down for {@code context}
+   */
+  record Contended(ContextKey context, byte[] key, int eventCount) implements ShardMessage {}
+
+  /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
+  record StorageReport(StorageLevel level) implements ShardMessage {}
+
+  /** The node does not lead the shard to which a message was addressed. */
+  record NotLeader() implements ShardMessage {}
+}

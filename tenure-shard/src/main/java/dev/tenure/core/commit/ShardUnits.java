@@ -1,0 +1,161 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Acquisition;
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.GuardValidator;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.ClaimCodec.EffectTag;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates and applies one shard's part of a plan, for its coordinator and its participant alike.
+ */
+final class ShardUnits {
+
+  private final LeaderTerm leader;
+  private final ShardLog log;
+  private final GuardValidator validator;
+  private final WriteTimes writeTimes;
+  private final ClaimCursor claim = new ClaimCursor();
+  private List<Correction> corrections = new ArrayList<>();
+
+  ShardUnits(LeaderTerm leader, ShardLog log, GuardValidator validator) {
+    this.leader = leader;
+    this.log = log;
+    this.validator = validator;
+    this.writeTimes = new WriteTimes(log);
+  }
+
+  /**
+   * Returns why {@code demand} is stale; empty if it is valid.
+   *
+   * @param isHeld whether every context is held, and so was granted with a valid header
+   */
+  List<Correction> validateClaims(Demand demand, boolean isHeld, boolean isCoordinatedHere) {
+    List<Correction> found = corrections;
+    for (int index = 0; index < demand.contexts().size(); index++) {
+      ContextClaims claims = demand.contexts().get(index);
+      validateGuards(claims, claims.getStart(), claims.getEnd(), isHeld, isCoordinatedHere, found);
+    }
+    validateTimeAndSize(demand, isCoordinatedHere, found);
+    if (found.isEmpty()) {
+      return List.of();
+    }
+    corrections = new ArrayList<>();
+    return found;
+  }
+
+  /** Validates the claims from the offset {@code start} up to {@code end}. */
+  void validateGuards(
+      ContextClaims claims,
+      int start,
+      int end,
+      boolean isHeld,
+      boolean isCoordinatedHere,
+      List<Correction> found) {
+    if (claims.context().equals(SystemContexts.OUTCOMES)
+        && !leader.getHooks().isOutcomeOpen(claim.moveToFirst(claims), isCoordinatedHere)) {
+      found.add(
+          new Correction(Correction.Kind.VALUE, SystemContexts.OUTCOMES, claim.copyKey(), null));
+    } else {
+      validator.validateClaims(claims, start, end, isHeld, found);
+    }
+  }
+
+  /** Completes the corrections that {@link #validateGuards} has {@code found}. */
+  void validateTimeAndSize(Demand demand, boolean isCoordinatedHere, List<Correction> found) {
+    Correction earlyTime = writeTimes.validateTime(demand);
+    if (earlyTime != null) {
+      found.addFirst(earlyTime);
+    }
+    List<ContextClaims> contexts = demand.contexts();
+    String refusalReason =
+        found.isEmpty() ? WriteLimits.findRefusalReason(leader, contexts, isCoordinatedHere) : null;
+    if (refusalReason != null) {
+      found.add(Correction.createRefusal(contexts.getFirst().context(), refusalReason));
+    }
+  }
+
+  /** Takes again the access that {@code attempt} held when its record was logged. */
+  static void recoverAccess(Acquisition acquisition, Demand demand, AttemptId attempt) {
+    acquisition.requestAccess(demand);
+    if (acquisition.getWait() != null || acquisition.isTurnedBack()) {
+      throw new IllegalStateException(
+          "the logged access of " + attempt + " conflicts with another");
+    }
+  }
+
+  void prefetchContexts(List<ContextClaims> contexts) {
+    for (int index = 0; index < contexts.size(); index++) {
+      log.getStore().prefetchContext(contexts.get(index).context());
+    }
+  }
+
+  void applyEffects(Demand demand, byte @Nullable [] outcome, boolean isCoordinatedHere) {
+    List<ContextClaims> contexts = demand.contexts();
+    for (int index = 0; index < contexts.size(); index++) {
+      if (contexts.get(index).hasEffect()) {
+        log.getStore().prefetchContext(contexts.get(index).context());
+      }
+    }
+    writeTimes.recordWrites(demand);
+    for (int index = 0; index < contexts.size(); index++) {
+      ContextClaims claims = contexts.get(index);
+      if (claims.context().equals(SystemContexts.OUTCOMES)) {
+        Objects.requireNonNull(outcome, "decision has no outcome");
+        leader.getHooks().storeOutcome(claim.moveToFirst(claims), outcome, isCoordinatedHere);
+      } else if (claims.hasEffect()) {
+        writeUnits(claims);
+      }
+      if (claims.context().equals(SystemContexts.OUTBOX)) {
+        leader.getHooks().onOutboxChanged(claims.claims());
+      }
+    }
+  }
+
+  private void writeUnits(ContextClaims claims) {
+    ContextKey context = claims.context();
+    byte[] data = claims.getData();
+    boolean isHeaderDeleted = false;
+    for (claim.moveTo(claims); claim.advance(); ) {
+      int keyOffset = claim.getKeyOffset();
+      int keyLength = claim.getKeyLength();
+      EffectTag effect = claim.getEffectTag();
+      if (effect == EffectTag.ADD) {
+        log.addToCounter(context, data, keyOffset, keyLength, claim.getDelta());
+      } else if (effect == EffectTag.PUT) {
+        log.writeUnit(
+            context,
+            data,
+            keyOffset,
+            keyLength,
+            data,
+            claim.getValueOffset(),
+            claim.getValueLength());
+      } else if (effect == EffectTag.DELETE) {
+        log.writeUnit(context, data, keyOffset, keyLength, null, 0, 0);
+        isHeaderDeleted |= claim.getClaimOffset() == claims.getStart();
+      }
+    }
+    if (isHeaderDeleted && !context.isSystem()) {
+      recordDeletion(context);
+    }
+  }
+
+  /** Needs no access, since the unit never changes again and precedes any reuse of the id. */
+  private void recordDeletion(ContextKey context) {
+    byte[] key = SystemContexts.createDeletionKey(context);
+    if (context.getHashShard(leader.getLinks().getShardCount()) == leader.getShard()
+        && log.getStore().getValue(SystemContexts.DELETIONS, key) == null) {
+      log.writeUnit(SystemContexts.DELETIONS, key, new byte[0]);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.LoggedDemand;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ClaimCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A conditional decision: the attempt has committed if every one of {@code prepares} is granted. It
+ * is stored where the attempt's decision will replace it, and its first byte tells the two apart.
+ *
+ * @param ownDemand the coordinator's own units, which it holds for as long as this record exists
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record StagedPlan(Demand ownDemand, byte[] outcome, List<SentPrepare> prepares) {
+  /** The prepare numbered {@code sequence} that was sent to {@code shard}. */
+  record SentPrepare(int shard, int sequence) {}
+
+  /** Returns the staged plan in {@code record}, or null if it holds a decision. */
+  static @Nullable StagedPlan decode(byte[] record, int shard) {
+    ByteReader reader = new ByteReader(record);
+    if (!reader.readBoolean()) {
+      return null;
+    }
+    return new StagedPlan(
+        LoggedDemand.readDemand(reader, shard),
+        reader.readBytes(),
+        reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt())));
+  }
+
+  static boolean isStagedPlan(byte[] record) {
+    return new ByteReader(record).readBoolean();
+  }
+
+  /**
+   * Writes the staged plan of {@code parts}, which depends on every prepare that they have sent.
+   */
+  static void writePlan(ByteWriter writer, Parts parts, byte[] outcome, ClaimCursor cursor) {
+    LoggedDemand.writeDemand(
+        writer.writeBoolean(true), parts.getPlannedDemand(parts.local), cursor);
+    writer.writeBytes(outcome).writeVarInt(parts.countAskedRemoteParts());
+    for (RemotePart part = parts.local.next; part != null; part = part.next) {
+      if (part.isAsked()) {
+        writer.writeVarInt(part.shard).writeVarInt(part.sequence);
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.store.StorageLevel;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ClaimCodec.EffectTag;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Effect;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Measures what a plan writes, and decides whether the log and the store have room for it. */
+public final class WriteLimits {
+  /** Leaves 1 MiB of the largest log entry for the decision and for the writes that precede it. */
+  public static final int MAX_SHARD_BYTES = Network.MAX_MESSAGE_BYTES - (2 << 20);
+
+  /** A write's flag and two lengths, or a context's class and length. */
+  private static final int FRAMING_BYTES = 8;
+
+  private static final int COUNTER_BYTES = 11;
+  private static final int SMALL_VALUE_BYTES = 16;
+  private static final int SMALL_PART_BYTES = 8 << 10;
+
+  private WriteLimits() {}
+
+  /** Returns an upper bound of the size of the writes of {@code contexts} in log entries. */
+  public static long countWrittenBytes(List<ContextClaims> contexts, ClaimCursor cursor) {
+    long byteCount = 0;
+    for (int index = 0; index < contexts.size(); index++) {
+      byteCount += countWrittenBytes(contexts.get(index), cursor);
+    }
+    return byteCount;
+  }
+
+  /** Returns whether each shard's writes fit in one log entry, together with the result. */
+  public static boolean fitsInLogEntries(List<ContextClaims> contexts, int resultBytes) {
+    Map<Integer, Long> bytesByShard = new HashMap<>();
+    ClaimCursor cursor = new ClaimCursor();
+    contexts.forEach(
+        claims -> bytesByShard.merge(claims.shard(), countWrittenBytes(claims, cursor), Long::sum));
+    return bytesByShard.values().stream().allMatch(bytes -> bytes + resultBytes <= MAX_SHARD_BYTES);
+  }
+
+  /** Returns why the shard has no room for its part {@code contexts}, or null if it has. */
+  static @Nullable String findRefusalReason(
+      LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
+    UnitStore store = leader.getStore();
+    StorageLevel level = leader.getMemory().getStorageLevel();
+    if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(store, contexts, level) > 0) {
+      leader.incrementCounter("store.full_refusals");
+      return "storage full: a node of shard "
+          + leader.getShard()
+          + " has reached its storage limit; delete data, add nodes or give them more memory";
+    }
+    // Each coordinator limits only its own plans, and many may prepare here at once.
+    if (!isCoordinatedHere
+        && store.getByteCount(SystemContexts.PREPARES) > leader.getMemory().getMaxPreparedBytes()
+        && countWrittenBytes(contexts, leader.borrowCursor()) > SMALL_PART_BYTES) {
+      return "overloaded: shard " + leader.getShard() + " has too many large writes in progress";
+    }
+    return null;
+  }
+
+  private static long countWrittenBytes(ContextClaims claims, ClaimCursor claim) {
+    if (!claims.hasEffect()) {
+      return 0;
+    }
+    long byteCount = (long) FRAMING_BYTES + claims.context().getByteCount();
+    for (claim.moveTo(claims); claim.advance(); ) {
+      if (claim.hasEffect()) {
+        byteCount += (long) FRAMING_BYTES + claim.getKeyLength() + getValueBytes(claim);
+      }
+    }
+    return byteCount;
+  }
+
+  private static int getValueBytes(ClaimCursor claim) {
+    if (claim.getEffectTag() == EffectTag.PUT) {
+      return claim.getValueLength();
+    }
+    return claim.getEffectTag() == EffectTag.ADD ? COUNTER_BYTES : 0;
+  }
+
+  private static long computeGrowth(
+      UnitStore store, List<ContextClaims> contexts, StorageLevel level) {
+    long growthBytes = 0;
+    for (ContextClaims claims : contexts) {
+      ContextKey context = claims.context();
+      // The other system contexts, and holder units, have limits of their own.
+      if (context.isSystem()
+          && !context.equals(SystemContexts.OUTBOX)
+          && !context.equals(SystemContexts.DEAD_LETTERS)) {
+        continue;
+      }
+      for (Claim claim : claims.claims()) {
+        if (claim.hasEffect()
+            && (context.isSystem() || !UnitKeys.hasPrefix(claim.key(), UnitKeys.HOLDERS))) {
+          byte[] stored = store.getValue(context, claim.key());
+          byte[] written =
+              claim.effect() instanceof Effect.Add add
+                  ? CounterCodec.encode(CounterCodec.decode(stored) + add.delta())
+                  : Effect.applyTo(claim.effect(), stored);
+          long addedBytes = measureUnit(claim.key(), written) - measureUnit(claim.key(), stored);
+          boolean isSmallAssignment =
+              written != null
+                  && written.length <= SMALL_VALUE_BYTES
+                  && (stored != null || UnitKeys.hasPrefix(claim.key(), UnitKeys.FIELDS));
+          growthBytes +=
+              isSmallAssignment && level == StorageLevel.FULL
+                  ? Math.min(addedBytes, 0)
+                  : addedBytes;
+        }
+      }
+    }
+    return growthBytes;
+  }
+
+  private static long measureUnit(byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      return 0;
+    }
+    boolean isHeader = UnitKeys.compare(key, UnitKeys.HEADER) == 0;
+    return key.length + value.length + (isHeader ? UnitStore.CONTEXT_OVERHEAD_BYTES : 0L);
+  }
+}

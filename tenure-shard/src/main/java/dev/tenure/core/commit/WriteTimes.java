@@ -1,0 +1,141 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.AccessMode;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each unit of one shard, an upper bound on the times that its exclusive writers have read. An
+ * event that reads the time is valid only with a later one. Events that do not read it take no
+ * part.
+ *
+ * <p>Recent writes are kept by a hash of the unit, and one <i>floor</i> bounds all others. The
+ * latest time is logged, and is the next leader's floor. A header's time applies to every unit of
+ * its context, which carries the bound through a move.
+ */
+final class WriteTimes {
+  private static final int MAX_ENTRY_COUNT = 1 << 15;
+
+  /** No running event is older, so a floor of this age invalidates none. */
+  private static final long MAX_AGE_US = 10_000_000;
+
+  /** The key of the logged unit, and of the entry for the last write to any unit of a context. */
+  private static final byte[] ANY_UNIT = {};
+
+  private final ShardLog log;
+  private final ClaimCursor claim = new ClaimCursor();
+
+  /** In the order of writing. A collision only raises a bound. */
+  private final LinkedHashMap<Long, Long> timesByHash = new LinkedHashMap<>();
+
+  private long floorUs;
+  private long latestUs;
+
+  WriteTimes(ShardLog log) {
+    this.log = log;
+    latestUs = CounterCodec.decode(log.getStore().getValue(SystemContexts.LATEST_TIME, ANY_UNIT));
+    floorUs = latestUs;
+  }
+
+  /** Returns a correction if the time of {@code demand} is too early, else null. */
+  @Nullable Correction validateTime(Demand demand) {
+    if (demand.timeUs() == Demand.NO_TIME || demand.timeUs() > latestUs) {
+      return null;
+    }
+    long boundUs = 0;
+    for (ContextClaims claims : demand.contexts()) {
+      if (!claims.context().isSystem()) {
+        boundUs = Math.max(boundUs, findBoundUs(claims));
+      }
+    }
+    return demand.timeUs() > boundUs
+        ? null
+        : new Correction(
+            Correction.Kind.TIME,
+            SystemContexts.LATEST_TIME,
+            ANY_UNIT,
+            CounterCodec.encode(boundUs));
+  }
+
+  /** Records the exclusive writes of {@code demand}, which has committed. */
+  void recordWrites(Demand demand) {
+    long timeUs = demand.timeUs();
+    if (timeUs == Demand.NO_TIME) {
+      return;
+    }
+    boolean hasWritten = false;
+    for (ContextClaims claims : demand.contexts()) {
+      for (claim.moveTo(claims); claim.advance(); ) {
+        if (!claims.context().isSystem() && isExclusiveWrite(claim)) {
+          putTime(hashUnit(claims.context(), claim), timeUs);
+          putTime(hashUnit(claims.context(), ANY_UNIT), timeUs);
+          hasWritten = true;
+        }
+      }
+    }
+    if (hasWritten && timeUs > latestUs) {
+      latestUs = timeUs;
+      log.writeUnit(SystemContexts.LATEST_TIME, ANY_UNIT, CounterCodec.encode(timeUs));
+    }
+  }
+
+  /** An addition to a counter that the run read exactly excludes other writers too. */
+  private static boolean isExclusiveWrite(ClaimCursor claim) {
+    return claim.hasEffect()
+        && !(claim.getMode() == AccessMode.ESCROW && claim.getMin() < claim.getMax());
+  }
+
+  private long findBoundUs(ContextClaims claims) {
+    ContextKey context = claims.context();
+    boolean isHeaderWritten = claim.moveToFirst(claims).hasEffect();
+    long boundUs = isHeaderWritten ? getTimeUs(hashUnit(context, ANY_UNIT)) : floorUs;
+    for (claim.moveTo(claims); claim.advance(); ) {
+      if (claim.isRange()) {
+        for (Unit unit :
+            log.getStore()
+                .scanUnits(
+                    context, claim.copyKey(), claim.copyRangeEnd(), false, Integer.MAX_VALUE)) {
+          boundUs = Math.max(boundUs, getTimeUs(hashUnit(context, unit.key())));
+        }
+      } else {
+        boundUs = Math.max(boundUs, getTimeUs(hashUnit(context, claim)));
+      }
+    }
+    return boundUs;
+  }
+
+  private long getTimeUs(long unitHash) {
+    return Math.max(floorUs, timesByHash.getOrDefault(unitHash, floorUs));
+  }
+
+  private void putTime(long unitHash, long timeUs) {
+    timesByHash.putLast(unitHash, Math.max(timeUs, getTimeUs(unitHash)));
+    while (timesByHash.size() > MAX_ENTRY_COUNT
+        || timesByHash.firstEntry().getValue() < timeUs - MAX_AGE_US) {
+      floorUs = Math.max(floorUs, timesByHash.pollFirstEntry().getValue());
+    }
+  }
+
+  private static long hashUnit(ContextKey context, byte[] key) {
+    return hashUnit(context, key, 0, key.length);
+  }
+
+  private static long hashUnit(ContextKey context, ClaimCursor claim) {
+    return hashUnit(context, claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+  }
+
+  private static long hashUnit(ContextKey context, byte[] keyData, int keyOffset, int keyLength) {
+    return context.hashCode() * 0x9E3779B97F4A7C15L
+        + UnitKeys.hashKey(keyData, keyOffset, keyLength);
+  }
+}

@@ -1,0 +1,576 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.access.Correction;
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.Wait;
+import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.PrepareWindow;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.ShardLinks;
+import dev.tenure.core.commit.Stall;
+import dev.tenure.core.commit.TermMemory;
+import dev.tenure.core.commit.WriteLimits;
+import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.environment.EventTrace.Phase;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.schema.CallFingerprint;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.SystemContexts;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping
+ * the access that it has. Only the last, validated run counts. Event loop only.
+ */
+final class Event implements Attempt.Listener, RunningEvent {
+  /** An event that writes moves to exclusive admission after this many stale plans. */
+  private static final int MAX_STALE_PLANS = 16;
+
+  /** Plans that follow each other on the loop nest on the stack, so every so many are deferred. */
+  private static final int MAX_NESTED_PLANS = 8;
+
+  private static final long SILENCE_CHECK_INTERVAL_NS = 20_000_000;
+
+  private final EventCoordinator events;
+  private final LeaderTerm leader;
+  private final EventSpec spec;
+  private final Consumer<EventEnd> onEnd;
+  private final EventTrace trace;
+  private final long startedNs;
+  private Planner planner;
+  private boolean isSilenceCheckScheduled;
+  private boolean isExclusive;
+  private boolean isLarge;
+  private Attempt attempt;
+  private @Nullable ExclusiveAdmission admission;
+  private @Nullable Recalls recalls;
+  private @Nullable RunResult run;
+  private @Nullable Plan plan;
+
+  /** The outcome of {@link #run}, once it has been needed. */
+  private @Nullable EventOutcome outcome;
+
+  private byte @Nullable [] encodedOutcome;
+  private int stalePlanCount;
+  private boolean isSuperseded;
+
+  /** False if {@link StandingAccess} has found no remote part that only reads and has no copies. */
+  private boolean hasUncopiedPart;
+
+  private long reservedBytes;
+
+  /** Why a shard has no room for the plan. */
+  private @Nullable String shardRefusal;
+
+  /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
+  private boolean mayBeStaged;
+
+  /** The shard for whose {@code PrepareWindow} the event waits, or -1. */
+  private int deferringShard = -1;
+
+  Event(EventCoordinator events, EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
+    this.events = events;
+    this.leader = events.leader;
+    this.spec = spec;
+    this.trace = trace;
+    this.startedNs = leader.getNowNs();
+    this.onEnd = onEnd;
+    this.planner = new Planner(events, spec, Set.of(), this);
+    this.isExclusive = spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION);
+    this.attempt = startAttempt();
+  }
+
+  EventSpec getSpec() {
+    return spec;
+  }
+
+  void start() {
+    if (leader.getNowNs() - spec.deadlineNs() >= 0) {
+      refuseEvent("deadline exceeded before the event could start");
+    } else if (isExclusive && admission == null && spec.queuesAtDominator()) {
+      leader.incrementCounter("event.exclusive_admissions");
+      trace.enterPhase(Phase.WAITING);
+      admission =
+          new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
+      planner.findAdmissionClaim(admission::awaitTurn);
+    } else {
+      planEvent();
+    }
+  }
+
+  @Override
+  public @Nullable Stall findStall() {
+    if (planner.isFinished()) {
+      return null;
+    }
+    int silentShard =
+        deferringShard >= 0 && leader.getLinks().isSilent(deferringShard)
+            ? deferringShard
+            : planner.findSilentShard();
+    return silentShard >= 0 ? Stall.ofSilentShard(silentShard) : attempt.findStall();
+  }
+
+  @Override
+  public @Nullable ContextKey findAwaitedContext() {
+    return planner.isFinished() ? null : attempt.findAwaitedContext();
+  }
+
+  @Override
+  public boolean hasRank() {
+    return isExclusive || isLarge;
+  }
+
+  @Override
+  public boolean hasOverrun() {
+    return (run instanceof RunResult.LimitExceeded exceeded && exceeded.isStepLimit())
+        || planner.getWorkerTimeNs() >= EventSpec.MAX_TIMEOUT_NS / 2;
+  }
+
+  @Override
+  public void refuseEvent(String reason) {
+    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
+  }
+
+  /**
+   * Called when runs keep fetching from {@code shard}, the routing context's home. Moves the event
+   * to where it would have started without an idempotency key, which selects the shard that admits
+   * it.
+   */
+  void onRemoteHome(int shard, ContextKey routingContext) {
+    if (spec.hasIdempotencyKey(leader.borrowCursor())
+        && canHandDown()
+        && shard != leader.getShard()) {
+      endEvent(new EventEnd.HandedDown(shard, routingContext, HandedSlices.NONE));
+    }
+  }
+
+  @Override
+  public void onPrepared() {
+    Plan validated = Objects.requireNonNull(plan);
+    if (run instanceof RunResult.Planned) {
+      if (validated.hasEffect()) {
+        commitEvent(validated);
+      } else {
+        trace.enterPhase(Phase.CONFIRMING);
+        attempt.confirmPlan(this::endConfirmedEvent);
+      }
+      if (hasUncopiedPart) {
+        events.standingAccess.recordReads(validated);
+      }
+    } else if (run instanceof RunResult.LimitExceeded exceeded
+        && exceeded.isStepLimit()
+        && planner.raiseStepBudget()) {
+      restartEvent();
+    } else {
+      refuseEvent(((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason());
+    }
+  }
+
+  @Override
+  public void onCorrections(int shard, List<Correction> corrections) {
+    UnitCache cache = events.nodeState.getCache();
+    for (Correction correction : corrections) {
+      ContextKey context = correction.context();
+      if (correction.kind() == Correction.Kind.REFUSAL) {
+        shardRefusal =
+            new String(Objects.requireNonNull(correction.value()), StandardCharsets.UTF_8);
+      } else if (context.equals(SystemContexts.OUTCOMES)) {
+        isSuperseded = true;
+      } else if (correction.kind() == Correction.Kind.TIME) {
+        leader.incrementCounter("event.advanced_times");
+        planner.advanceTime(CounterCodec.decode(correction.value()));
+      } else if (correction.kind() == Correction.Kind.RECALL) {
+        leader.incrementCounter("standing.recalls");
+        recalls = recalls == null ? new Recalls() : recalls;
+        recalls.addRecall(shard, correction);
+      } else if (correction.kind() == Correction.Kind.HEADER) {
+        cache.correctHeader(shard, context, correction.value(), planner.getPins());
+      } else if (correction.kind() == Correction.Kind.RANGE) {
+        cache.forgetRange(
+            shard, context, correction.key(), Objects.requireNonNull(correction.value()));
+      } else if (shard != leader.getShard()) {
+        cache.putValue(shard, context, correction.key(), correction.value());
+        planner.getPins().pinContext(shard, context);
+      } else if (!context.isSystem()) {
+        events.contention.recordConflict(context, correction.key());
+      }
+    }
+  }
+
+  @Override
+  public void onStale() {
+    leader.incrementCounter("event.stale_plans");
+    stalePlanCount++;
+    if (isSuperseded) {
+      endEvent(EventEnd.Aborted.SUPERSEDED);
+    } else if (shardRefusal != null) {
+      refuseEvent(shardRefusal);
+    } else if (!isExclusive
+        && stalePlanCount >= MAX_STALE_PLANS
+        && plan != null
+        && plan.hasEffect()) {
+      leader.incrementCounter("event.escalations");
+      isExclusive = true;
+      restartEvent();
+    } else if (stalePlanCount % MAX_NESTED_PLANS == 0) {
+      Planner stalePlanner = planner;
+      leader.scheduleTask(
+          1,
+          () -> {
+            if (!stalePlanner.isFinished()) {
+              planEvent();
+            }
+          });
+    } else {
+      planEvent();
+    }
+  }
+
+  @Override
+  public void onWaiting(Wait wait) {
+    trace.enterPhase(Phase.WAITING);
+    byte[] contendedKey = wait.contendedKey();
+    if (contendedKey != null && !wait.position().context().isSystem()) {
+      events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
+      if (canHandDown()) {
+        handDownEvent(wait.position().shard(), wait.position().context());
+      } else if (spec.handedDownFor() != null) {
+        events.colocation.recordWait(
+            spec.handedDownFor(), wait.position(), leader.getNowNs() - startedNs);
+      }
+    }
+  }
+
+  @Override
+  public void onWaitingLocally(Wait wait) {
+    trace.enterPhase(Phase.WAITING);
+    byte[] contendedKey = wait.contendedKey();
+    if (contendedKey != null && !wait.position().context().isSystem()) {
+      events.contention.recordWait(wait.position().context(), contendedKey);
+    }
+  }
+
+  @Override
+  public void onFailed(Attempt.Failure failure, String reason) {
+    switch (failure) {
+      case REFUSED -> refuseEvent(explainRefusal(reason));
+      case ACCESS_LOST -> restartEvent();
+      case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
+    }
+  }
+
+  /** Starts watching for a silent shard that the event may not need. */
+  void onOptionalRead() {
+    if (!isSilenceCheckScheduled) {
+      isSilenceCheckScheduled = true;
+      leader.scheduleTask(0, this::avoidSilentShard);
+    }
+  }
+
+  /** Starts again without optional reads of a silent shard for which the event waits. */
+  private void avoidSilentShard() {
+    Stall stall = findStall();
+    if (stall != null
+        && stall.isShardSilent()
+        && !planner.getSilentShards().contains(stall.shard())) {
+      Set<Integer> silentShards = new HashSet<>(planner.getSilentShards());
+      silentShards.add(stall.shard());
+      planner.finishPlanning();
+      planner = new Planner(events, spec, silentShards, this);
+      plan = null;
+      deferringShard = -1;
+      restartEvent();
+    }
+    if (!planner.isFinished()) {
+      leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, this::avoidSilentShard);
+    }
+  }
+
+  private String explainRefusal(String reason) {
+    if (deferringShard >= 0) {
+      return leader.getLinks().describeBacklog(deferringShard);
+    }
+    return run instanceof RunResult.LimitExceeded exceeded
+        ? reason + ": " + exceeded.reason()
+        : reason;
+  }
+
+  private Attempt startAttempt() {
+
+    Attempt started =
+        events.coordinator.startAttempt(
+            hasRank() ? planner.computeRank(isExclusive) : Demand.SHARED_RANK,
+            spec.deadlineNs(),
+            this);
+    events.reportAttempt(started, spec);
+    return started;
+  }
+
+  private void restartEvent() {
+    attempt.abortAttempt();
+    attempt = startAttempt();
+    start();
+  }
+
+  private void planEvent() {
+    if (planner.isFinished()) {
+      return;
+    }
+    trace.enterPhase(Phase.PLANNING);
+    planner.planEvent(this::prepareRun);
+    if (planner.isFetching()) {
+      attempt.releaseOwnUnits();
+    }
+  }
+
+  private void prepareRun(RunResult result) {
+    run = result;
+    outcome = null;
+    encodedOutcome = null;
+    plan =
+        buildPlan(
+            result instanceof RunResult.Planned planned
+                ? planned.footprint()
+                : ((RunResult.LimitExceeded) result).footprint());
+    String refusalReason =
+        reserveMemory(
+            plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
+    if (refusalReason != null) {
+      refuseEvent(refusalReason);
+    } else if (!tryHandDown(plan)) {
+      trace.enterPhase(Phase.PREPARING);
+      rankIfLarge(plan);
+      prepareWithinWindows(plan);
+    }
+  }
+
+  /** Replaces the previous plan's reservation, and returns null, or why {@code next} is refused. */
+  private @Nullable String reserveMemory(Plan next, int resultBytes) {
+    releaseMemory();
+    TermMemory memory = leader.getMemory();
+    long writtenBytes = 0;
+    if (next.hasEffect()) {
+      writtenBytes = WriteLimits.countWrittenBytes(next.contexts(), leader.borrowCursor());
+      String reason = EventMemory.findWriteRefusal(memory, spec, next, writtenBytes, resultBytes);
+      if (reason != null) {
+        return reason;
+      }
+    }
+    long byteCount = EventMemory.computeReservation(next, writtenBytes, resultBytes);
+    if (byteCount > 0 && !memory.hasRoomForEvent(byteCount)) {
+      leader.incrementCounter("event.memory_refusals");
+      return "overloaded: the leader of shard "
+          + leader.getShard()
+          + " has no memory for more large events and results";
+    }
+    reservedBytes = byteCount;
+    memory.addEventBytes(byteCount);
+    return null;
+  }
+
+  private void releaseMemory() {
+    leader.getMemory().addEventBytes(-reservedBytes);
+    reservedBytes = 0;
+  }
+
+  private boolean tryHandDown(Plan next) {
+    ContextClaims contended = findContendedContext(next);
+    if (contended == null || contended.shard() == leader.getShard()) {
+      return false;
+    }
+    handDownEvent(contended.shard(), contended.context());
+    return true;
+  }
+
+  /** Continues with an attempt that queues for all its contexts at once. */
+  private void rankIfLarge(Plan next) {
+    if (next.isLarge() && !hasRank()) {
+      leader.incrementCounter("event.large_plans");
+      isLarge = true;
+      attempt.abortAttempt();
+      attempt = startAttempt();
+    }
+  }
+
+  private @Nullable ContextClaims findContendedContext(Plan next) {
+    if (spec.handedDownFor() != null) {
+      for (ContextClaims claims : next.contexts()) {
+        if (claims.level() > 0 && claims.context().equals(spec.handedDownFor())) {
+          return claims;
+        }
+      }
+    }
+    return canHandDown() ? events.contendedUnits.findContendedContext(next, leader) : null;
+  }
+
+  private void prepareWithinWindows(Plan next) {
+    if (planner.isFinished()) {
+      return;
+    }
+    // A later plan already holds access, and must not make others wait for a window too.
+    int shard = stalePlanCount == 0 ? findShardWithFullWindow(next) : -1;
+    deferringShard = shard;
+    if (shard < 0) {
+      attempt.preparePlan(next, canStage(next) ? this::stageOutcome : null);
+    } else {
+      deferPlan(next, shard);
+    }
+  }
+
+  private void deferPlan(Plan next, int shard) {
+    ShardLinks links = leader.getLinks();
+    long deferredNs = leader.getNowNs();
+    Planner deferredPlanner = planner;
+    PrepareWindow.Waiter resumption =
+        isOverdue -> {
+          if (deferredPlanner.isFinished()) {
+            return;
+          }
+          if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
+            refuseEvent(ShardLinks.describeUnreachable(shard));
+          } else if (isOverdue) {
+            refuseEvent(links.describeBacklog(shard));
+          } else if (!tryHandDown(next)) {
+            prepareWithinWindows(next);
+          }
+        };
+    if (links.getPrepareWindow(shard).tryDefer(resumption)) {
+      leader.incrementCounter("event.deferred_prepares");
+    } else {
+      refuseEvent(links.describeBacklog(shard));
+    }
+  }
+
+  private int findShardWithFullWindow(Plan next) {
+    for (int index = 0; index < next.contexts().size(); index++) {
+      ContextClaims claims = next.contexts().get(index);
+      if (claims.shard() != leader.getShard()
+          && leader.getLinks().getPrepareWindow(claims.shard()).isFull()) {
+        return claims.shard();
+      }
+    }
+    return -1;
+  }
+
+  private Plan buildPlan(Footprint footprint) {
+    List<ContextClaims> contexts = footprint.contexts();
+    hasUncopiedPart = true;
+    if (recalls != null) {
+      recalls.addClaims(contexts);
+    } else if (!isExclusive) {
+      hasUncopiedPart = events.standingAccess.substituteCopies(contexts);
+    }
+    if (spec.outcomeClaim() != null && Plan.hasAnyEffect(contexts)) {
+      contexts.add(spec.outcomeClaim());
+    }
+    return Plan.of(contexts, planner.getReadTimeUs());
+  }
+
+  private EventOutcome getOutcome() {
+    if (outcome == null) {
+      outcome = createOutcome((RunResult.Planned) Objects.requireNonNull(run));
+    }
+    return outcome;
+  }
+
+  private byte[] getEncodedOutcome() {
+    if (encodedOutcome == null) {
+      encodedOutcome = getOutcome().encode();
+    }
+    return encodedOutcome;
+  }
+
+  private EventOutcome createOutcome(RunResult.Planned planned) {
+    boolean isKeyed = spec.hasIdempotencyKey(leader.borrowCursor());
+    return new EventOutcome(
+        planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
+        attempt.getShardCount(),
+        planned.result(),
+        isKeyed ? CallFingerprint.computeFingerprint(spec.payload()) : RequestId.NO_FINGERPRINT);
+  }
+
+  /** Only a client of this shard gains from an answer that precedes the decision. */
+  private boolean canStage(Plan next) {
+    return run instanceof RunResult.Planned
+        && next.hasEffect()
+        && spec.outcomeClaim() != null
+        && spec.outcomeClaim().shard() == leader.getShard()
+        && leader.isEnabled(Feature.PARALLEL_COMMIT);
+  }
+
+  private byte[] stageOutcome() {
+    mayBeStaged = true;
+    return getEncodedOutcome();
+  }
+
+  private boolean canHandDown() {
+    return spec.canHandDown() && !isExclusive && leader.isEnabled(Feature.HAND_DOWN);
+  }
+
+  private void handDownEvent(int shard, ContextKey contended) {
+    endEvent(
+        new EventEnd.HandedDown(
+            shard, contended, HandedSlices.encodeSlices(Objects.requireNonNull(plan), leader)));
+  }
+
+  private void commitEvent(Plan validated) {
+    // From here on nothing may refuse the event, so everything that has a deadline ends first.
+    releaseResources();
+    if (spec.handedDownFor() != null) {
+      events.contention.recordAssignments(spec.handedDownFor(), validated);
+    }
+    trace.enterPhase(Phase.REPLICATING);
+    attempt.commitPlan(
+        getEncodedOutcome(),
+        () -> {
+          releaseMemory();
+          onEnd.accept(new EventEnd.Completed(getOutcome(), true, planner.getRoutingShard()));
+        });
+    for (int index = 0; index < validated.contexts().size(); index++) {
+      ContextClaims claims = validated.contexts().get(index);
+      if (claims.shard() != leader.getShard() && claims.hasEffect()) {
+        events.nodeState.getCache().applyEffects(claims);
+      }
+    }
+  }
+
+  private void endEvent(EventEnd end) {
+    if (!planner.isFinished()) {
+      releaseResources();
+      releaseMemory();
+      attempt.abortAttempt();
+      if (!mayBeStaged) {
+        onEnd.accept(end);
+      } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
+        leader.getLog().runAfterCommit(() -> onEnd.accept(end));
+      }
+    }
+  }
+
+  private void endConfirmedEvent() {
+    // The confirmation has waited for every earlier write, and so for the withdrawal of any stage.
+    mayBeStaged = false;
+    endEvent(new EventEnd.Completed(getOutcome(), false, planner.getRoutingShard()));
+  }
+
+  private void releaseResources() {
+    planner.finishPlanning();
+    if (admission != null) {
+      admission.endTurn();
+    }
+  }
+}

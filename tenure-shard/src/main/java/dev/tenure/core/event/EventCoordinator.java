@@ -1,0 +1,146 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.AttemptId;
+import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the events that one shard's leader coordinates, and holds what they share. */
+public final class EventCoordinator {
+  final LeaderTerm leader;
+  final Coordinator coordinator;
+  final Fetcher fetcher;
+  final NodeState nodeState;
+  final EventRunner runner;
+  final ContendedUnits contendedUnits;
+  final LargeRunQueue largeRuns;
+  final ContentionMonitor contention;
+  final StandingAccess standingAccess;
+  final Colocation colocation = new Colocation(this);
+  final Counters.Counter runCounter;
+
+  private final LoadSpreading spreading;
+  private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
+
+  public EventCoordinator(
+      LeaderTerm leader,
+      Coordinator coordinator,
+      Fetcher fetcher,
+      NodeState nodeState,
+      EventRunner runner,
+      ContendedUnits contendedUnits,
+      LargeRunQueue largeRuns) {
+    this.leader = leader;
+    this.coordinator = coordinator;
+    this.fetcher = fetcher;
+    this.nodeState = nodeState;
+    this.runner = runner;
+    this.contendedUnits = contendedUnits;
+    this.largeRuns = largeRuns;
+    this.contention = new ContentionMonitor(leader, contendedUnits);
+    this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
+    this.spreading = new LoadSpreading(this);
+    this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
+  }
+
+  /**
+   * Coordinates an event. {@code onEnd} runs at most once, possibly before this method returns. It
+   * does not run if leadership ends after the decision is appended and before it is committed.
+   */
+  public RunningEvent startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
+    EventTrace trace = leader.getEnvironment().tracer().startTrace(spec.getInvocation());
+    return startEvent(
+        spec,
+        trace,
+        end -> {
+          trace.endTrace(
+              end instanceof EventEnd.Completed completed
+                  ? completed.outcome().status().name()
+                  : "ABORTED");
+          onEnd.accept(end);
+        });
+  }
+
+  /** Coordinates an event as a part of {@code trace}, which the caller ends. */
+  public RunningEvent startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
+    Event event = new Event(this, spec, trace, onEnd);
+    event.start();
+    return event;
+  }
+
+  /** Returns why this shard's application cannot run a client's {@code payload}, if it cannot. */
+  public @Nullable String findVersionRefusal(byte[] payload) {
+    return runner.findVersionRefusal(payload, leader.getStore()::getValue);
+  }
+
+  /** Reports that another shard has asked for {@code contexts}. */
+  public void recordPrepare(List<ContextClaims> contexts) {
+    if (leader.getOptions().spreadsLoad()) {
+      spreading.recordPrepare(contexts);
+    }
+  }
+
+  /** Reports that {@code fromShard} handed an event down for {@code context}. */
+  public void recordHandDown(int fromShard, ContextKey context, boolean isSenderCongested) {
+    if (isSenderCongested) {
+      colocation.recordCongestion();
+    }
+    contention.recordHandDown(fromShard, context);
+  }
+
+  public void handleContended(Contended notice) {
+    contendedUnits.renewMark(notice, leader.getNowNs());
+  }
+
+  /** Caches the {@code slices} that {@code shard} sent with a handed-down event. */
+  public void cacheSlices(int shard, byte[] slices) {
+    HandedSlices.cacheSlices(slices, shard, nodeState.getCache());
+  }
+
+  /** Forgets what is cached about a context that no longer lives on {@code shard}. */
+  public void forgetContext(int shard, ContextKey context) {
+    nodeState.getCache().forgetContext(shard, context);
+  }
+
+  /** Returns what {@code attempt} invokes: empty for a follow-up, and null if it is not running. */
+  public byte @Nullable [] findInvocation(AttemptId attempt) {
+    return coordinator.findListener(attempt) instanceof Event event
+        ? event.getSpec().getInvocation()
+        : null;
+  }
+
+  /** Passes the id and the invocation of every later attempt to {@code observer}. */
+  public void addObserver(BiConsumer<AttemptId, byte[]> observer) {
+    observers.add(observer);
+  }
+
+  public void removeObserver(BiConsumer<AttemptId, byte[]> observer) {
+    observers.remove(observer);
+  }
+
+  /** Starts a move with exclusive admission, which puts it ahead of the queue that it is to end. */
+  void startUrgentMove(ContextKey root, int shard, int maxDescendants, Consumer<EventEnd> onEnd) {
+    byte[] move = SystemEvents.encodeMove(List.of(root), shard, maxDescendants);
+    startEvent(EventSpec.createExclusive(move, leader.getNowNs()), onEnd);
+  }
+
+  void reportAttempt(Attempt attempt, EventSpec spec) {
+    if (!observers.isEmpty()) {
+      observers.forEach(observer -> observer.accept(attempt.getId(), spec.getInvocation()));
+    }
+  }
+}

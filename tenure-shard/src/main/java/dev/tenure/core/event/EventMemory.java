@@ -1,0 +1,59 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.TermMemory;
+import dev.tenure.core.commit.WriteLimits;
+import dev.tenure.core.store.StorageLevel;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a coordinator has room for an event's plan and result. */
+final class EventMemory {
+  /** The windows of running events bound the memory of those below this size. */
+  private static final int SMALL_EVENT_BYTES = 32 << 10;
+
+  /** A claim, its key, its guard and its entry in the access table. */
+  private static final int BYTES_PER_CLAIM = 160;
+
+  private static final int COPIES_PER_WRITE = 4;
+  private static final int COPIES_PER_RESULT = 2;
+
+  private EventMemory() {}
+
+  /** Returns what the event has to reserve until it ends, which is 0 for a small one. */
+  static long computeReservation(Plan plan, long writtenBytes, int resultBytes) {
+    long byteCount = COPIES_PER_WRITE * writtenBytes;
+    byteCount += (long) (plan.hasEffect() ? COPIES_PER_WRITE : COPIES_PER_RESULT) * resultBytes;
+    for (int index = 0; index < plan.contexts().size(); index++) {
+      byteCount += (long) BYTES_PER_CLAIM * plan.contexts().get(index).getClaimCount();
+    }
+    return byteCount <= SMALL_EVENT_BYTES ? 0 : byteCount;
+  }
+
+  /** Returns why the writes of {@code plan} and their outcome cannot be logged, or null. */
+  static @Nullable String findWriteRefusal(
+      TermMemory memory, EventSpec spec, Plan plan, long writtenBytes, int resultBytes) {
+    long byteCount = writtenBytes + resultBytes;
+    if (byteCount > WriteLimits.MAX_SHARD_BYTES
+        && !WriteLimits.fitsInLogEntries(plan.contexts(), resultBytes)) {
+      return describeExcess(byteCount, WriteLimits.MAX_SHARD_BYTES + " on one shard");
+    }
+    if (byteCount > memory.getMaxWriteBytes()) {
+      return describeExcess(byteCount, memory.getMaxWriteBytes() + " with this node's memory");
+    }
+    StorageLevel refusingLevel =
+        resultBytes > TermMemory.SMALL_RESULT_BYTES
+            ? StorageLevel.OUTCOMES_FULL
+            : StorageLevel.EXHAUSTED;
+    return spec.outcomeClaim() != null && memory.getStorageLevel().isAtLeast(refusingLevel)
+        ? EventOutcome.OUTCOMES_FULL_REASON
+        : null;
+  }
+
+  private static String describeExcess(long byteCount, String limit) {
+    return "too large: the event writes and returns "
+        + byteCount
+        + " bytes, and the limit is "
+        + limit
+        + "; split it into several events";
+  }
+}

@@ -1,0 +1,301 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.cache.PlanningView;
+import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.environment.Workers;
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.OutboxKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one event's code until a run completes, holding no access.
+ *
+ * <p>A run starts on the event loop, where a small event costs no thread switch. Rewritten code
+ * counts its steps, so a long run is cut off there and repeated on a worker. A run that misses the
+ * cache is repeated after the fetch. One that reads a large value is repeated in the node's {@link
+ * LargeRunQueue}, with the same few steps.
+ */
+final class Planner implements Fetcher.Listener {
+  private static final long EVENT_LOOP_STEPS = 2_000;
+
+  /**
+   * A stale view can make correct code loop, so a run's reads are validated before it gets more.
+   */
+  private static final long INITIAL_WORKER_STEPS = 1L << 24;
+
+  private static final int STEP_GROWTH_FACTOR = 64;
+
+  /** The pause before a run that missed without anything to fetch: a commit is half applied. */
+  private static final long RERUN_DELAY_NS = 2_000_000;
+
+  /** More than a stale route or a cold cache needs, so the event reads entry after entry. */
+  private static final int MAX_HOME_FETCHES = 8;
+
+  private final EventCoordinator events;
+  private final EventSpec spec;
+  private final Event listener;
+  private final UnitCache.Pins pins;
+  private final Set<Integer> silentShards;
+  private final long randomSeed;
+  private long timeUs;
+  private long stepBudget = EVENT_LOOP_STEPS;
+  private boolean readsLargeValue;
+  private volatile boolean isOnWorker;
+  private long workerStartNs;
+  private @Nullable PlanningView view;
+  private @Nullable Runnable continuation;
+  private Set<Integer> fetchedShards = Set.of();
+  private int homeFetchCount;
+  private boolean isFinished;
+
+  /**
+   * Creates a planner whose runs make no optional read of {@code silentShards}. {@code listener}
+   * learns of every other optional read, of a failed fetch, and of a remote home.
+   */
+  Planner(EventCoordinator events, EventSpec spec, Set<Integer> silentShards, Event listener) {
+    this.silentShards = silentShards;
+    this.events = events;
+    this.spec = spec;
+    this.listener = listener;
+    this.pins = events.nodeState.getCache().createPins();
+    long nowUs = events.leader.getEnvironment().clock().takeEventTimeUs();
+    this.timeUs =
+        spec.isFollowUp() ? Math.max(nowUs, OutboxKeys.getDueMs(spec.payload()) * 1_000) : nowUs;
+    this.randomSeed = events.leader.getEnvironment().random().nextLong();
+  }
+
+  /** Passes the result of the first complete run to {@code onResult}, possibly before returning. */
+  void planEvent(Consumer<RunResult> onResult) {
+    PlanningView runView = createView();
+    EventInput input = createInput();
+    events.runCounter.increment();
+    if (input.isOnEventLoop()) {
+      runView.missLargeValues();
+      handleResult(events.runner.runEvent(input, runView), runView, onResult);
+    } else if (input.isShort()) {
+      events.leader.incrementCounter("event.large_value_runs");
+      events.largeRuns.submitRun(
+          () -> runOnWorker(input, runView), result -> handleResult(result, runView, onResult));
+    } else {
+      events.leader.incrementCounter("event.worker_runs");
+      workerStartNs = events.leader.getNowNs();
+      Workers workers = events.leader.getEnvironment().workers();
+      Supplier<RunResult> task =
+          () -> {
+            isOnWorker = true;
+            return runOnWorker(input, runView);
+          };
+      Consumer<RunResult> callback = result -> handleResult(result, runView, onResult);
+      if (spec.origin() == EventInput.Origin.SYSTEM) {
+        workers.submitUrgent(task, callback);
+      } else {
+        workers.submit(task, callback);
+      }
+    }
+  }
+
+  /** Passes the claim at which the event queues for exclusive admission to {@code onResult}. */
+  void findAdmissionClaim(Consumer<ContextClaims> onResult) {
+    PlanningView runView = createView();
+    ContextClaims claim;
+    try {
+      ContextKey dominator = events.runner.findDominator(createInput(), runView);
+      claim =
+          ExclusiveAdmission.createClaim(
+              dominator == null ? 0 : runView.locateContext(dominator), dominator);
+    } catch (CacheMissException _) {
+      fetchMisses(runView, () -> findAdmissionClaim(onResult));
+      return;
+    }
+    onResult.accept(claim);
+  }
+
+  /** Allows later runs more steps, and returns false if they already have the most. */
+  boolean raiseStepBudget() {
+    if (stepBudget == EVENT_LOOP_STEPS
+        || spec.isFollowUp()
+        || stepBudget >= events.leader.getEnvironment().workers().getMaxStepBudget()) {
+      return false;
+    }
+    stepBudget *= STEP_GROWTH_FACTOR;
+    return true;
+  }
+
+  long computeRank(boolean isExclusive) {
+    return Demand.computeRank(isExclusive, timeUs / 1_000, randomSeed);
+  }
+
+  /** Returns the time that the last run read, or {@link Demand#NO_TIME}. */
+  long getReadTimeUs() {
+    return view != null && view.hasReadTime() ? timeUs : Demand.NO_TIME;
+  }
+
+  /**
+   * Gives later runs a time after {@code boundUs}. The time changes for no other reason, since a
+   * key that is derived from it would miss the cache in every run.
+   */
+  void advanceTime(long boundUs) {
+    long nowUs = events.leader.getEnvironment().clock().takeEventTimeUs();
+    timeUs = Math.max(Math.max(timeUs, nowUs), boundUs + 1);
+  }
+
+  /** Returns the time since the run that a worker is executing was submitted, or 0 if none is. */
+  long getWorkerTimeNs() {
+    return isOnWorker ? events.leader.getNowNs() - workerStartNs : 0;
+  }
+
+  Set<Integer> getSilentShards() {
+    return silentShards;
+  }
+
+  int getRoutingShard() {
+    return view == null ? -1 : view.getRoutingShard();
+  }
+
+  void finishPlanning() {
+    isFinished = true;
+    pins.releaseAll();
+    if (view != null && !isOnEventLoop()) {
+      view.abandonRun();
+    }
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public UnitCache.Pins getPins() {
+    return pins;
+  }
+
+  @Override
+  public void onFetched() {
+    if (!isFinished) {
+      Objects.requireNonNull(continuation).run();
+    }
+  }
+
+  @Override
+  public void onFetchFailed(String reason) {
+    if (!isFinished) {
+      listener.refuseEvent(reason);
+    }
+  }
+
+  private boolean isOnEventLoop() {
+    return stepBudget == EVENT_LOOP_STEPS && !readsLargeValue;
+  }
+
+  private RunResult runOnWorker(EventInput input, PlanningView runView) {
+    return runView.isAbandoned()
+        ? RunResult.Incomplete.CACHE_MISS
+        : prepareResult(events.runner.runEvent(input, runView), runView);
+  }
+
+  /** Spares the event loop the sorting of a large plan, and the grouping of many misses. */
+  private static RunResult prepareResult(RunResult result, PlanningView runView) {
+    if (result == RunResult.Incomplete.CACHE_MISS) {
+      var _ = runView.collectMisses();
+    }
+    if (!(result instanceof RunResult.Planned planned)) {
+      return result;
+    }
+    List<ContextClaims> contexts = new ArrayList<>(planned.footprint().contexts());
+    contexts.sort(OwnershipOrder.CLAIM_ORDER);
+    return new RunResult.Planned(new Footprint(contexts), planned.isRejected(), planned.result());
+  }
+
+  private PlanningView createView() {
+    view = new PlanningView(events.nodeState, events.leader.getShard(), silentShards);
+    return view;
+  }
+
+  private EventInput createInput() {
+    return new EventInput(
+        spec.origin(),
+        spec.payload(),
+        timeUs,
+        randomSeed,
+        stepBudget,
+        /* isShort= */ stepBudget == EVENT_LOOP_STEPS,
+        isOnEventLoop());
+  }
+
+  private void handleResult(RunResult result, PlanningView runView, Consumer<RunResult> onResult) {
+    if (isFinished) {
+      return;
+    }
+    isOnWorker = false;
+    if (runView.hasOptionalRead()) {
+      listener.onOptionalRead();
+    }
+    if (runView.hasMissedLargeValue()) {
+      readsLargeValue = true;
+      planEvent(onResult);
+    } else if (result == RunResult.Incomplete.CACHE_MISS) {
+      fetchMisses(runView, () -> planEvent(onResult));
+    } else if (result == RunResult.Incomplete.NEEDS_WORKER) {
+      stepBudget =
+          spec.isFollowUp()
+              ? spec.followUpStepBudget()
+              : Math.max(stepBudget, INITIAL_WORKER_STEPS);
+      planEvent(onResult);
+    } else {
+      onResult.accept(result);
+    }
+  }
+
+  /** Returns whether the planner is waiting for a fetch. */
+  boolean isFetching() {
+    return view == null;
+  }
+
+  /** Returns a silent shard from which the planner is fetching, or -1. */
+  int findSilentShard() {
+    if (isFetching()) {
+      for (int shard : fetchedShards) {
+        if (events.leader.getLinks().isSilent(shard)) {
+          return shard;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private void fetchMisses(PlanningView runView, Runnable next) {
+    continuation = next;
+    view = null;
+    Map<Integer, List<RangeRead>> reads = runView.collectMisses();
+    fetchedShards = reads.keySet();
+    int homeShard = runView.getRoutingShard();
+    if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
+      listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
+      if (isFinished) {
+        return;
+      }
+    }
+    if (reads.isEmpty()) {
+      events.leader.scheduleTask(RERUN_DELAY_NS, this::onFetched);
+    } else {
+      events.fetcher.fetchUnits(reads, this);
+    }
+  }
+}

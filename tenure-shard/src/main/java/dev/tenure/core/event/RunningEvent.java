@@ -1,0 +1,23 @@
+package dev.tenure.core.event;
+
+import dev.tenure.core.commit.Stall;
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
+/** Admission's handle on an event that it has started. */
+public interface RunningEvent {
+  /** Returns why the event makes no progress, or null if it progresses, is decided or has ended. */
+  @Nullable Stall findStall();
+
+  /** Returns a context in whose queue the event waits, however briefly, or null. */
+  @Nullable ContextKey findAwaitedContext();
+
+  /** Returns whether the event is large or exclusive, so that the others give way to it. */
+  boolean hasRank();
+
+  /** Returns whether its code exhausted the step budget, or ran for half the maximum timeout. */
+  boolean hasOverrun();
+
+  /** Refuses the event, unless it is decided or has ended. */
+  void refuseEvent(String reason);
+}

@@ -1,0 +1,276 @@
+package dev.tenure.core.shard;
+
+import dev.tenure.core.admission.LongRunSlots;
+import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.NodeMemory;
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.RestoreMarker;
+import dev.tenure.core.commit.ShardLinks;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.event.ContendedUnits;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.LargeRunQueue;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.store.ReplicatedStore;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.StorageMeter;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ClaimCursor;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards of one node: creates their state machines, and routes messages to those that it leads.
+ */
+public final class ShardHost {
+  final Environment environment;
+  final ShardLinks links;
+  final ProtocolOptions options;
+  final NodeState nodeState;
+  final NodeMemory memory;
+  final EventRunner runner;
+  final CacheWarmer cacheWarmer;
+  final LargeRunQueue largeRuns;
+  final ContendedUnits contendedUnits = new ContendedUnits();
+  final LongRunSlots longRunSlots = new LongRunSlots();
+
+  private final ShardRouter router;
+  private final @Nullable ShardLeader[] leaders;
+  private final Map<Integer, UnitStore> stores = new HashMap<>();
+  private final long[] messageCounts;
+  private final ClaimCursor cursor = new ClaimCursor();
+
+  /** Registers the handlers of the commit and client channels. */
+  public ShardHost(
+      Environment environment,
+      ShardRouter router,
+      EventRunner runner,
+      int shardCount,
+      boolean isPlacedByOwnership,
+      ProtocolOptions options) {
+    this.environment = environment;
+    this.router = router;
+    this.runner = runner;
+    this.options = options;
+    this.links = new ShardLinks(environment, router, shardCount);
+    this.nodeState =
+        new NodeState(
+            shardCount,
+            isPlacedByOwnership,
+            options.computeCacheBytes(environment.process().getLoopCount()),
+            options.storeLayout());
+    this.memory =
+        new NodeMemory(environment, options.heapBytes(), new StorageMonitor(this)::onNearlyFull);
+    this.leaders = new ShardLeader[shardCount];
+    this.messageCounts = new long[shardCount];
+    this.largeRuns = new LargeRunQueue(environment.workers());
+    this.cacheWarmer = new CacheWarmer(this);
+    ShardGauges.registerGauges(this, environment.counters());
+    environment.network().registerHandler(Channel.COMMIT, this::handleEnvelope);
+    environment.network().registerHandler(Channel.CLIENT, this::handleRequest);
+    // The router may report a change from within suspectLeader, while a shard iterates over its
+    // work.
+    router.addLeaderListener(
+        shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
+  }
+
+  /** Creates the state machine of this node's replica of {@code shard}. */
+  public ReplicatedStore createStateMachine(int shard) {
+    ReplicatedStore stateMachine =
+        new ReplicatedStore(
+            environment.scheduler(),
+            memory.getStorage(),
+            options.storeLayout(),
+            new Leadership(shard));
+    removeShard(shard);
+    stores.put(shard, stateMachine.getStore());
+    return stateMachine;
+  }
+
+  /** Forgets a replica that has been removed, and so no longer leads. */
+  public void removeShard(int shard) {
+    UnitStore removed = stores.remove(shard);
+    if (removed != null) {
+      removed.detachMeter();
+    }
+  }
+
+  /** Returns the store of this node's replica of {@code shard}, or null if it has none. */
+  public @Nullable UnitStore getStore(int shard) {
+    return stores.get(shard);
+  }
+
+  /** Returns the stores of this node's replicas, by shard. */
+  public Map<Integer, UnitStore> getStores() {
+    return Collections.unmodifiableMap(stores);
+  }
+
+  public StorageMeter getStorage() {
+    return memory.getStorage();
+  }
+
+  /** Returns the leaders that are on this node. */
+  public List<ShardLeader> getLeaders() {
+    return Arrays.stream(leaders).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the leader of {@code shard} if it is on this node, else null. */
+  public @Nullable ShardLeader getLeader(int shard) {
+    return leaders[shard];
+  }
+
+  /**
+   * Returns how many requests and messages this node has handled as leader of {@code shard}: its
+   * load.
+   */
+  public long getMessageCount(int shard) {
+    return messageCounts[shard];
+  }
+
+  /**
+   * Runs a system event on {@code shard}. The reply, which comes in a later task, is NOT_LEADER if
+   * the event did nothing because this node does not lead the shard, and EXPIRED if its outcome is
+   * unknown.
+   */
+  public void submitSystemEvent(int shard, byte[] payload, Consumer<Reply> callback) {
+    submitSystemEvent(shard, payload, /* isExclusive= */ false, callback);
+  }
+
+  /** Runs a system event, which outranks every shared event if {@code isExclusive}. */
+  public void submitSystemEvent(
+      int shard, byte[] payload, boolean isExclusive, Consumer<Reply> callback) {
+    RequestId id = RequestId.createAnonymous(shard);
+    Consumer<EventOutcome> onOutcome =
+        outcome ->
+            environment
+                .scheduler()
+                .execute(() ->
+                    callback.accept(
+                        new Reply(
+                            outcome.status(),
+                            id,
+                            0,
+                            false,
+                            0,
+                            outcome.shardCount(),
+                            -1,
+                            outcome.body())));
+    ShardLeader leader = leaders[shard];
+    if (leader == null) {
+      onOutcome.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+    } else {
+      leader.submitSystemEvent(payload, isExclusive, onOutcome);
+    }
+  }
+
+  private void handleRequest(Address sender, ByteReader reader) {
+    Request request = Request.readFrom(reader);
+    int shard = checkShard(request.id().shard());
+    ShardLeader leader = leaders[shard];
+    if (leader == null) {
+      environment
+          .network()
+          .send(
+              sender,
+              Channel.CLIENT,
+              new Reply(
+                  Reply.Status.NOT_LEADER,
+                  request.id(),
+                  request.copy(),
+                  false,
+                  0,
+                  0,
+                  -1,
+                  new byte[0]));
+    } else {
+      messageCounts[shard]++;
+      leader.admission.handleRequest(sender, request);
+    }
+  }
+
+  private void handleEnvelope(Address sender, ByteReader reader) {
+    Envelope envelope = Envelope.readFrom(reader, cursor);
+    int fromShard = checkShard(envelope.fromShard());
+    int toShard = checkShard(envelope.toShard());
+    if (envelope.message() instanceof ShardMessage.NotLeader) {
+      router.suspectLeader(fromShard);
+      return;
+    }
+    if (sender.equals(router.getLeader(fromShard))) {
+      links.recordContact(fromShard);
+    } else if (!(envelope.message() instanceof ShardMessage.StorageReport)) {
+      router.suspectLeader(fromShard);
+    }
+    ShardLeader leader = leaders[toShard];
+    if (leader == null) {
+      environment
+          .network()
+          .send(sender, Channel.COMMIT, envelope.createReply(new ShardMessage.NotLeader()));
+    } else {
+      messageCounts[toShard] += envelope.message() instanceof ShardMessage.Warming ? 0 : 1;
+      leader.handleMessage(sender, fromShard, envelope.message());
+    }
+  }
+
+  private int checkShard(int shard) {
+    if (shard >= leaders.length) {
+      throw new MalformedDataException(
+          "shard " + shard + " is not below the shard count " + leaders.length);
+    }
+    return shard;
+  }
+
+  private void onLeaderChanged(int shard) {
+    cacheWarmer.reportCensusesTo(router.getLeader(shard));
+    for (ShardLeader leader : leaders) {
+      if (leader != null) {
+        leader.onLeaderChanged(shard);
+      }
+    }
+  }
+
+  private final class Leadership implements ReplicatedStore.LeadershipListener {
+    private final int shard;
+
+    Leadership(int shard) {
+      this.shard = shard;
+    }
+
+    @Override
+    public void onLeadershipAcquired(ShardLog log, long term) {
+      if (RestoreMarker.readFrom(log.getStore()).isFenced()) {
+        return;
+      }
+      nodeState.setLedStore(shard, log.getStore());
+      leaders[shard] = new ShardLeader(ShardHost.this, shard, term, log);
+      cacheWarmer.requestCheck();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      ShardLeader leader = leaders[shard];
+      if (leader == null) {
+        return; // The term was fenced.
+      }
+      leaders[shard] = null;
+      nodeState.setLedStore(shard, null);
+      leader.close();
+    }
+  }
+}

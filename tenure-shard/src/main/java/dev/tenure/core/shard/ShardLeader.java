@@ -1,0 +1,224 @@
+package dev.tenure.core.shard;
+
+import dev.tenure.core.admission.FollowUpScheduler;
+import dev.tenure.core.admission.HandedEvents;
+import dev.tenure.core.admission.RequestAdmission;
+import dev.tenure.core.cache.ReadAhead;
+import dev.tenure.core.cache.Slice;
+import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Participant;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.commit.ShardMessage.Answer;
+import dev.tenure.core.commit.ShardMessage.Applied;
+import dev.tenure.core.commit.ShardMessage.Awaited;
+import dev.tenure.core.commit.ShardMessage.CensusReport;
+import dev.tenure.core.commit.ShardMessage.Commit;
+import dev.tenure.core.commit.ShardMessage.Confirm;
+import dev.tenure.core.commit.ShardMessage.Confirmed;
+import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.commit.ShardMessage.Fetch;
+import dev.tenure.core.commit.ShardMessage.FetchPage;
+import dev.tenure.core.commit.ShardMessage.Fetched;
+import dev.tenure.core.commit.ShardMessage.FetchedPage;
+import dev.tenure.core.commit.ShardMessage.HandBack;
+import dev.tenure.core.commit.ShardMessage.HandDown;
+import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.NotLeader;
+import dev.tenure.core.commit.ShardMessage.Pin;
+import dev.tenure.core.commit.ShardMessage.Prepare;
+import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.StorageReport;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventEnd;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Wires together the components that lead one shard for one term, and dispatches to them. */
+public final class ShardLeader implements LeaderTerm.Hooks {
+  private static final long TIMEOUT_CHECK_INTERVAL_NS = 40_000_000;
+
+  final RequestAdmission admission;
+  final CensusPublisher censusPublisher;
+
+  private final CacheWarmer cacheWarmer;
+  private final LeaderTerm leader;
+  private final Participant participant;
+  private final Coordinator coordinator;
+  private final Fetcher fetcher;
+  private final ReadAhead readAhead;
+  private final EventCoordinator events;
+  private final HandedEvents handedEvents;
+  private final FollowUpScheduler followUps;
+  private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
+  private long lastTimeoutCheckNs;
+
+  ShardLeader(ShardHost host, int shard, long term, ShardLog log) {
+    this.leader =
+        new LeaderTerm(
+            shard, term, host.environment, host.links, host.options, log, host.memory, this);
+    this.participant = new Participant(leader);
+    this.coordinator = new Coordinator(leader);
+    this.fetcher = new Fetcher(leader, host.nodeState.getCache());
+    this.readAhead = new ReadAhead(log.getStore());
+    this.censusPublisher =
+        new CensusPublisher(leader, host.nodeState.getCache().getMaxWarmContextCount());
+    this.cacheWarmer = host.cacheWarmer;
+    this.events =
+        new EventCoordinator(
+            leader,
+            coordinator,
+            fetcher,
+            host.nodeState,
+            host.runner,
+            host.contendedUnits,
+            host.largeRuns);
+    this.admission = new RequestAdmission(leader, coordinator, events);
+    this.handedEvents = new HandedEvents(leader, events);
+    this.followUps = new FollowUpScheduler(leader, events, host.longRunSlots);
+    this.lastTimeoutCheckNs = leader.getNowNs();
+  }
+
+  public LeaderTerm getLeaderTerm() {
+    return leader;
+  }
+
+  public EventCoordinator getEventCoordinator() {
+    return events;
+  }
+
+  public int getGrantCount() {
+    return participant.getGrantCount();
+  }
+
+  public int getPendingRequestCount() {
+    return admission.getPendingCount();
+  }
+
+  /** Returns whether no request, attempt, grant or access remains on this shard. */
+  public boolean isIdle() {
+    return admission.getPendingCount() == 0
+        && coordinator.getAttemptCount() == 0
+        && participant.getGrantCount() == 0
+        && leader.getAccessTable().getContextCount() == 0;
+  }
+
+  @Override
+  public boolean onTick(long nowNs) {
+    cacheWarmer.requestCheck();
+    leader.getAccessTable().reviewWaiters();
+    admission.reviewQueue();
+    boolean isPending = handedEvents.reviewQueues();
+    if (nowNs - lastTimeoutCheckNs < TIMEOUT_CHECK_INTERVAL_NS) {
+      return true;
+    }
+    lastTimeoutCheckNs = nowNs;
+    isPending |= participant.checkTimeouts(nowNs);
+    isPending |= coordinator.checkTimeouts(nowNs);
+    isPending |= fetcher.checkTimeouts(nowNs);
+    isPending |= admission.checkTimeouts(nowNs);
+    return isPending;
+  }
+
+  @Override
+  public boolean isOutcomeOpen(ClaimCursor claim, boolean isCoordinatedHere) {
+    return admission.isOutcomeOpen(claim, isCoordinatedHere);
+  }
+
+  @Override
+  public void storeOutcome(ClaimCursor claim, byte[] outcome, boolean isCoordinatedHere) {
+    admission.storeOutcome(claim, outcome, isCoordinatedHere);
+  }
+
+  @Override
+  public void onOutboxChanged(List<Claim> claims) {
+    followUps.onOutboxChanged(claims);
+  }
+
+  @Override
+  public void onPrepare(List<ContextClaims> contexts) {
+    events.recordPrepare(contexts);
+  }
+
+  void handleMessage(Address sender, int fromShard, ShardMessage message) {
+    switch (message) {
+      case Prepare prepare -> participant.handlePrepare(sender, prepare);
+      case Commit commit -> participant.handleCommit(sender, commit);
+      case Applied applied -> coordinator.handleApplied(fromShard, applied);
+      case Answer answer -> coordinator.handleAnswer(fromShard, answer);
+      case Fetch fetch ->
+          leader.sendReply(sender, fromShard, answerFetch(sender, fetch), Urgency.IMMEDIATE);
+      case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
+      case CensusReport report -> cacheWarmer.handleCensus(sender, fromShard, report.census());
+      case FetchPage request ->
+          leader.sendReply(
+              sender, fromShard, censusPublisher.answerRequest(request), Urgency.IMMEDIATE);
+      case FetchedPage page -> cacheWarmer.handlePage(fromShard, page);
+      case Pin pin -> participant.handlePin(sender, pin);
+      case Release release -> participant.handleRelease(release);
+      case Confirm confirm -> participant.handleConfirm(sender, confirm);
+      case Confirmed confirmed -> coordinator.handleConfirmed(fromShard, confirmed);
+      case Inquire inquiry -> coordinator.handleInquiry(sender, fromShard, inquiry);
+      case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
+      case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
+      case Contended contended -> events.handleContended(contended);
+      case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
+      case HandBack handBack -> admission.handleHandBack(handBack);
+      case NotLeader _ ->
+          throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
+    }
+  }
+
+  private Fetched answerFetch(Address sender, Fetch fetch) {
+    SliceReader.Answer answer = SliceReader.answerReads(leader.getStore(), fetch.reads());
+    List<Slice> summaries = fetch.acceptsReadAhead() ? readAhead.takeSummaries(sender) : List.of();
+    readAhead.recordFetch(sender, answer.slices());
+    return new Fetched(fetch.fetchId(), answer.slices(), summaries, answer.remainingReads());
+  }
+
+  void onLeaderChanged(int shard) {
+    participant.onLeaderChanged(shard);
+    coordinator.onLeaderChanged(shard);
+    fetcher.onLeaderChanged(shard);
+    admission.onLeaderChanged(shard);
+  }
+
+  void submitSystemEvent(byte[] payload, boolean isExclusive, Consumer<EventOutcome> callback) {
+    systemCallbacks.add(callback);
+    events.startEvent(
+        isExclusive
+            ? EventSpec.createExclusive(payload, leader.getNowNs())
+            : EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()),
+        end -> {
+          systemCallbacks.remove(callback);
+          callback.accept(
+              end instanceof EventEnd.Completed completed
+                  ? completed.outcome()
+                  : EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
+        });
+  }
+
+  void close() {
+    leader.endTerm();
+    followUps.close();
+    coordinator.close();
+    participant.close();
+    admission.close();
+    // These events are decided, and only the next leader knows whether the decision survives.
+    systemCallbacks.forEach(
+        callback -> callback.accept(EventOutcome.ofStatus(Reply.Status.EXPIRED)));
+  }
+}

@@ -1,0 +1,434 @@
+package dev.tenure.core.client;
+
+import static dev.tenure.core.client.Completion.Status.COMMITTED;
+import static dev.tenure.core.client.Completion.Status.REFUSED;
+import static dev.tenure.core.client.Completion.Status.REJECTED;
+import static dev.tenure.core.client.Completion.Status.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.Request.Kind;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClientProtocolTest {
+  private static final int SHARD_COUNT = 8;
+  private static final ContextKey CONTEXT = new ContextKey(1000, "context");
+  private static final int SHARD = CONTEXT.getHashShard(SHARD_COUNT);
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final ClientProtocol client =
+      new ClientProtocol(
+          cluster, cluster, new SplittableRandom(1), new Counters(), cluster, SHARD_COUNT);
+  private final List<Completion> completions = new ArrayList<>();
+
+  @Test
+  void unloggedAnswerToTheOnlyCopyIsFinal() {
+    submitEvent();
+    assertThat(cluster.getRequest(0).kind()).isEqualTo(Kind.ONLY_COPY);
+    cluster.replyUnlogged(0, Reply.Status.REJECTED);
+    assertStatuses(REJECTED);
+    cluster.runFor(100);
+    assertThat(cluster.hasScheduledTasks()).isFalse();
+  }
+
+  @Test
+  void unloggedRefusalOfARetryIsIgnoredWhileTheFirstCopyIsLive() {
+    submitEvent();
+    cluster.runFor(600);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    assertStatuses();
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void unloggedRejectionOfTheFirstCopyIsIgnoredWhileARetryIsLive() {
+    submitEvent();
+    Address newLeader = cluster.changeLeader(SHARD);
+    assertThat(cluster.sent.get(1).destination()).isEqualTo(newLeader);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    assertThat(cluster.getRequest(1).id()).isEqualTo(cluster.getRequest(0).id());
+    cluster.replyUnlogged(0, Reply.Status.REJECTED);
+    assertStatuses();
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void copyThatWasNotAdmittedIsResentAsTheOnlyCopy() {
+    submitEvent();
+    cluster.replyUnlogged(0, Reply.Status.NOT_LEADER);
+    assertThat(cluster.suspicionCount).isPositive();
+    cluster.runFor(50);
+    assertThat(cluster.sent).hasSize(2);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.ONLY_COPY);
+  }
+
+  @Test
+  void requestWithoutLiveCopyIsNotResentAfterTheCoordinatorsTimeout() {
+    submitEvent();
+    cluster.isAnsweringProbes = false;
+    cluster.runFor(6_100);
+    cluster.isAnsweringProbes = true;
+    cluster.replyUnlogged(0, Reply.Status.NOT_LEADER);
+    cluster.runFor(2_000);
+
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void silentLeaderIsSuspectedAfter100Milliseconds() {
+    submitEvent();
+    cluster.isAnsweringProbes = false;
+    cluster.runFor(90);
+    assertThat(cluster.suspicionCount).isZero();
+    cluster.runFor(30);
+    assertThat(cluster.suspicionCount).isPositive();
+  }
+
+  @Test
+  void slowRequestIsResentWithBackoffAndEndsAsUnknown() {
+    submitEvent();
+    cluster.runFor(490);
+    assertThat(cluster.sent).hasSize(1);
+    cluster.runFor(7_410);
+    assertThat(completions).isEmpty();
+    cluster.runFor(200);
+    assertThat(cluster.sent)
+        .extracting(copy -> copy.request().timeoutMs())
+        .containsExactly(6_000, 5_500, 4_500, 2_500, 1);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void fewOfManySlowRequestsAreResentUnlessTheLeaderChanges() {
+    for (int count = 0; count < 2_000; count++) {
+      submitEvent();
+    }
+    cluster.runFor(1_000);
+    int sentCount = cluster.sent.size();
+    assertThat(sentCount - 2_000).isBetween(256, 400);
+
+    cluster.changeLeader(SHARD);
+    assertThat(cluster.sent).hasSize(sentCount + 2_000);
+  }
+
+  @Test
+  void slowRefusalsOfEveryCopyEndAsARefusal() {
+    submitEvent();
+    cluster.runFor(3_000);
+    cluster.replyUnlogged(0, Reply.Status.REFUSED);
+    cluster.runFor(500);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    cluster.runFor(1_000);
+    cluster.replyUnlogged(2, Reply.Status.REFUSED);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void timeInTheLoopsQueueCountsAgainstTheDeadline() {
+    long submittedNs = cluster.getNowNs();
+    cluster.runFor(3_000);
+    client.submit(new Submission(CONTEXT, new byte[0], false, null), submittedNs, completions::add);
+    cluster.runFor(5_100);
+    assertThat(cluster.getRequest(0).timeoutMs()).isEqualTo(3_000);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void requestAfterContactIsLostIsHeldAndThenRefused() {
+    submitEvent();
+    cluster.isAnsweringProbes = false;
+    cluster.runFor(500);
+    submitEvent();
+    cluster.runFor(9_000);
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(REFUSED, UNKNOWN);
+    assertThat(completions.getFirst().getReason()).startsWith("no majority");
+  }
+
+  @Test
+  void heldRequestIsSentWithAFreshEpochWhenContactReturns() {
+    submitEvent();
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    cluster.runFor(600_000);
+    cluster.epoch = 99;
+    cluster.isAnsweringProbes = false;
+    submitEvent();
+    cluster.runFor(3_000);
+    assertThat(cluster.sent).hasSize(1);
+    cluster.isAnsweringProbes = true;
+    cluster.runFor(120);
+    assertThat(cluster.getRequest(1).id().epoch()).isEqualTo(99);
+  }
+
+  @Test
+  void acknowledgmentStopsAtTheOldestPendingRequest() {
+    submitEvent();
+    submitEvent();
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    submitEvent();
+    assertThat(cluster.getRequest(2).acknowledgedBelow())
+        .isEqualTo(cluster.getRequest(0).id().sequence());
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    submitEvent();
+    assertThat(cluster.getRequest(3).acknowledgedBelow())
+        .isEqualTo(cluster.getRequest(2).id().sequence());
+  }
+
+  @Test
+  void unknownOutcomeIsNeverAcknowledgedAndCanBeLookedUp() {
+    submitEvent();
+    cluster.runFor(9_500);
+    RequestId id = completions.getFirst().id();
+    cluster.sent.clear();
+
+    submitEvent();
+    assertThat(cluster.getRequest(0).id().session()).isNotEqualTo(id.session());
+    client.lookUpOutcome(id, completions::add);
+    assertThat(cluster.getRequest(1))
+        .extracting(Request::kind, Request::id, Request::acknowledgedBelow)
+        .containsExactly(Kind.LOOK_UP, id, 0L);
+    cluster.replyUnlogged(1, Reply.Status.REFUSED);
+    assertStatuses(UNKNOWN);
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    assertStatuses(UNKNOWN, COMMITTED);
+  }
+
+  @Test
+  void foreignRequestIdIsUnknownAndAnOldOneIsExpired() {
+    client.lookUpOutcome(new RequestId(SHARD, new UUID(1, 2), 3, 1), completions::add);
+    client.lookUpOutcome(new RequestId(SHARD_COUNT, new UUID(1, 2), 3, 1), completions::add);
+    cluster.runFor(0);
+    cluster.replyUnlogged(0, Reply.Status.EXPIRED);
+    assertStatuses(UNKNOWN, Completion.Status.EXPIRED);
+  }
+
+  @Test
+  void submissionsWithOneIdempotencyKeyAreOneRequest() {
+    submitKeyedEvent("key");
+    submitKeyedEvent("key");
+    assertThat(cluster.sent).hasSize(1);
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED, COMMITTED);
+    submitKeyedEvent("key");
+    submitKeyedEvent("other key");
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.RETRY);
+    assertThat(cluster.getRequest(1).id())
+        .isEqualTo(cluster.getRequest(0).id())
+        .isNotEqualTo(cluster.getRequest(2).id());
+  }
+
+  @Test
+  void requestWithAnIdempotencyKeyIsNeverRefusedByTheClient() {
+    cluster.isAnsweringProbes = false;
+    submitKeyedEvent("another client may have sent this");
+    cluster.runFor(9_500);
+    assertStatuses(UNKNOWN);
+  }
+
+  @Test
+  void unsentRequestWithAnIdempotencyKeyHasTheLastKnownEpoch() {
+    client.probeShards(() -> {});
+    cluster.runFor(1_000);
+    cluster.isAnsweringProbes = false;
+    submitKeyedEvent("key");
+    cluster.runFor(9_500);
+    assertThat(cluster.sent).isEmpty();
+    assertThat(completions)
+        .extracting(completion -> completion.id().epoch())
+        .containsExactly(cluster.epoch);
+  }
+
+  @Test
+  void homeShardHintRoutesLaterRequests() {
+    int homeShard = (SHARD + 1) % SHARD_COUNT;
+    submitEvent();
+    cluster.deliverReply(cluster.sent.getFirst(), Reply.Status.COMMITTED, true, homeShard);
+    submitEvent();
+    assertThat(cluster.sent)
+        .extracting(copy -> copy.request().id().shard())
+        .containsExactly(SHARD, homeShard);
+  }
+
+  @Test
+  void explicitShardOverridesTheRoutingContext() {
+    int shard = (SHARD + 1) % SHARD_COUNT;
+    client.submit(new Submission(CONTEXT, new byte[0], false, null, shard), completions::add);
+    cluster.runFor(0);
+    assertThat(cluster.getRequest(0).id().shard()).isEqualTo(shard);
+  }
+
+  @Test
+  void requestsBeyondTheLimitsAreRefusedWithoutSending() {
+    client.submit(
+        new Submission(CONTEXT, new byte[Request.MAX_PAYLOAD_BYTES + 1], false, null),
+        completions::add);
+    for (int count = 0; count <= ClientProtocol.MAX_PENDING_COUNT_PER_SHARD; count++) {
+      submitEvent();
+    }
+    assertThat(cluster.sent).hasSize(ClientProtocol.MAX_PENDING_COUNT_PER_SHARD);
+    assertStatuses(REFUSED, REFUSED);
+    assertThat(completions.get(0).getReason()).startsWith("too large");
+    assertThat(completions.get(1).getReason()).startsWith("overloaded");
+  }
+
+  @Test
+  void overloadedShardGetsFewRequestsUntilItsRefusalsCease() {
+    submitEvent();
+    cluster.refuseRequest(0, "overloaded: a queue is full");
+    for (int count = 0; count < 1_000; count++) {
+      submitEvent();
+    }
+    int sentCount = cluster.sent.size();
+    assertThat(sentCount).isBetween(200, 300);
+    assertThat(completions)
+        .hasSize(1_002 - sentCount)
+        .allMatch(completion -> completion.getReason().startsWith("overloaded"));
+
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    for (int count = 0; count < 10; count++) {
+      submitEvent();
+    }
+    assertThat(cluster.sent).hasSize(sentCount + 2);
+
+    cluster.runFor(1_000);
+    completions.clear();
+    for (int count = 0; count < 1_000; count++) {
+      submitEvent();
+    }
+    assertStatuses();
+  }
+
+  @Test
+  void closingCompletesSentRequestsAsUnknownAndRefusesLaterOnes() {
+    submitEvent();
+    client.close();
+    submitEvent();
+    assertStatuses(UNKNOWN, REFUSED);
+  }
+
+  @Test
+  void requestThatIsSubmittedBehindYoungerOnesKeepsItsDeadline() {
+    long receivedNs = cluster.getNowNs();
+    cluster.runFor(3_000);
+    List<Completion> lateCompletions = new ArrayList<>();
+    for (String key : new String[] {null, "repeated"}) {
+      submitKeyedEvent(key);
+      client.submit(
+          new Submission(CONTEXT, new byte[] {1}, false, key), receivedNs, lateCompletions::add);
+    }
+    cluster.runFor(5_100);
+    assertThat(lateCompletions).extracting(Completion::status).containsExactly(UNKNOWN, UNKNOWN);
+    assertStatuses();
+    cluster.runFor(3_000);
+    assertStatuses(UNKNOWN, UNKNOWN);
+    assertThat(lateCompletions).hasSize(2);
+  }
+
+  @Test
+  void heldRequestBehindYoungerOneIsRefusedAtItsOwnTimeout() {
+    cluster.isAnsweringProbes = false;
+    long receivedNs = cluster.getNowNs();
+    cluster.runFor(50);
+    submitEvent();
+    List<Completion> lateCompletions = new ArrayList<>();
+    client.submit(
+        new Submission(CONTEXT, new byte[] {1}, false, null), receivedNs, lateCompletions::add);
+    cluster.runFor(5_980);
+    assertThat(lateCompletions).extracting(Completion::status).containsExactly(REFUSED);
+    assertStatuses();
+  }
+
+  @Test
+  void resendsNothingWhileLargeReplyArrives() {
+    submitEvent();
+    submitEvent();
+    cluster.isReceivingLargeReply = true;
+    cluster.runFor(3_000);
+    assertThat(cluster.sent).hasSize(2);
+    cluster.isReceivingLargeReply = false;
+    cluster.replyUnlogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+    cluster.runFor(50);
+    assertThat(cluster.sent).hasSize(3);
+  }
+
+  @Test
+  void unloggedAnswerIsFinalAfterATimedOutCopy() {
+    client.submit(new Submission(CONTEXT, new byte[100], false, null), completions::add);
+    cluster.isReceivingLargeReply = true;
+    cluster.runFor(6_100);
+    cluster.isReceivingLargeReply = false;
+    cluster.runFor(50);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.TIMED_OUT);
+    assertThat(cluster.getRequest(1).payload()).isEmpty();
+    cluster.replyUnlogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void matchesRepliesInAnyOrderAndAcknowledgesOnlyAPrefix() {
+    for (int index = 0; index < 10; index++) {
+      submitEvent();
+      cluster.replyLogged(index, Reply.Status.COMMITTED);
+    }
+    for (int index = 10; index < 100; index++) {
+      submitEvent();
+    }
+    for (int index = 99; index > 10; index--) {
+      cluster.replyLogged(index, Reply.Status.COMMITTED);
+      cluster.replyLogged(index, Reply.Status.COMMITTED);
+      assertThat(completions.getLast().id()).isEqualTo(cluster.getRequest(index).id());
+    }
+    assertThat(completions).hasSize(99);
+    submitEvent();
+    assertThat(cluster.getRequest(100).acknowledgedBelow()).isEqualTo(11);
+    cluster.replyLogged(10, Reply.Status.COMMITTED);
+    submitEvent();
+    assertThat(cluster.getRequest(101).acknowledgedBelow()).isEqualTo(101);
+  }
+
+  @Test
+  void requestOfClosedSessionIsAnsweredAndAcknowledgesNoUnknownOutcome() {
+    submitEvent();
+    cluster.runFor(7_900);
+    submitEvent();
+    int survivorIndex = cluster.sent.size() - 1;
+    cluster.runFor(200);
+    assertStatuses(UNKNOWN);
+    submitEvent();
+    cluster.replyLogged(cluster.sent.size() - 1, Reply.Status.COMMITTED);
+    cluster.runFor(500);
+    Request copy = cluster.sent.getLast().request();
+    assertThat(copy.id()).isEqualTo(cluster.getRequest(survivorIndex).id());
+    assertThat(copy.acknowledgedBelow()).isOne();
+    cluster.replyLogged(0, Reply.Status.REJECTED);
+    cluster.replyLogged(survivorIndex, Reply.Status.COMMITTED);
+    assertStatuses(UNKNOWN, COMMITTED, COMMITTED);
+  }
+
+  private void submitEvent() {
+    submitKeyedEvent(null);
+  }
+
+  private void submitKeyedEvent(String idempotencyKey) {
+    client.submit(new Submission(CONTEXT, new byte[] {1}, false, idempotencyKey), completions::add);
+    cluster.runFor(0);
+  }
+
+  private void assertStatuses(Completion.Status... expected) {
+    assertThat(completions).extracting(Completion::status).containsExactly(expected);
+  }
+}

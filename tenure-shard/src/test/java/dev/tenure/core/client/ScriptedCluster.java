@@ -1,0 +1,127 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.environment.VirtualClock;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.routing.ShardRouter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Everything around one client, in virtual time. It answers probes; tests answer the requests. */
+final class ScriptedCluster extends VirtualClock implements Network, ShardRouter {
+  record Sent(Address destination, Request request) {}
+
+  /** The requests other than probes, in the order in which they were sent. */
+  final List<Sent> sent = new ArrayList<>();
+
+  boolean isAnsweringProbes = true;
+  boolean isReceivingLargeReply;
+  long epoch = 7;
+  int suspicionCount;
+
+  private Address leader = new Address("node", 1);
+  private Handler handler;
+  private IntConsumer leaderListener;
+
+  ScriptedCluster() {
+    super(/* startNs= */ -123_456_789);
+  }
+
+  Request getRequest(int index) {
+    return sent.get(index).request();
+  }
+
+  void replyLogged(int index, Reply.Status status) {
+    deliverReply(sent.get(index), status, true, -1);
+  }
+
+  void replyUnlogged(int index, Reply.Status status) {
+    deliverReply(sent.get(index), status, false, -1);
+  }
+
+  void refuseRequest(int index, String reason) {
+    deliverReply(
+        sent.get(index), Reply.Status.REFUSED, false, -1, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void deliverReply(Sent copy, Reply.Status status, boolean isLogged, int homeShard) {
+    deliverReply(copy, status, isLogged, homeShard, new byte[0]);
+  }
+
+  private void deliverReply(
+      Sent copy, Reply.Status status, boolean isLogged, int homeShard, byte[] body) {
+    long replyEpoch = status == Reply.Status.NOT_LEADER ? 0 : epoch;
+    Reply reply =
+        new Reply(
+            status,
+            copy.request().id(),
+            copy.request().copy(),
+            isLogged,
+            replyEpoch,
+            1,
+            homeShard,
+            body);
+    handler.handleMessage(copy.destination(), new ByteReader(reply.encode()));
+  }
+
+  /** Moves every shard to another node, and reports the change for {@code shard}. */
+  Address changeLeader(int shard) {
+    leader = new Address("node", leader.port() + 1);
+    leaderListener.accept(shard);
+    runFor(0);
+    return leader;
+  }
+
+  @Override
+  public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+    Sent copy = new Sent(destination, (Request) message);
+    if (copy.request().kind() != Request.Kind.PROBE) {
+      sent.add(copy);
+    } else if (isAnsweringProbes) {
+      execute(() -> deliverReply(copy, Reply.Status.READY, false, -1));
+    }
+  }
+
+  @Override
+  public boolean isReceivingFrom(Address sender) {
+    return isReceivingLargeReply;
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return new Address("client", 0);
+  }
+
+  @Override
+  public void registerHandler(Channel channel, Handler handler) {
+    this.handler = handler;
+  }
+
+  @Override
+  public long getWallClockUs() {
+    throw new AssertionError("the client must not depend on the wall clock");
+  }
+
+  @Override
+  public Address getLeader(int shard) {
+    return leader;
+  }
+
+  @Override
+  public void suspectLeader(int shard) {
+    suspicionCount++;
+  }
+
+  @Override
+  public void addLeaderListener(IntConsumer listener) {
+    leaderListener = listener;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tenure.core.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private final Backlog<Long> backlog = new Backlog<>();
+  private long nowMs;
+  private long firstRefusalMs = -1;
+  private long lastServedWaitMs;
+
+  @Test
+  void threefoldOverloadIsRefusedAfterOneSecondAndThenWaitsBriefly() {
+    runQueue(3_000, 3, 1);
+
+    assertThat(firstRefusalMs).isBetween(1_000L, 1_010L);
+    assertThat(lastServedWaitMs).isLessThan(200);
+  }
+
+  @Test
+  void slightOverloadIsRefusedAfterThreeSeconds() {
+    runQueue(4_000, 11, 10);
+
+    assertThat(firstRefusalMs).isBetween(3_000L, 3_010L);
+  }
+
+  @Test
+  void backlogOfAWarmUpIsNotRefused() {
+    runQueue(1_200, 8, 6);
+    runQueue(2_000, 8, 10);
+
+    assertThat(firstRefusalMs).isNegative();
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @Test
+  void backlogOfAFailoverIsNotRefused() {
+    runQueue(1_200, 5, 0);
+    runQueue(1_500, 5, 10);
+
+    assertThat(firstRefusalMs).isNegative();
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @Test
+  void backlogOfAThrottledConsumerIsNotRefusedBeforeItsHandover() {
+    for (int period = 0; period < 15; period++) {
+      runQueue(10, 5, 10);
+      runQueue(90, 5, 0);
+    }
+    runQueue(1_400, 5, 10);
+
+    assertThat(firstRefusalMs).isNegative();
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @Test
+  void shrinkingBurstIsNotRefused() {
+    runQueue(1, 20_000, 1);
+    runQueue(2_900, 1, 10);
+
+    assertThat(firstRefusalMs).isNegative();
+  }
+
+  @Test
+  void burstIsAcceptedAgainAfterOverloadHasEnded() {
+    runQueue(2_000, 3, 1);
+    runQueue(1_000, 0, 1);
+    firstRefusalMs = -1;
+    runQueue(300, 3, 1);
+
+    assertThat(firstRefusalMs).isNegative();
+  }
+
+  private void runQueue(int durationMs, int arrivalsPerMs, int removalsPerMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+      long nowNs = TimeUnit.MILLISECONDS.toNanos(nowMs);
+      for (int count = 0; count < arrivalsPerMs; count++) {
+        if (!backlog.tryAdd(nowMs, nowNs) && firstRefusalMs < 0) {
+          firstRefusalMs = nowMs;
+        }
+      }
+      while (backlog.isFirstOverdue(nowNs)) {
+        backlog.removeFirst(nowNs);
+      }
+      for (int count = 0; count < removalsPerMs && !backlog.isEmpty(); count++) {
+        lastServedWaitMs = nowMs - backlog.removeFirst(nowNs);
+      }
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package dev.tenure.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.VirtualClock;
+import dev.tenure.core.environment.Workers;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Real shard hosts on an ideal network and log, where a test holds back messages and changes
+ * leaders.
+ */
+final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
+  private static final long LATENCY_NS = 100_000;
+  private static final Address CLIENT = new Address("client", 0);
+  private static final UUID SESSION = new UUID(1, 1);
+
+  /** The code of an event. */
+  interface Script extends Function<ScriptedRun, Object> {}
+
+  /** Holds back the messages that match a filter. */
+  static final class Gate {
+    private final List<Runnable> deliveries = new ArrayList<>();
+    private Predicate<Envelope> filter;
+
+    /** Lets later messages pass, and keeps those that it has. */
+    void stopHolding() {
+      assertThat(deliveries).as("held messages").isNotEmpty();
+      filter = _ -> false;
+    }
+
+    /** Delivers the held messages. Calling it again delivers duplicates. */
+    void deliverMessages() {
+      stopHolding();
+      deliveries.forEach(Runnable::run);
+    }
+  }
+
+  /** One request and the replies to its copies. */
+  final class Call {
+    final List<Reply> replies = new ArrayList<>();
+    private final RequestId id;
+    private final Script script;
+    private ContextKey dominator;
+    private long acknowledgedBelow;
+    private int timeoutMs = 8_000;
+    int copyCount;
+
+    private Call(int shard, Script script) {
+      this.id = new RequestId(shard, SESSION, calls.size(), 1);
+      this.script = script;
+      calls.add(this);
+    }
+
+    Call setExclusiveAt(ContextKey context) {
+      dominator = context;
+      return this;
+    }
+
+    Call setTimeoutMs(int remainingMs) {
+      timeoutMs = remainingMs;
+      return this;
+    }
+
+    Call acknowledgeEarlierCalls() {
+      acknowledgedBelow = id.sequence();
+      return this;
+    }
+
+    Call sendCopy(Request.Kind kind) {
+      byte[] payload = new ByteWriter().writeVarLong(id.sequence()).toByteArray();
+      sendMessage(
+          CLIENT,
+          getLeader(id.shard()),
+          Channel.CLIENT,
+          new Request(
+              kind, id, copyCount++, acknowledgedBelow, timeoutMs, dominator != null, payload));
+      return this;
+    }
+
+    /**
+     * Runs until there is a reply, for at most one second, so that no deadline can be what ends a
+     * wait.
+     */
+    Reply awaitReply() {
+      for (int elapsedMs = 0; replies.isEmpty() && elapsedMs < 1_000; elapsedMs++) {
+        clock.runFor(1);
+      }
+      assertThat(replies).as("replies").isNotEmpty();
+      return replies.removeFirst();
+    }
+
+    String awaitResult() {
+      Reply reply = awaitReply();
+      String body = new String(reply.body(), StandardCharsets.UTF_8);
+      assertThat(reply.status()).as(body).isEqualTo(Reply.Status.COMMITTED);
+      return body;
+    }
+  }
+
+  final VirtualClock clock = new VirtualClock(0);
+  final List<Envelope> sentEnvelopes = new ArrayList<>();
+
+  private final ProtocolOptions options;
+  private final Counters counters = new Counters();
+  private final Random random = new Random(1);
+  private final ScriptedLeader[] leaders;
+  private final Map<Address, ScriptedLeader> nodes = new HashMap<>();
+  private final List<IntConsumer> leaderListeners = new ArrayList<>();
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Gate> gates = new ArrayList<>();
+  private int contextCount;
+
+  ScriptedCluster(int shardCount, ProtocolOptions options) {
+    this.options = options;
+    this.leaders = new ScriptedLeader[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      startLeader(shard, 1, List.of());
+    }
+  }
+
+  static ProtocolOptions createOptions(boolean stagesPlans) {
+    return ProtocolOptions.DEFAULT.withDisabledFeatures(
+        stagesPlans ? Set.of() : Set.of(ProtocolOptions.Feature.PARALLEL_COMMIT));
+  }
+
+  ContextKey createContext(int shard, long level) {
+    ContextKey context = new ContextKey(1000, "c" + contextCount++);
+    if (context.getHashShard(leaders.length) != shard) {
+      return createContext(shard, level);
+    }
+    submitEvent(shard, run -> run.setLevel(context, level)).awaitResult();
+    return context;
+  }
+
+  Call createCall(int shard, Script script) {
+    return new Call(shard, script);
+  }
+
+  Call submitEvent(int shard, Script script) {
+    return createCall(shard, script).sendCopy(Request.Kind.ONLY_COPY);
+  }
+
+  Call submitExclusiveEvent(int shard, ContextKey dominator, Script script) {
+    return createCall(shard, script).setExclusiveAt(dominator).sendCopy(Request.Kind.ONLY_COPY);
+  }
+
+  long readField(ContextKey context, int field) {
+    return Long.parseLong(
+        submitEvent(context.getHashShard(leaders.length), run -> run.readField(context, field))
+            .awaitResult());
+  }
+
+  Gate holdMessages(int fromShard, int toShard, Class<? extends ShardMessage> type) {
+    Gate gate = new Gate();
+    gate.filter =
+        envelope ->
+            envelope.fromShard() == fromShard
+                && envelope.toShard() == toShard
+                && type.isInstance(envelope.message());
+    gates.add(gate);
+    return gate;
+  }
+
+  ScriptedLeader getLeaderNode(int shard) {
+    return leaders[shard];
+  }
+
+  /** Elects a new leader, and returns the old one, which goes on believing that it leads. */
+  ScriptedLeader replaceLeader(int shard, boolean keepsUncommittedEntries) {
+    ScriptedLeader old = leaders[shard];
+    old.stallReplication();
+    startLeader(
+        shard,
+        old.term + 1,
+        keepsUncommittedEntries ? old.log : old.log.subList(0, old.committedCount));
+    leaderListeners.forEach(listener -> listener.accept(shard));
+    return old;
+  }
+
+  long getCount(String counterName) {
+    return counters.getCounter(counterName).getValue();
+  }
+
+  /** Lets timeouts pass, and checks that no access, prepare record or decision is left. */
+  void assertNothingLeaked() {
+    clock.runFor(3_000);
+    for (int shard = 0; shard < leaders.length; shard++) {
+      ShardHost host = leaders[shard].host;
+      assertThat(host.getLeader(shard).isIdle()).as("shard %d is idle", shard).isTrue();
+      assertThat(host.getStore(shard).getAllUnits(SystemContexts.PREPARES)).isEmpty();
+      assertThat(host.getStore(shard).getAllUnits(SystemContexts.DECISIONS)).isEmpty();
+    }
+  }
+
+  void sendMessage(Address sender, Address destination, Channel channel, Message message) {
+    if (message instanceof Reply reply) {
+      calls.get((int) reply.id().sequence()).replies.add(reply);
+      return;
+    }
+    byte[] encoded = message.encode();
+    Runnable delivery =
+        () ->
+            clock.schedule(
+                LATENCY_NS,
+                () ->
+                    nodes
+                        .get(destination)
+                        .handlers
+                        .get(channel)
+                        .handleMessage(sender, new ByteReader(encoded)));
+    if (message instanceof Envelope envelope) {
+      sentEnvelopes.add(envelope);
+      for (Gate gate : gates) {
+        if (gate.filter.test(envelope)) {
+          gate.deliveries.add(delivery);
+          return;
+        }
+      }
+    }
+    delivery.run();
+  }
+
+  @Override
+  public Address getLeader(int shard) {
+    return leaders[shard].address;
+  }
+
+  @Override
+  public void suspectLeader(int shard) {}
+
+  @Override
+  public void addLeaderListener(IntConsumer listener) {
+    leaderListeners.add(listener);
+  }
+
+  @Override
+  public RunResult runEvent(EventInput input, StateView view) {
+    ScriptedRun run = new ScriptedRun(view);
+    if (input.origin() == EventInput.Origin.SYSTEM) {
+      // Scripted contexts cannot move.
+      return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);
+    }
+    try {
+      String result = String.valueOf(findCall(input).script.apply(run));
+      return new RunResult.Planned(
+          run.buildFootprint(true), false, result.getBytes(StandardCharsets.UTF_8));
+    } catch (ScriptedRun.Rejection _) {
+      return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);
+    } catch (CacheMissException _) {
+      return RunResult.Incomplete.CACHE_MISS;
+    }
+  }
+
+  @Override
+  public ContextKey findDominator(EventInput input, StateView view) {
+    return findCall(input).dominator;
+  }
+
+  @Override
+  public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+    clock.execute(() -> callback.accept(task.get()));
+  }
+
+  private Call findCall(EventInput input) {
+    return calls.get(new ByteReader(input.payload()).readVarInt());
+  }
+
+  private void startLeader(int shard, long term, List<byte[]> log) {
+    ScriptedLeader leader = new ScriptedLeader(this, shard, term, log);
+    leader.host =
+        new ShardHost(
+            new Environment(clock, leader, this, random, counters),
+            this,
+            this,
+            leaders.length,
+            false,
+            options);
+    leader.stateMachine = leader.host.createStateMachine(shard);
+    leaders[shard] = leader;
+    nodes.put(leader.address, leader);
+    log.forEach(entry -> leader.stateMachine.applyEntry(new ByteReader(entry)));
+    leader.stateMachine.onLeadershipAcquired(leader, term);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tenure.core.shard;
+
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Effect;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One run of a scripted event, which works on counters directly and needs no application classes.
+ */
+final class ScriptedRun {
+  /** Rejects the event. */
+  static final class Rejection extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private record Touched(int shard, long level, TreeMap<byte[], Claim> claims) {}
+
+  private final StateView view;
+  private final Map<ContextKey, Touched> contexts = new LinkedHashMap<>();
+
+  ScriptedRun(StateView view) {
+    this.view = view;
+  }
+
+  long readField(ContextKey context, int field) {
+    return CounterCodec.decode(readBytes(context, field));
+  }
+
+  byte[] readBytes(ContextKey context, int field) {
+    Touched touched = touchContext(context);
+    byte[] key = UnitKeys.createFieldKey(field);
+    byte[] value = view.readUnit(touched.shard(), context, key);
+    touched.claims().put(key, new Claim(key, Guard.ofValue(value), Effect.NONE));
+    return value;
+  }
+
+  /** Reads the field exactly, assigns it one more, and returns the new value. */
+  long incrementField(ContextKey context, int field) {
+    long value = readField(context, field) + 1;
+    replaceEffect(context, UnitKeys.createFieldKey(field), CounterCodec.encode(value));
+    return value;
+  }
+
+  /** Adds one under escrow, and rejects the event if the field has reached {@code limit}. */
+  long addBelowLimit(ContextKey context, int field, long limit) {
+    Touched touched = touchContext(context);
+    byte[] key = UnitKeys.createFieldKey(field);
+    if (CounterCodec.decode(view.readUnit(touched.shard(), context, key)) >= limit) {
+      touched
+          .claims()
+          .put(key, new Claim(key, new Guard.Interval(limit, Long.MAX_VALUE), Effect.NONE));
+      throw new Rejection();
+    }
+    touched
+        .claims()
+        .put(key, new Claim(key, new Guard.Interval(Long.MIN_VALUE, limit - 1), new Effect.Add(1)));
+    return 0;
+  }
+
+  /** Compares the field with zero under escrow, and adds nothing. */
+  long requireNonNegative(ContextKey context, int field) {
+    byte[] key = UnitKeys.createFieldKey(field);
+    touchContext(context)
+        .claims()
+        .put(key, new Claim(key, new Guard.Interval(0, Long.MAX_VALUE), Effect.NONE));
+    return 0;
+  }
+
+  /** Creates the context, or changes its level. */
+  long writeField(ContextKey context, int field, int byteCount) {
+    readField(context, field);
+    replaceEffect(context, UnitKeys.createFieldKey(field), new byte[byteCount]);
+    return byteCount;
+  }
+
+  long setLevel(ContextKey context, long level) {
+    replaceEffect(
+        context, UnitKeys.HEADER, new Header.Resident(context.getClassId(), level, 1).encode());
+    return level;
+  }
+
+  Footprint buildFootprint(boolean hasEffects) {
+    List<ContextClaims> claims = new ArrayList<>();
+    contexts.forEach((context, touched) ->
+        claims.add(
+            new ContextClaims(
+                touched.shard(),
+                context,
+                touched.level(),
+                touched.claims().values().stream()
+                    .map(claim ->
+                        hasEffects ? claim : new Claim(claim.key(), claim.guard(), Effect.NONE))
+                    .toList())));
+    return new Footprint(claims);
+  }
+
+  private void replaceEffect(ContextKey context, byte[] key, byte[] value) {
+    touchContext(context)
+        .claims()
+        .compute(key, (_, claim) -> new Claim(key, claim.guard(), new Effect.Put(value)));
+  }
+
+  private Touched touchContext(ContextKey context) {
+    return contexts.computeIfAbsent(
+        context,
+        _ -> {
+          int shard = view.locateContext(context);
+          byte[] header = view.readUnit(shard, context, UnitKeys.HEADER);
+          Touched touched =
+              new Touched(
+                  shard,
+                  header == null ? 0 : ((Header.Resident) Header.decode(header)).level(),
+                  new TreeMap<>(UnitKeys.ORDER));
+          touched
+              .claims()
+              .put(UnitKeys.HEADER, new Claim(UnitKeys.HEADER, Guard.ofValue(header), Effect.NONE));
+          return touched;
+        });
+  }
+}

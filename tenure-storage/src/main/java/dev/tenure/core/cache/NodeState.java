@@ -1,0 +1,54 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.store.StoreLayout;
+import dev.tenure.core.store.UnitStore;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that one node can plan on: the shards that it leads, and its cache of the others. */
+public final class NodeState {
+  private final AtomicReferenceArray<@Nullable UnitStore> ledStores;
+  private final UnitCache cache;
+  private final boolean isPlacedByOwnership;
+  private volatile int[] ledShards = {};
+
+  public NodeState(int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes) {
+    this(shardCount, isPlacedByOwnership, cacheCapacityBytes, StoreLayout.DEFAULT);
+  }
+
+  public NodeState(
+      int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes, StoreLayout layout) {
+    this.ledStores = new AtomicReferenceArray<>(shardCount);
+    this.cache = new UnitCache(shardCount, cacheCapacityBytes, layout);
+    this.isPlacedByOwnership = isPlacedByOwnership;
+  }
+
+  public int getShardCount() {
+    return ledStores.length();
+  }
+
+  public UnitCache getCache() {
+    return cache;
+  }
+
+  /** Sets the store of a shard that this node leads, or null when it stops leading it. */
+  public void setLedStore(int shard, @Nullable UnitStore store) {
+    ledStores.set(shard, store);
+    ledShards =
+        IntStream.range(0, ledStores.length()).filter(led -> ledStores.get(led) != null).toArray();
+  }
+
+  /** Returns the shards that this node leads. The array must not be changed. */
+  int[] getLedShards() {
+    return ledShards;
+  }
+
+  @Nullable UnitStore getLedStore(int shard) {
+    return ledStores.get(shard);
+  }
+
+  boolean isPlacedByOwnership() {
+    return isPlacedByOwnership;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tenure.core.run;
+
+import dev.tenure.core.unit.ContextKey;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs application code for the commit protocol, which knows only units. Thread-safe. */
+public interface EventRunner {
+  /** Runs the event once, with no effect outside its result. Never throws, whatever the payload. */
+  RunResult runEvent(EventInput input, StateView view);
+
+  /**
+   * Returns the dominator of the event's target as {@code view} shows it, or null for the implicit
+   * root. Only progress depends on the answer.
+   *
+   * @throws CacheMissException if {@code view} does
+   */
+  @Nullable ContextKey findDominator(EventInput input, StateView view);
+
+  /**
+   * Returns why a client's {@code payload} cannot run with the application that a shard stores, or
+   * null if it can. {@code units} returns the shard's value of a context's unit.
+   */
+  default @Nullable String findVersionRefusal(
+      byte[] payload, BiFunction<ContextKey, byte[], byte @Nullable []> units) {
+    return null;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tenure.core.run;
+
+import dev.tenure.core.unit.Footprint;
+
+/** How one run of an event ended. */
+public sealed interface RunResult {
+  /**
+   * The code ran to its end. That counts only once {@code footprint} is validated.
+   *
+   * @param isRejected whether an exception left the target, in which case no claim has an effect
+   * @param result the encoded return value or exception
+   */
+  record Planned(Footprint footprint, boolean isRejected, byte[] result) implements RunResult {}
+
+  /** The run was aborted and has to be repeated. */
+  enum Incomplete implements RunResult {
+    /** The view missed, or contradicted itself. */
+    CACHE_MISS,
+    /** A short run used up its steps, or reached a call of unbounded duration. */
+    NEEDS_WORKER
+  }
+
+  /**
+   * A run on a worker used up its steps, or a run exceeded another limit. A stale view may be the
+   * cause, so the event is refused with {@code reason} only if {@code footprint}, which has no
+   * effects, is validated.
+   *
+   * @param isStepLimit whether a run with a larger step budget could complete
+   */
+  record LimitExceeded(Footprint footprint, String reason, boolean isStepLimit)
+      implements RunResult {}
+}

@@ -1,0 +1,74 @@
+package dev.tenure.core.run;
+
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that one run plans on: local shards, and cached copies of remote ones.
+ *
+ * <p>It may be stale or inconsistent, and two reads of one unit may differ, so a run reads each
+ * unit once. Reading takes no access. One thread uses a view, on the event loop or on a worker.
+ * Methods throw {@link CacheMissException} unless they say otherwise; a run may catch several to
+ * have them fetched together.
+ */
+public interface StateView {
+  int getShardCount();
+
+  /** Returns the shard that coordinates this run. Reads of it never miss. */
+  int getCoordinatorShard();
+
+  /** Returns whether a new context with a single owner is placed on that owner's shard. */
+  boolean isPlacedByOwnership();
+
+  /**
+   * Returns the home shard of {@code context}, or its hash shard if it does not exist. Validating
+   * the header there validates the answer, so a forward takes no claim. If the header that is then
+   * read is a forward, or is absent anywhere but at the hash shard, the run returns {@link
+   * RunResult.Incomplete#CACHE_MISS}.
+   */
+  int locateContext(ContextKey context);
+
+  /**
+   * Passes the page of {@code context} to {@code sink}, if the view has one. Never misses.
+   *
+   * @param isCopied false only if the view cannot change while the caller reads the page
+   */
+  default void openPage(int shard, ContextKey context, boolean isCopied, PageSink sink) {}
+
+  /** Returns the value of a unit, or null if it is absent. */
+  byte @Nullable [] readUnit(int shard, ContextKey context, byte[] key);
+
+  /** Like {@link #readUnit}, but returns {@code assumed} instead of missing. */
+  byte @Nullable [] readUnitOrAssume(
+      int shard, ContextKey context, byte[] key, byte @Nullable [] assumed);
+
+  /**
+   * Returns the first {@code limit} units with keys in {@code [from, to)}, in ascending order, or
+   * the last in descending order. Fewer than {@code limit} means that the range has no more.
+   */
+  List<Unit> scanUnits(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit);
+
+  /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
+  void prefetchContext(ContextKey context);
+
+  /** Notes that the run depends on the event's time, which then has to be validated. */
+  default void recordTimeRead() {}
+
+  /**
+   * Returns whether the run should read from {@code shard} what it can do without. If it does and
+   * the shard is silent, the event starts again and the answer is false.
+   */
+  default boolean requestOptionalRead(int shard) {
+    return true;
+  }
+
+  /**
+   * Returns whether the event has ended. A long run polls this, and then aborts with any result.
+   */
+  default boolean isAbandoned() {
+    return false;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tenure.core.store;
+
+import dev.tenure.core.codec.ByteReader;
+
+/**
+ * Applies committed {@link WriteBatch}es to a store. It first loads the rows of the next writes in
+ * short loops, in which their cache misses overlap.
+ */
+final class BatchApplier {
+  /** Also bounds how long a worker waits for the store's lock. */
+  private static final int MAX_PREFETCHED_WRITES = 64;
+
+  private final UnitStore store;
+  private final WriteReader prefetchedWrites = new WriteReader();
+  private final WriteReader writes = new WriteReader();
+
+  /** Hashes, and then the addresses of their rows. */
+  private final long[] rows = new long[MAX_PREFETCHED_WRITES];
+
+  BatchApplier(UnitStore store) {
+    this.store = store;
+  }
+
+  void applyBatch(ByteReader batch) {
+    prefetchedWrites.openBatch(batch);
+    writes.openBatch(batch);
+    while (writes.hasNextWrite()) {
+      store.applyCommittedWrites(writes, prefetchRows());
+    }
+    prefetchedWrites.close();
+    writes.close();
+  }
+
+  /** Returns the number of writes whose rows it has started to load. */
+  private int prefetchRows() {
+    WriteReader write = prefetchedWrites;
+    int writeCount = 0;
+    int rowCount = 0;
+    for (; writeCount < MAX_PREFETCHED_WRITES && write.hasNextWrite(); writeCount++) {
+      write.readWrite();
+      if (write.isNewContext && !write.isSystemContext()) {
+        rows[rowCount++] = RowTable.mixHash(write.computeContextHash());
+      }
+    }
+    RowTable table = store.getTable();
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] = table.findRowByHash((int) rows[index], 0);
+    }
+    for (int index = 0; index < rowCount; index++) {
+      table.prefetchRow(rows[index]);
+    }
+    return writeCount;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tenure.core.store;
+
+/**
+ * Loads part of an array into the processor's cache. A search misses one line after another,
+ * whereas these loads are independent and miss together. The compiler removes a load whose result
+ * is unused, even an opaque one, so their sum decides on a store that never happens.
+ */
+final class CacheLines {
+  private static final int LINE_BYTES = 64;
+  private static final int MAX_BYTES = 1024;
+
+  @SuppressWarnings("UnusedVariable")
+  private static int unusedSum;
+
+  private CacheLines() {}
+
+  static void prefetchBytes(byte[] array, int offset, int length) {
+    int sum = array[offset];
+    for (int index = Math.min(length, MAX_BYTES) - 1; index > 0; index -= LINE_BYTES) {
+      sum += array[offset + index];
+    }
+    if (sum == Short.MAX_VALUE) {
+      unusedSum = sum;
+    }
+  }
+}

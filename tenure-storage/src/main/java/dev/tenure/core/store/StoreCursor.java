@@ -1,0 +1,139 @@
+package dev.tenure.core.store;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.replication.SnapshotCursor;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fuzzy snapshot of a {@link UnitStore}, in the order of the rows' hashes. Each chunk has the
+ * values that are committed when it is read, and log replay repairs whatever changes later. A chunk
+ * exceeds its target size by at most one unit or one page, so it fits in a message as that unit's
+ * log entry did.
+ */
+final class StoreCursor implements SnapshotCursor {
+  private final UnitStore store;
+  private final Supplier<UndoIndex> undoSource;
+  private final WriteBatch chunk = new WriteBatch();
+  private final HashCursor hashes = new HashCursor();
+
+  /** The contexts that take several steps, and the least key of the first that is not copied. */
+  private final ArrayDeque<ContextKey> pagedContexts = new ArrayDeque<>();
+
+  private byte[] nextKey = UnitKeys.MIN;
+
+  /** Adds the units of one page to the chunk. */
+  private final class PageCopy extends PageScan {
+    private final byte[] encodedContext;
+
+    PageCopy(ContextKey context, byte[] endKey) {
+      super(nextKey, endKey, false);
+      this.encodedContext = context.encode();
+    }
+
+    @Override
+    boolean collectUnits(byte[] data, int page) {
+      int start = SlottedPage.findCeiling(data, page, from);
+      int end = SlottedPage.findCeiling(data, page, to);
+      chunk.addEntries(encodedContext, 0, encodedContext.length, data, page, start, end);
+      return end == SlottedPage.getCount(data, page);
+    }
+  }
+
+  /** {@code undoSource} returns how far {@code store} is currently ahead of the commit index. */
+  StoreCursor(UnitStore store, Supplier<UndoIndex> undoSource) {
+    this.store = store;
+    this.undoSource = undoSource;
+  }
+
+  @Override
+  public byte @Nullable [] readChunk(int targetBytes) {
+    ByteReader view = viewChunk(targetBytes);
+    return view == null ? null : view.readRaw(view.getRemaining());
+  }
+
+  @Override
+  public @Nullable ByteReader viewChunk(int targetBytes) {
+    if (!hasNextStep()) {
+      return null;
+    }
+    UndoIndex undoIndex = undoSource.get();
+    while (chunk.getByteCount() < targetBytes && hasNextStep()) {
+      if (pagedContexts.isEmpty()) {
+        copyRows(undoIndex);
+      } else if (!copyContext(pagedContexts.getFirst(), undoIndex, targetBytes)) {
+        pagedContexts.removeFirst();
+        nextKey = UnitKeys.MIN;
+      }
+    }
+    return chunk.takeView();
+  }
+
+  private boolean hasNextStep() {
+    return !pagedContexts.isEmpty() || hashes.hasNextHash(store.getTable());
+  }
+
+  /** Copies the row with the next hash. Queues it if it takes several steps, and any others too. */
+  private void copyRows(UndoIndex undoIndex) {
+    RowTable table = store.getTable();
+    int hash = hashes.takeHash(table);
+    for (int skipCount = 0; ; skipCount++) {
+      long row = table.findRowByHash(hash, skipCount);
+      if (row == SlabHeap.NULL) {
+        return;
+      } else if (skipCount > 0 || undoIndex.hasUndos(hash) || !table.tryCopyRow(row, chunk)) {
+        pagedContexts.addLast(table.readContext(row));
+      }
+    }
+  }
+
+  /** Copies units of {@code context} from {@link #nextKey} on, and returns whether more remain. */
+  private boolean copyContext(ContextKey context, UndoIndex undoIndex, int targetBytes) {
+    byte[] changedKey = undoIndex.findChangedKey(context, nextKey);
+    byte[] endKey = changedKey == null ? UnitKeys.MAX : changedKey;
+    if (store.isInTable(context)
+        ? copyPages(context, endKey, targetBytes)
+        : copyHashedUnit(context, endKey)) {
+      return true;
+    } else if (changedKey == null) {
+      return false;
+    }
+    nextKey = changedKey;
+    if (chunk.getByteCount() < targetBytes) {
+      byte[] value = undoIndex.readCommittedValue(context, changedKey);
+      if (value != null) {
+        chunk.addWrite(context, changedKey, value);
+      }
+      nextKey = UnitKeys.getSuccessor(changedKey);
+    }
+    return true;
+  }
+
+  /** Copies units below {@code endKey} until the chunk is full, and returns whether more remain. */
+  private boolean copyPages(ContextKey context, byte[] endKey, int targetBytes) {
+    RowTable table = store.getTable();
+    long row = table.findRow(context);
+    PageCopy copy = new PageCopy(context, endKey);
+    boolean hasNextPage = true;
+    while (hasNextPage && chunk.getByteCount() < targetBytes) {
+      hasNextPage = copy.finishStep(table.scanPage(row, copy));
+    }
+    nextKey = copy.from;
+    return hasNextPage;
+  }
+
+  /** Copies the next unit below {@code endKey}, and returns whether there was one. */
+  private boolean copyHashedUnit(ContextKey context, byte[] endKey) {
+    List<Unit> units = store.scanUnits(context, nextKey, endKey, false, 1);
+    for (Unit unit : units) {
+      chunk.addWrite(context, unit.key(), unit.value());
+      nextKey = UnitKeys.getSuccessor(unit.key());
+    }
+    return !units.isEmpty();
+  }
+}

@@ -1,0 +1,344 @@
+package dev.tenure.core.store;
+
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The units of one replica of a shard, in a {@link SharedTable}. Any thread may read it; only
+ * {@link ReplicatedStore} writes. On a leader it includes writes that are not yet committed. Only
+ * the event loop may read {@link SystemContexts#PREPARES} and {@link SystemContexts#DECISIONS}.
+ */
+public final class UnitStore {
+  /** A row's header, a typical id, and its share of the index. */
+  public static final int CONTEXT_OVERHEAD_BYTES = 48;
+
+  private final StoreLayout layout;
+  final SharedTable sharedTable;
+  private StorageMeter meter;
+  private RowTable table;
+
+  // Their units are outside the table. Each has an empty row there once it is written.
+  private HashedUnits prepares = new HashedUnits();
+  private HashedUnits decisions = new HashedUnits();
+
+  /**
+   * How many standing holders each context records, so that most writes need not search for any.
+   */
+  private final Map<ContextKey, Integer> holderCounts = new HashMap<>();
+
+  private long holderBytes;
+  private long byteCount;
+  private long meteredBytes;
+  private long meteredOutcomeBytes;
+  private long outcomeBytes;
+
+  public UnitStore() {
+    this(StorageMeter.createUnlimited(), StoreLayout.DEFAULT);
+  }
+
+  UnitStore(StorageMeter meter, StoreLayout layout) {
+    this.meter = meter;
+    this.layout = layout;
+    this.table = new RowTable(layout, 0, /* hasAttributes= */ false);
+    this.sharedTable = new SharedTable(table);
+  }
+
+  /** Returns a cursor for several reads of {@code context}, which need not exist. */
+  public RowCursor openCursor(ContextKey context) {
+    return new RowCursor(this, context);
+  }
+
+  public byte @Nullable [] getValue(ContextKey context, byte[] key) {
+    return getValue(context, null, key);
+  }
+
+  byte @Nullable [] getValue(ContextKey context, @Nullable RowCursor cursor, byte[] key) {
+    HashedUnits hashed = findHashedUnits(context);
+    return hashed != null
+        ? hashed.getValue(key)
+        : sharedTable.read(context, cursor, RowTable::getValue, key);
+  }
+
+  /**
+   * Returns the first {@code limit} units in {@code [from, to)}, or the last in descending order.
+   */
+  public List<Unit> scanUnits(
+      ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanUnits(context, null, from, to, isDescending, limit, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the first units in {@code [from, to)}: at most {@code limit}, and no more once the
+   * values that it has copied reach {@code maxBytes}.
+   */
+  public List<Unit> scanUnitsUpToBytes(
+      ContextKey context, byte[] from, byte[] to, int limit, int maxBytes) {
+    return scanUnits(context, null, from, to, false, limit, maxBytes);
+  }
+
+  List<Unit> scanUnits(
+      ContextKey context,
+      @Nullable RowCursor cursor,
+      byte[] from,
+      byte[] to,
+      boolean isDescending,
+      int limit,
+      long maxBytes) {
+    HashedUnits hashed = findHashedUnits(context);
+    if (hashed != null) {
+      return hashed.scanUnits(from, to, isDescending, limit);
+    }
+    RangeScan scan = new RangeScan(from, to, isDescending, limit, maxBytes);
+    boolean hasNextStep = true;
+    while (hasNextStep) {
+      hasNextStep = scan.finishStep(sharedTable.read(context, cursor, RowTable::scanPage, scan));
+    }
+    return scan.units;
+  }
+
+  /**
+   * Starts to load {@code context} into the processor's cache. The cache misses of consecutive
+   * calls overlap. Event loop only.
+   */
+  public void prefetchContext(ContextKey context) {
+    table.prefetchRow(table.findRowByHash(RowTable.computeHash(context), 0));
+  }
+
+  public List<Unit> getAllUnits(ContextKey context) {
+    return scanUnits(context, UnitKeys.MIN, UnitKeys.MAX, false, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns a live, weakly consistent view of the stored contexts. Some may have no units. Event
+   * loop only.
+   */
+  public Set<ContextKey> getContexts() {
+    return new StoredContexts(this);
+  }
+
+  /** Returns the size of all keys and values, with their lengths. Event loop only. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the memory that counts against the node's storage limit. Event loop only. */
+  public long getHeapBytes() {
+    return meteredBytes;
+  }
+
+  /** Returns the size of the slabs, including their free blocks. Event loop only. */
+  public long getReservedBytes() {
+    return table.getReservedBytes();
+  }
+
+  /** Returns how full the node of this replica is. Event loop only. */
+  public StorageLevel getStorageLevel() {
+    return meter.getLevel();
+  }
+
+  public int getUnitCount(ContextKey context) {
+    HashedUnits hashed = findHashedUnits(context);
+    if (hashed != null) {
+      return hashed.getUnitCount();
+    }
+    return Objects.requireNonNull(
+        sharedTable.read(context, null, (rows, row, _) -> rows.getUnitCount(row), context));
+  }
+
+  public long getByteCount(ContextKey context) {
+    HashedUnits hashed = findHashedUnits(context);
+    if (hashed != null) {
+      return hashed.getByteCount();
+    }
+    return Objects.requireNonNull(
+        sharedTable.read(context, null, (rows, row, _) -> rows.getByteCount(row), context));
+  }
+
+  /**
+   * Returns whether another shard has standing access to a unit of {@code context}. Event loop
+   * only.
+   */
+  public boolean hasStandingHolders(ContextKey context) {
+    return holderBytes > 0 && holderCounts.containsKey(context);
+  }
+
+  /** Returns the size of the holder units of all contexts. Event loop only. */
+  public long getHolderBytes() {
+    return holderBytes;
+  }
+
+  /** Stores {@code value}, or removes the unit if it is null, without a log. */
+  public void putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
+    applyWrite(WriteReader.ofWrite(context, key, value), null);
+  }
+
+  /** Stops counting this store against its node's limit, because its replica was removed. */
+  public void detachMeter() {
+    meter.addBytes(-meteredBytes, -meteredOutcomeBytes);
+    meter = StorageMeter.createUnlimited();
+  }
+
+  /**
+   * Throws unless the allocator, the index, the trees and the counts agree. It reads the whole
+   * store. Event loop only.
+   */
+  public void checkInvariants() {
+    long unitBytes = table.checkInvariants() + prepares.getByteCount() + decisions.getByteCount();
+    Invariants.requireEqual("bytes of units", unitBytes, byteCount);
+  }
+
+  /**
+   * Applies the current write of {@code write}, and writes the previous value to {@code undo}. An
+   * emptied context keeps its row.
+   */
+  void applyWrite(WriteReader write, @Nullable ByteWriter undo) {
+    long oldByteCount = byteCount;
+    long stamp = sharedTable.beginWrite();
+    try {
+      putUnit(write, undo);
+    } finally {
+      sharedTable.endWrite(stamp);
+    }
+    if (byteCount != oldByteCount || write.isAbsent()) {
+      updateMeter();
+    }
+  }
+
+  /** Applies the next {@code count} committed {@code writes}, and removes emptied contexts. */
+  void applyCommittedWrites(WriteReader writes, int count) {
+    long stamp = sharedTable.beginWrite();
+    try {
+      for (int index = 0; index < count; index++) {
+        writes.readWrite();
+        putUnit(writes, null);
+        if (isEmptied(writes)) {
+          table.removeRow(writes.row, writes.rowHash);
+        }
+      }
+    } finally {
+      sharedTable.endWrite(stamp);
+    }
+    updateMeter();
+  }
+
+  /** Returns the counter that {@code write}, which must be applied next, replaces. */
+  long readCounter(WriteReader write) {
+    return table.readCounter(table.findRow(write), write);
+  }
+
+  /** Returns whether {@code write}, just applied, has left an application context without units. */
+  boolean isEmptied(WriteReader write) {
+    return write.isAbsent()
+        && !write.isSystemContext()
+        && table.getUnitCount(table.findRow(write)) == 0;
+  }
+
+  /** Returns whether the units of {@code context} are in the table. */
+  boolean isInTable(ContextKey context) {
+    return findHashedUnits(context) == null;
+  }
+
+  RowTable getTable() {
+    return table;
+  }
+
+  void removeIfEmpty(ContextKey context) {
+    long row = table.findRow(context);
+    if (row != SlabHeap.NULL && table.getUnitCount(row) == 0 && !context.isSystem()) {
+      long stamp = sharedTable.beginWrite();
+      try {
+        table.removeRow(row, RowTable.computeHash(context));
+      } finally {
+        sharedTable.endWrite(stamp);
+      }
+      updateMeter();
+    }
+  }
+
+  void clear() {
+    table = new RowTable(layout, table.getVersion() + 1, /* hasAttributes= */ false);
+    sharedTable.replaceRows(table);
+    prepares = new HashedUnits();
+    decisions = new HashedUnits();
+    holderCounts.clear();
+    holderBytes = 0;
+    byteCount = 0;
+    meter.addBytes(-meteredBytes, -meteredOutcomeBytes);
+    meteredBytes = 0;
+    meteredOutcomeBytes = 0;
+    outcomeBytes = 0;
+  }
+
+  private void putUnit(WriteReader write, @Nullable ByteWriter undo) {
+    int previousLength =
+        write.isSystemContext()
+            ? putSystemUnit(write, undo)
+            : table.putUnit(findOrAddRow(write), write.rowHash, write, undo);
+    int addedBytes = SlottedPage.measureGrowth(write, previousLength);
+    byteCount += addedBytes;
+    if (write.keyLength > 0
+        && write.data[write.keyOffset] == UnitKeys.HOLDERS[0]
+        && (previousLength == UnitView.ABSENT) != write.isAbsent()
+        && !write.isSystemContext()) {
+      holderBytes += addedBytes;
+      holderCounts.merge(
+          write.decodeContext(),
+          write.isAbsent() ? -1 : 1,
+          (count, change) -> count + change == 0 ? null : count + change);
+    }
+  }
+
+  private int putSystemUnit(WriteReader write, @Nullable ByteWriter undo) {
+    boolean isPrepare = write.isInTable(SystemContexts.PREPARES);
+    if (isPrepare || write.isInTable(SystemContexts.DECISIONS)) {
+      HashedUnits hashed = isPrepare ? prepares : decisions;
+      if (!hashed.hasRow) {
+        hashed.hasRow = true;
+        findOrAddRow(write);
+      }
+      return hashed.putUnit(write, undo);
+    }
+    long oldBytes = table.getAllocatedBytes();
+    int previousLength = table.putUnit(findOrAddRow(write), write.rowHash, write, undo);
+    if (write.isInTable(SystemContexts.OUTCOMES)) {
+      outcomeBytes += table.getAllocatedBytes() - oldBytes;
+    }
+    return previousLength;
+  }
+
+  private long findOrAddRow(WriteReader write) {
+    long row = table.findRow(write);
+    return row != SlabHeap.NULL
+        ? row
+        : table.addRow(write.rowHash, write.data, write.contextOffset, write.contextLength);
+  }
+
+  private void updateMeter() {
+    long heapBytes = table.getAllocatedBytes() + prepares.getHeapBytes() + decisions.getHeapBytes();
+    long addedBytes = heapBytes - meteredBytes;
+    long addedOutcomeBytes = outcomeBytes - meteredOutcomeBytes;
+    if ((addedBytes | addedOutcomeBytes) != 0) {
+      meteredBytes = heapBytes;
+      meteredOutcomeBytes = outcomeBytes;
+      meter.addBytes(addedBytes, addedOutcomeBytes);
+    }
+  }
+
+  private @Nullable HashedUnits findHashedUnits(ContextKey context) {
+    if (!context.isSystem()) {
+      return null;
+    } else if (context.equals(SystemContexts.PREPARES)) {
+      return prepares;
+    }
+    return context.equals(SystemContexts.DECISIONS) ? decisions : null;
+  }
+}

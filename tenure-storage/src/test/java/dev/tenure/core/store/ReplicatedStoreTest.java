@@ -1,0 +1,280 @@
+package dev.tenure.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.replication.Replica;
+import dev.tenure.core.replication.SnapshotCursor;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.UnitKeys;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.LeadershipListener {
+  private static final ContextKey CONTEXT = new ContextKey(1000, "c");
+
+  private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+  private final List<byte[]> committed = new ArrayList<>();
+  private final ReplicatedStore leader = new ReplicatedStore(this, this);
+  private final ReplicatedStore follower = new ReplicatedStore(this, this);
+  private final Random random = new Random(3);
+  private ShardLog log;
+
+  @Test
+  void snapshotOfABusyLeaderPlusTheLogGivesTheCommittedState() {
+    for (int round = 0; round < 40; round++) {
+      leader.onLeadershipAcquired(this, 1);
+      runSteps();
+      committed.clear();
+      SnapshotCursor cursor = leader.openSnapshot();
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+        restored.restoreChunk(chunk);
+        runSteps();
+      }
+      committed.forEach(entry -> restored.applyEntry(new ByteReader(entry)));
+      loseLeadership();
+
+      assertThat(listUnits(restored)).isEqualTo(listUnits(follower));
+      assertThat(listUnits(leader)).isEqualTo(listUnits(follower));
+    }
+    assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  @Test
+  void snapshotOmitsTheLeadersUncommittedWrites() {
+    leader.onLeadershipAcquired(this, 1);
+    log.writeUnit(CONTEXT, new byte[1], new byte[1]);
+    follower.restoreChunk(leader.openSnapshot().readChunk());
+
+    assertThat(listUnits(follower)).isEmpty();
+  }
+
+  @Test
+  void additionsToACounterAreReplicatedOrUndone() {
+    byte[] key = UnitKeys.createFieldKey(1);
+    leader.onLeadershipAcquired(this, 1);
+    log.addToCounter(CONTEXT, key, 0, key.length, 60);
+    log.addToCounter(CONTEXT, key, 0, key.length, 40);
+    commitWrites();
+    log.addToCounter(CONTEXT, key, 0, key.length, -101);
+    assertThat(CounterCodec.decode(leader.getStore().getValue(CONTEXT, key))).isEqualTo(-1);
+    loseLeadership();
+
+    assertThat(CounterCodec.decode(leader.getStore().getValue(CONTEXT, key))).isEqualTo(100);
+    assertThat(CounterCodec.decode(follower.getStore().getValue(CONTEXT, key))).isEqualTo(100);
+  }
+
+  @Test
+  void uncommittedWritesDoNotEnlargeAChunk() {
+    leader.onLeadershipAcquired(this, 1);
+    writeUnits(100, 20_000);
+    commitWrites();
+    for (int index = 0; index < 100; index++) {
+      log.writeUnit(CONTEXT, new byte[] {(byte) index}, index < 80 ? null : new byte[1]);
+    }
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+      assertThat(chunk.length).isLessThan(100_000);
+      restored.restoreChunk(chunk);
+    }
+
+    assertThat(listUnits(restored)).hasSize(100).isEqualTo(listUnits(follower));
+  }
+
+  /** A backup depends on this, since it does not replay the entries that precede a chunk. */
+  @Test
+  void chunksOfLargeContextsHaveExactlyTheCommittedValues() {
+    leader.onLeadershipAcquired(this, 1);
+    for (int round = 0; round < 200; round++) {
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      SnapshotCursor cursor = leader.openSnapshot();
+      for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+        restored.restoreChunk(chunk);
+        assertThat(listUnits(follower).entrySet().containsAll(listUnits(restored).entrySet()))
+            .as("every restored unit is committed")
+            .isTrue();
+        for (int count = random.nextInt(300); count > 0; count--) {
+          log.writeUnit(
+              new ContextKey(1000, "c" + random.nextInt(2)),
+              new byte[] {(byte) random.nextInt(250)},
+              random.nextInt(3) == 0 ? null : new byte[random.nextInt(1_500)]);
+        }
+        log.appendOpenEntry();
+        while (!uncommitted.isEmpty() && random.nextInt(3) > 0) {
+          restored.applyEntry(new ByteReader(commitEntry()));
+        }
+      }
+      assertThat(listUnits(restored)).isEqualTo(listUnits(follower));
+      writeUnits(1, round);
+    }
+    assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  @Test
+  void snapshotCopiesLargeValuesOnlyAFewTimes() {
+    leader.onLeadershipAcquired(this, 1);
+    writeUnits(100, 100_000);
+    commitWrites();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    SnapshotCursor cursor = leader.openSnapshot();
+    long snapshotBytes = 0;
+    for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+      snapshotBytes += chunk.length;
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 * snapshotBytes);
+  }
+
+  @Test
+  void chunksOfSmallRowsKeepTheirTargetSizeAndHaveTheCommittedValues() {
+    leader.onLeadershipAcquired(this, 1);
+    List<ContextKey> contexts = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      contexts.add(new ContextKey(1000, "c".repeat(index % 40) + index));
+      writeRandomUnits(contexts.getLast());
+    }
+    commitWrites();
+    for (int index = 0; index < contexts.size(); index += 7) {
+      writeRandomUnits(contexts.get(index));
+    }
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (byte[] chunk = cursor.readChunk(4_000); chunk != null; chunk = cursor.readChunk(4_000)) {
+      assertThat(chunk.length).isLessThan(6_000);
+      restored.restoreChunk(chunk);
+    }
+
+    for (ContextKey context : contexts) {
+      assertThat(restored.getStore().getAllUnits(context))
+          .isNotEmpty()
+          .usingRecursiveFieldByFieldElementComparator()
+          .containsExactlyElementsOf(follower.getStore().getAllUnits(context));
+    }
+  }
+
+  /** The keys have one-byte and five-byte length prefixes in a page, and values may be empty. */
+  private void writeRandomUnits(ContextKey context) {
+    for (int keyLength : new int[] {1, 9, 300}) {
+      byte[] value = new byte[random.nextInt(30)];
+      random.nextBytes(value);
+      log.writeUnit(context, new byte[keyLength], value);
+    }
+  }
+
+  private void writeUnits(int unitCount, int valueBytes) {
+    for (int index = 0; index < unitCount; index++) {
+      log.writeUnit(CONTEXT, new byte[] {(byte) index}, new byte[valueBytes]);
+    }
+  }
+
+  private void commitWrites() {
+    log.appendOpenEntry();
+    commitEntry();
+  }
+
+  private byte[] commitEntry() {
+    byte[] entry = uncommitted.remove();
+    leader.applyEntry(new ByteReader(entry));
+    follower.applyEntry(new ByteReader(entry));
+    return entry;
+  }
+
+  private void runSteps() {
+    for (int step = 0; step < 200; step++) {
+      int choice = random.nextInt(100);
+      if (choice < 70) {
+        byte[] value = new byte[random.nextInt(16_000)];
+        log.writeUnit(
+            new ContextKey(1000, "c" + random.nextInt(60)),
+            new byte[] {(byte) random.nextInt(2)},
+            random.nextBoolean() ? null : value);
+      } else if (choice < 85) {
+        log.runAfterCommit(() -> {});
+        flushTasks.remove().run();
+      } else if (choice == 99) {
+        loseLeadership();
+        leader.onLeadershipAcquired(this, 1);
+      } else if (!uncommitted.isEmpty()) {
+        committed.add(commitEntry());
+      }
+    }
+  }
+
+  private void loseLeadership() {
+    leader.onLeadershipLost();
+    uncommitted.clear();
+  }
+
+  private static Map<String, Integer> listUnits(ReplicatedStore replica) {
+    Map<String, Integer> lengths = new TreeMap<>();
+    for (ContextKey context : replica.getStore().getContexts()) {
+      replica
+          .getStore()
+          .getAllUnits(context)
+          .forEach(unit -> lengths.put(context + "/" + unit.key()[0], unit.value().length));
+    }
+    return lengths;
+  }
+
+  @Override
+  public void appendEntry(byte[] buffer, int length) {
+    byte[] entry = Arrays.copyOf(buffer, length);
+    uncommitted.add(entry);
+  }
+
+  @Override
+  public void resignLeadership() {
+    throw new UnsupportedOperationException("only a restore resigns");
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {}
+
+  @Override
+  public void onLeadershipAcquired(ShardLog acquired, long term) {
+    log = acquired;
+  }
+
+  @Override
+  public void onLeadershipLost() {}
+
+  @Override
+  public long getNowNs() {
+    return 0;
+  }
+
+  @Override
+  public long getWallClockUs() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {}
+
+  @Override
+  public Cancellable schedule(long delayNs, Runnable task) {
+    return () -> {};
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+}

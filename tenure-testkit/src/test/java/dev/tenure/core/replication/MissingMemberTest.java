@@ -1,0 +1,131 @@
+package dev.tenure.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.replication.RaftMessage.Append;
+import dev.tenure.testkit.simulation.PacketFilter;
+import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rebooted replicas, while some node that they ask does not answer. */
+final class MissingMemberTest extends ThreeVoterScenario {
+  private final RaftNode fifth = cluster.nodes.getLast();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void fourOfFiveResumeAfterAPowerLoss(int missingIndex) {
+    changeVoters(cluster.nodes);
+    cluster.commitValue(GROUP);
+    cluster.nodes.forEach(RaftNode::losePower);
+    List<RaftNode> returning =
+        cluster.nodes.stream().filter(node -> node.address.port() != missingIndex).toList();
+    returning.forEach(RaftNode::restartProcess);
+
+    cluster.commitValue(GROUP);
+    cluster.runUntil(() -> returning.stream().noneMatch(node -> getStatus(node).isRecovering()));
+    cluster.nodes.get(missingIndex).restartProcess();
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void missingLeaderCommitsNothingWithAForgottenAcknowledgment() {
+    changeVoters(cluster.nodes);
+    SimulatedDisk.Image oldCopy = second.disk.copyImage();
+    PacketFilter appendsToThird = cluster.holdMessages(leader, third, Append.class);
+    cluster.holdMessages(leader, spare, Append.class);
+    cluster.holdMessages(leader, fifth, Append.class);
+    long value = cluster.proposeValue(leader, GROUP, 0);
+    cluster.runForMs(20);
+    leader.process.pause();
+    cluster.holdMessages(second, leader, RaftMessage.class);
+    second.losePower();
+    second.disk.restoreImage(oldCopy);
+    // Without votes, nothing but the fence raises the term of the others.
+    cluster.network.holdPackets(packet ->
+        Envelope.readFrom(packet.openPayload()).body() instanceof RaftMessage.VoteRequest);
+    second.restartProcess();
+    cluster.runUntil(() -> !getStatus(second).isRecovering());
+
+    appendsToThird.releasePackets();
+    cluster.runForMs(50);
+    leader.process.resume();
+    cluster.runForMs(1_000);
+    assertThat(getCommittedValues()).doesNotContain(value);
+  }
+
+  @Test
+  void preVoteIsGrantedOnlyOnceTheTermOfTheCandidateIsDurable() {
+    leader.process.crash();
+    third.process.crash();
+    cluster.runForMs(3_000);
+    second.disk.setHealth(SimulatedDisk.Health.STALLED);
+    PacketFilter replies = cluster.holdMessages(second, third, RaftMessage.VoteReply.class);
+    cluster.injectMessage(
+        third,
+        second,
+        new Envelope(GROUP, 50, new RaftMessage.VoteRequest(1, true, new LogPosition(50, 50))));
+    cluster.runForMs(200);
+    assertThat(replies.hasPackets()).isFalse();
+
+    second.disk.setHealth(SimulatedDisk.Health.WORKING);
+    cluster.runUntil(replies::hasPackets);
+    assertThat(getStatus(second).term()).isEqualTo(50);
+  }
+
+  @Test
+  void twoOfThreeResumeOnceTheirDisksAreDeclaredIntact() {
+    cluster.isolateNode(third);
+    cluster.commitValue(GROUP);
+    voters.forEach(RaftNode::losePower);
+    cluster.network.healPartitions();
+    second.restartProcess();
+    third.restartProcess();
+    assertNoNewLeader();
+    assertThat(getStatus(second).problem()).contains("unverified until [" + leader.address + "]");
+
+    assertThat(second.host.declareIntact(GROUP)).isTrue();
+    assertThat(third.host.declareIntact(GROUP)).isTrue();
+    cluster.commitValue(GROUP);
+    leader.restartProcess();
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void emptyReplicaCannotBeDeclaredIntact() {
+    leader.process.crash();
+    restartWithEmptyDisk(second);
+    cluster.runForMs(1_000);
+
+    assertThat(second.host.declareIntact(GROUP)).isFalse();
+    assertNoNewLeader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldCopyOfASoleVoterAwaitsItsMapAndItsSeeds(boolean isMapCurrent) {
+    changeVoters(List.of(leader));
+    SimulatedDisk.Image oldCopy = leader.disk.copyImage();
+    second.host.removeGroup(GROUP);
+    third.host.removeGroup(GROUP);
+    changeVoters(voters);
+    cluster.commitValue(GROUP);
+    voters.forEach(RaftNode::losePower);
+    leader.disk.restoreImage(oldCopy);
+    if (isMapCurrent) {
+      leader.mappedHosts = RaftCluster.getAddresses(voters);
+    } else {
+      // The only seed has no replica, but its map names the hosts.
+      leader.seeds = List.of(spare.address);
+      spare.mappedHosts = RaftCluster.getAddresses(voters);
+    }
+    leader.restartProcess();
+    assertNoNewLeader();
+
+    second.restartProcess();
+    third.restartProcess();
+    cluster.awaitConvergence(GROUP);
+  }
+}

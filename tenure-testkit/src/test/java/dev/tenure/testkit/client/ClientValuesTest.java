@@ -1,0 +1,197 @@
+package dev.tenure.testkit.client;
+
+import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.Context;
+import dev.tenure.ContextNotFoundException;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a Java client sends and receives arrives unchanged, or fails loudly. */
+@TenureTest({ClientValuesTest.Wallet.class, ClientValuesTest.Coin.class})
+class ClientValuesTest {
+  public static final class Money {
+    private final long cents;
+
+    public Money(long cents) {
+      if (cents < 0) {
+        throw new IllegalArgumentException("negative amount");
+      }
+      this.cents = cents;
+    }
+  }
+
+  public static final class Markup {
+    private final String text;
+
+    public Markup(String text) {
+      this.text = text.replace("&", "&amp;");
+    }
+  }
+
+  public record Holding(Wallet wallet) {}
+
+  @Context
+  public static final class Coin {
+    @Id final String id;
+    private final int cents;
+
+    public Coin(String id, int cents) {
+      this.id = id;
+      this.cents = cents;
+    }
+
+    public int getCents() {
+      return cents;
+    }
+  }
+
+  @Context
+  public static class Wallet {
+    @Id final String id;
+    private final Map<String, String> labels = new HashMap<>();
+    private final List<Coin> coins = new ArrayList<>();
+    private long balance;
+
+    public Wallet(String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+
+    public long getBalance() {
+      return balance;
+    }
+
+    public long deposit(Money amount) {
+      balance += amount.cents;
+      return balance;
+    }
+
+    public Holding getHolding() {
+      return new Holding(this);
+    }
+
+    public long readBalance(Wallet other) {
+      return other.getBalance();
+    }
+
+    public String renderMarkup(Markup markup) {
+      return markup.text;
+    }
+
+    public Map<String, String> putLabel(String label) {
+      labels.put(label, label);
+      return labels;
+    }
+
+    public List<Coin> mintCoin() {
+      balance++;
+      coins.add(new Coin(id + balance, 1));
+      return coins;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+  private final Ref<Wallet> wallet;
+
+  ClientValuesTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.getClient();
+    this.wallet = client.create(Wallet::new, "a?");
+  }
+
+  @Test
+  void idWithUnpairedSurrogateNamesItsOwnContext() {
+    assertThatThrownBy(() -> client.call(Ref.of(Wallet.class, "a\ud83d"), Wallet::getBalance))
+        .isInstanceOf(ContextNotFoundException.class);
+    for (String id : List.of("a\ud83d", "a\ude00", "a\ud83d\ude00", "a\ude00\ud83d", "a\ud7ff")) {
+      Ref<Wallet> created = client.create(Wallet::new, id);
+      assertThat(created.getId()).isEqualTo(id);
+      assertThat(client.call(created, Wallet::getId)).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void keysAndValuesKeepUnpairedSurrogates() {
+    client.call(wallet, Wallet::putLabel, "a?");
+    assertThat(client.call(wallet, Wallet::putLabel, "a\ud83d"))
+        .isEqualTo(Map.of("a?", "a?", "a\ud83d", "a\ud83d"));
+  }
+
+  @Test
+  void idempotencyKeysThatDifferInASurrogateAreTwoRequests() {
+    client.withIdempotencyKey("k?").call(wallet, Wallet::deposit, new Money(1));
+    assertThat(client.withIdempotencyKey("k\ud83d").call(wallet, Wallet::deposit, new Money(1)))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void contextInResultThrowsWhereItWouldReadState() {
+    client.call(wallet, Wallet::deposit, new Money(7));
+    Wallet placeholder = client.call(wallet, Wallet::getHolding).wallet();
+
+    assertThatIllegalStateException()
+        .isThrownBy(placeholder::getBalance)
+        .withMessageContaining("Wallet::getBalance");
+    assertThat(placeholder.getId()).isEqualTo("a?");
+    assertThat(placeholder)
+        .isEqualTo(asContext(wallet))
+        .hasSameHashCodeAs(asContext(wallet))
+        .isNotEqualTo(asContext(Ref.of(Wallet.class, "other")))
+        .hasToString("Wallet/a?");
+    assertThat(client.call(wallet, Wallet::readBalance, placeholder)).isEqualTo(7);
+  }
+
+  @Test
+  void methodThatReturnsFinalContextIsNotSent() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.call(wallet, Wallet::mintCoin))
+        .withMessageContaining("the class is final");
+    assertThat(client.call(wallet, Wallet::getBalance)).isZero();
+  }
+
+  @Test
+  void constructorChecksObjectThatAnOlderClassBuilt() throws ReflectiveOperationException {
+    Money amount = new Money(0);
+    Field cents = Money.class.getDeclaredField("cents");
+    cents.setAccessible(true);
+    cents.setLong(amount, -1000);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.call(wallet, Wallet::deposit, amount))
+        .withMessage("negative amount");
+  }
+
+  @Test
+  void constructorChangesObjectOnlyOnce() {
+    assertThat(client.call(wallet, Wallet::renderMarkup, new Markup("&"))).isEqualTo("&amp;");
+  }
+
+  @Test
+  void requestCannotBeCancelled() {
+    CompletableFuture<Outcome<Long>> future = client.submit(wallet, Wallet::deposit, new Money(3));
+    CompletableFuture<Long> stage = future.thenApply(Outcome::getOrThrow);
+
+    assertThat(stage.cancel(true)).isFalse();
+    assertThat(future.cancel(true)).isFalse();
+    assertThat(cluster.await(stage)).isEqualTo(3);
+  }
+}

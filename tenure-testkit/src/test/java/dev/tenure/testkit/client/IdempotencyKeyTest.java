@@ -1,0 +1,222 @@
+package dev.tenure.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.Ref;
+import dev.tenure.client.IdempotencyKeyException;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.simulation.Packet;
+import dev.tenure.testkit.simulation.PacketFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the calls that share an idempotency key, and their look-ups, are told. */
+@TenureTest(Till.class)
+class IdempotencyKeyTest {
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+  private final TenureClient keyed;
+  private final Ref<Till> till;
+
+  IdempotencyKeyTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    client = cluster.getClient();
+    keyed = client.withIdempotencyKey("order-1");
+    till = client.create(Till::new, "till");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"270, 490", "270, 560", "420, 600", "420, 720"})
+  void repeatedCallIsLookedUpAsCommittedForFiveMinutes(int repeatSeconds, int lookUpSeconds) {
+    keyed.call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofSeconds(repeatSeconds));
+    Outcome.Unknown<Long> repeated = submitUnknown(5, this::isOutcomeReply);
+    cluster.runFor(Duration.ofSeconds(lookUpSeconds - repeatSeconds - 8));
+
+    assertThat(cluster.await(client.lookUpOutcome(repeated)).getOrThrow()).isEqualTo(5);
+  }
+
+  @Test
+  void repeatedCallThatWasLostIsNeverLookedUpAsRefused() {
+    keyed.call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofSeconds(270));
+    Outcome.Unknown<Long> repeated = submitUnknown(5, this::isEventRequest);
+    cluster.runFor(Duration.ofSeconds(220));
+
+    assertThat(cluster.await(client.lookUpOutcome(repeated)))
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.isExpired()).isTrue());
+  }
+
+  @Test
+  void firstCallThatWasLostIsLookedUpAsRefused() {
+    cluster.runFor(Duration.ofMinutes(20));
+    Outcome.Unknown<Long> lost = submitUnknown(5, this::isEventRequest);
+    cluster.runFor(Duration.ofSeconds(100));
+
+    assertThat(lost.isExpired()).isFalse();
+    assertThat(cluster.await(client.lookUpOutcome(lost))).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void anotherTargetMethodOrArgumentIsAnErrorOnEveryLeader() {
+    Ref<Till> other = client.create(Till::new, "other");
+    keyed.call(till, Till::deposit, 5L);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.runUntilSettled();
+
+    assertThatThrownBy(() -> keyed.call(till, Till::deposit, 6L))
+        .isInstanceOf(IdempotencyKeyException.class)
+        .hasMessageContaining("another context, method or arguments");
+    assertThatThrownBy(() -> keyed.call(till, Till::withdraw, 5L))
+        .isInstanceOf(IdempotencyKeyException.class);
+    assertThatThrownBy(() -> keyed.call(other, Till::deposit, 5L))
+        .isInstanceOf(IdempotencyKeyException.class);
+    assertThat(keyed.call(till, Till::deposit, 5L)).isEqualTo(5);
+    assertThat(client.call(till, Till::getBalance)).isEqualTo(5);
+    assertThat(client.call(other, Till::getBalance)).isZero();
+  }
+
+  @Test
+  void keyOfAReadBelongsToThatRead() {
+    keyed.call(till, Till::getBalance);
+
+    assertThatThrownBy(() -> keyed.call(till, Till::deposit, 5L))
+        .isInstanceOf(IdempotencyKeyException.class);
+  }
+
+  @Test
+  void ofConcurrentCallsOnlyTheEqualOnesShareAnOutcome() {
+    var first = keyed.submit(till, Till::deposit, 5L);
+    var different = keyed.submit(till, Till::deposit, 6L);
+    var equal = keyed.submit(till, Till::deposit, 5L);
+
+    assertThat(cluster.await(first).getOrThrow()).isEqualTo(5);
+    assertThat(cluster.await(equal).getOrThrow()).isEqualTo(5);
+    assertThatThrownBy(cluster.await(different)::getOrThrow)
+        .isInstanceOf(IdempotencyKeyException.class);
+  }
+
+  @Test
+  void lookUpOfAnotherCallDoesNotGetTheFirstResult() {
+    keyed.call(till, Till::deposit, 5L);
+    Outcome.Unknown<Long> different = submitUnknown(6, this::isEventRequest);
+
+    assertThatThrownBy(cluster.await(client.lookUpOutcome(different))::getOrThrow)
+        .isInstanceOf(IdempotencyKeyException.class);
+  }
+
+  /** The burst passes the shard's queue, the client's throttle and its limit for one shard. */
+  @Test
+  void overloadRefusesKeyedCallsAndRepeatsTheCommittedOne() {
+    keyed.call(till, Till::deposit, 5L);
+    List<CompletableFuture<Outcome<Long>>> burst =
+        IntStream.range(0, 40_000 * cluster.getShardCount())
+            .mapToObj(index ->
+                client.withShard(index % cluster.getShardCount()).submit(till, Till::getBalance))
+            .toList();
+    for (int round = 0; round < 2; round++) {
+      var repeated = keyed.submit(till, Till::deposit, 5L);
+      List<CompletableFuture<Outcome<Long>>> calls =
+          IntStream.range(5_000 * round, 5_000 * (round + 1))
+              .mapToObj(
+                  index -> client.withIdempotencyKey("key" + index).submit(till, Till::getBalance))
+              .toList();
+
+      assertThat(cluster.await(repeated).getOrThrow()).isEqualTo(5);
+      assertThat(calls).map(cluster::await).noneMatch(Outcome.Unknown.class::isInstance);
+    }
+    assertThat(burst)
+        .map(cluster::await)
+        .anyMatch(Outcome.Refused.class::isInstance)
+        .noneMatch(Outcome.Unknown.class::isInstance);
+  }
+
+  @Test
+  void outcomesExpireAlthoughNoLeaderLastsAnEpoch() {
+    IntStream.range(0, 100)
+        .forEach(index -> client.withIdempotencyKey("key" + index).call(till, Till::deposit, 1L));
+
+    restartAllNodesEveryTenSeconds(30);
+    assertThat(countOutcomeUnits()).as("after five minutes").isGreaterThanOrEqualTo(100);
+    restartAllNodesEveryTenSeconds(70);
+    assertThat(countOutcomeUnits())
+        .as("each shard's clock")
+        .isLessThanOrEqualTo(2 * cluster.getShardCount());
+  }
+
+  @Test
+  void resentReadDoesNotStoreItsLargeResult() {
+    PacketFilter filter =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.channel() == Channel.CLIENT
+                    && isOutcomeReply(packet)
+                    && !Reply.readFrom(packet.openPayload()).isLogged());
+    var read = client.submit(till, Till::printReport, 1_000_000);
+    cluster.runFor(Duration.ofMillis(400));
+    filter.stopCapture();
+
+    assertThat(cluster.await(read).getOrThrow()).hasSize(1_000_000);
+    assertThat(cluster.getCounters()).containsEntry("admission.logged_outcomes", 1L);
+    assertThat(cluster.awaitLeader(till).getCounters().readGauges().get("store.size_bytes"))
+        .isLessThan(100_000);
+  }
+
+  private void restartAllNodesEveryTenSeconds(int restartCount) {
+    for (int index = 0; index < restartCount; index++) {
+      cluster.getNodes().forEach(SimulatedNode::crash);
+      cluster.getNodes().forEach(SimulatedNode::restart);
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+  }
+
+  private int countOutcomeUnits() {
+    return cluster.getNodes().getFirst().getShardHost().getStores().values().stream()
+        .mapToInt(store -> store.getUnitCount(SystemContexts.OUTCOMES))
+        .sum();
+  }
+
+  private Outcome.Unknown<Long> submitUnknown(long amount, Predicate<Packet> isLost) {
+    PacketFilter filter =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.channel() == Channel.CLIENT && isLost.test(packet));
+    Outcome<Long> outcome = cluster.await(keyed.submit(till, Till::deposit, amount));
+    filter.stopCapture();
+    return (Outcome.Unknown<Long>) outcome;
+  }
+
+  private boolean isEventRequest(Packet packet) {
+    return packet.sender().equals(getClientAddress())
+        && Request.readFrom(new ByteReader(packet.payload())).kind() != Request.Kind.PROBE;
+  }
+
+  private boolean isOutcomeReply(Packet packet) {
+    return packet.destination().equals(getClientAddress())
+        && Reply.readFrom(new ByteReader(packet.payload())).status() != Reply.Status.READY;
+  }
+
+  private Address getClientAddress() {
+    return cluster.getClients().getFirst().getAddress();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tenure.testkit.client;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The application of the tests of outcomes and storage limits. */
+@Context
+public class Till {
+  @Id final String id;
+  private final Deque<byte[]> receipts = new ArrayDeque<>();
+  private final List<Till> branches = new ArrayList<>();
+  private long balance;
+
+  public Till(String id) {
+    this.id = id;
+  }
+
+  public long deposit(long amount) {
+    return balance += amount;
+  }
+
+  public long withdraw(long amount) {
+    return balance -= amount;
+  }
+
+  public long getBalance() {
+    return balance;
+  }
+
+  public byte[] printReport(int byteCount) {
+    return new byte[byteCount];
+  }
+
+  public byte[] depositWithReport(int byteCount) {
+    balance++;
+    return new byte[byteCount];
+  }
+
+  /** {@code routingContext} only selects the event's coordinator. */
+  public void addReceipts(Till routingContext, int receiptCount) {
+    for (int index = 0; index < receiptCount; index++) {
+      receipts.add(new byte[1_000]);
+    }
+  }
+
+  public void addBranch(Till branch) {
+    branches.add(branch);
+  }
+
+  public long countReceiptBytes(int branchCount) {
+    long byteCount = 0;
+    for (Till till : branches.subList(0, branchCount)) {
+      for (byte[] receipt : till.receipts) {
+        byteCount += receipt.length;
+      }
+    }
+    return byteCount;
+  }
+
+  public void clearReceipts() {
+    receipts.clear();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.tenure.testkit.placement;
+
+import static dev.tenure.testkit.placement.Clusters.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.core.replication.ReplicationOptions;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.PacketFilter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slow links and disks cost time, but cause no election and no repeated transfer. */
+class SlowHardwareTest {
+  private static final Ref<Documents> DOCUMENTS = Ref.of(Documents.class, "documents");
+  private static final int MEBIBYTE = 1 << 20;
+  private static final int DOCUMENT_BYTES = 16 << 10;
+
+  /** Bulk data. */
+  @Context
+  public static class Documents {
+    @Id private final String id;
+    private final Map<Integer, String> texts = new HashMap<>();
+
+    public Documents(String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+
+    public void putTexts(int firstKey, int count, int version) {
+      for (int key = firstKey; key < firstKey + count; key++) {
+        texts.put(key, version + "x".repeat(DOCUMENT_BYTES));
+      }
+    }
+  }
+
+  private SimulatedCluster cluster;
+  private SimulatedNode leader;
+  private SimulatedNode follower;
+  private int version;
+
+  @Test
+  void followerThatIsFarBehindGetsOneSnapshotAndThenEntries() {
+    startCluster(MEBIBYTE / 2);
+    follower.crash();
+    for (int index = 0; index < 12; index++) {
+      cluster.await(submitWrite(index, 64)).getOrThrow();
+    }
+    cluster.getNetwork().limitBandwidth(MEBIBYTE);
+    follower.restart();
+    for (int count = 0; count < 240; count++) {
+      var _ = submitWrite(count, 2);
+      cluster.runFor(Duration.ofMillis(125));
+    }
+
+    assertThat(getLagEntries()).isLessThan(4);
+    assertThat(cluster.getCounters()).containsEntry("replication.snapshots_installed", 1L);
+  }
+
+  @Test
+  void returningFollowerIsSentWhatItMissedAndOneLostWindow() {
+    startCluster(16 * MEBIBYTE);
+    cluster.getNetwork().limitBandwidth(2 * MEBIBYTE);
+    cluster.getNetwork().partition(List.of(follower.getAddress()), List.of(leader.getAddress()));
+    for (int index = 0; index < 32; index++) {
+      cluster.await(submitWrite(index, 16)).getOrThrow();
+    }
+    long firstSentBytes = getSentBytes();
+    cluster.getNetwork().healPartitions();
+    cluster.runFor(Duration.ofSeconds(1));
+    // One lost append makes the follower reject the whole window behind it.
+    PacketFilter loss =
+        cluster.getNetwork().holdPackets(packet -> packet.payload().length > DOCUMENT_BYTES);
+    cluster.runUntil(loss::hasPackets, "an append is lost");
+    loss.stopCapture();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(getLagEntries()).isZero();
+    assertThat(getSentBytes() - firstSentBytes).isBetween(8L * MEBIBYTE, 11L * MEBIBYTE);
+  }
+
+  @Test
+  void emptyReplicaIsRebuiltOverASlowLinkWithOneCopy() {
+    startCluster(16 * MEBIBYTE);
+    cluster.await(submitWrite(0, 64)).getOrThrow();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNetwork().limitBandwidth(MEBIBYTE / 20);
+    long firstSentBytes = getSentBytes();
+    Clusters.restartEmpty(follower);
+    waitUntil(
+        cluster,
+        "the replica is rebuilt",
+        () ->
+            Clusters.getHostedShards(follower).contains(0)
+                && !follower.getReplicaStatus(0).isRecovering());
+
+    assertThat(getSentBytes() - firstSentBytes).isBetween((long) MEBIBYTE, MEBIBYTE * 5L / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void largeWriteOnASlowLinkCausesNoElection(int idleSeconds) {
+    startCluster(16 * MEBIBYTE);
+    cluster.getNetwork().limitBandwidth(2 * MEBIBYTE);
+    cluster.runFor(Duration.ofSeconds(idleSeconds));
+    long term = leader.getReplicaStatus(0).term();
+
+    assertThat(cluster.await(submitWrite(0, 256))).isInstanceOf(Outcome.Committed.class);
+    assertThat(cluster.awaitLeader(0).getReplicaStatus(0).term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electionOutlastsSlowSyncs(boolean isLeaderLost) {
+    startCluster(16 * MEBIBYTE);
+    long term = leader.getReplicaStatus(0).term();
+    // A sync is two steps of up to 1.2 s each.
+    cluster.getNodes().forEach(node -> node.getDisk().setLatencyFactor(2_400));
+    if (isLeaderLost) {
+      leader.crash();
+    }
+    int committedCount = 0;
+    for (long endNs = cluster.getSimulation().getNowNs() + 40_000_000_000L;
+        cluster.getSimulation().getNowNs() < endNs; ) {
+      committedCount += cluster.await(submitWrite(0, 1)) instanceof Outcome.Committed ? 1 : 0;
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(committedCount).isGreaterThan(8);
+    assertThat(cluster.awaitLeader(0).getReplicaStatus(0).term()).isLessThanOrEqualTo(term + 2);
+  }
+
+  private void startCluster(long entryCacheBytes) {
+    cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Documents.class))
+            .setNodeCount(3)
+            .configureNodes(config ->
+                config
+                    .setShardCount(1)
+                    .setReplicationOptions(
+                        new ReplicationOptions(4 * MEBIBYTE, 64 * MEBIBYTE, entryCacheBytes)))
+            .start();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getClient().create(Documents::new, "documents");
+    leader = cluster.awaitLeader(0);
+    follower = Clusters.getFollowers(cluster, 0).getFirst();
+  }
+
+  private CompletableFuture<Outcome<Void>> submitWrite(int blockIndex, int documentCount) {
+    return cluster
+        .getClient()
+        .submit(
+            DOCUMENTS, Documents::putTexts, blockIndex * documentCount, documentCount, ++version);
+  }
+
+  private long getLagEntries() {
+    return leader.getReplicaStatus(0).lastIndex() - follower.getReplicaStatus(0).lastIndex();
+  }
+
+  private long getSentBytes() {
+    return cluster.getNetwork().getSentBytes(leader.getAddress(), follower.getAddress());
+  }
+}

@@ -1,0 +1,272 @@
+package dev.tenure.core.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.codec.Wtf8;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.schema.CallFingerprint;
+import dev.tenure.core.unit.Digests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's side of the request protocol: it routes encoded events to shard leaders, resends
+ * them across failovers, and reports one truthful {@link Completion} for each within 10 seconds.
+ *
+ * <p>A request is reported as refused only if the refusal is logged or no copy of it is live, so a
+ * timeout alone never yields a refusal.
+ *
+ * <p>Every method and callback runs on the scheduler's loop. A callback never runs inside the call
+ * that registered it, and must not throw. An idle client sends nothing and has no timer.
+ */
+public final class ClientProtocol {
+  /** Keeps one unavailable shard from using up {@link #MAX_PENDING_COUNT}. */
+  static final int MAX_PENDING_COUNT_PER_SHARD = 1 << 15;
+
+  private static final int MAX_PENDING_COUNT = 1 << 18;
+  private static final long MAX_PENDING_BYTES = 256L << 20;
+  private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
+  private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);
+  private static final String CLOSED_REASON = "closed: the client was closed";
+  private static final String THROTTLED_REASON =
+      "overloaded: the shard refuses most of this client's requests, so this one was not sent";
+
+  private final Scheduler scheduler;
+  private final HomeShardCache homeShards;
+  private final ShardClient[] shards;
+  private final PendingTotals totals = new PendingTotals();
+
+  private boolean isTickScheduled;
+  private boolean isClosed;
+
+  /**
+   * Registers for {@link Channel#CLIENT}. No two clients' {@code random} may have the same seed.
+   */
+  public ClientProtocol(
+      Scheduler scheduler,
+      Network network,
+      RandomGenerator random,
+      Counters counters,
+      ShardRouter router,
+      int shardCount) {
+    this.scheduler = scheduler;
+    this.homeShards = new HomeShardCache(shardCount);
+    this.shards = new ShardClient[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      shards[shard] =
+          new ShardClient(
+              shard, new LeaderContact(shard, network, router), homeShards, random, counters);
+    }
+    network.registerHandler(Channel.CLIENT, this::handleReply);
+    router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
+  }
+
+  /**
+   * Finds and connects to every shard's leader, so that the first requests need not. Calls {@code
+   * onDone} when all have answered, or after two seconds.
+   */
+  public void probeShards(Runnable onDone) {
+    long nowNs = scheduler.getNowNs();
+    List<LeaderContact> contacts = new ArrayList<>();
+    for (ShardClient shard : shards) {
+      contacts.add(shard.getContact());
+      shard.getContact().discoverLeader(nowNs);
+    }
+    pollContacts(contacts, nowNs + PROBE_TIMEOUT_NS, onDone);
+  }
+
+  /** Unlike the other methods, any thread may call this. */
+  public int getShardCount() {
+    return shards.length;
+  }
+
+  public void submit(Submission submission, Consumer<Completion> callback) {
+    submit(submission, scheduler.getNowNs(), callback);
+  }
+
+  /**
+   * Submits an event whose timeouts run from {@code submittedNs}, when it was queued for the loop.
+   */
+  public void submit(Submission submission, long submittedNs, Consumer<Completion> callback) {
+    long nowNs = scheduler.getNowNs();
+    int payloadSize = submission.payload().length;
+    if (payloadSize > Request.MAX_PAYLOAD_BYTES) {
+      String reason =
+          "too large: the request has "
+              + payloadSize
+              + " bytes, and the limit is "
+              + Request.MAX_PAYLOAD_BYTES;
+      scheduler.execute(() -> callback.accept(Completion.createRefusal(null, reason)));
+      return;
+    }
+    String idempotencyKey = submission.idempotencyKey();
+    if (idempotencyKey == null) {
+      int shard =
+          submission.shard() != null
+              ? submission.shard()
+              : homeShards.getHomeShard(submission.routingContext());
+      addRequest(
+          shard, PendingRequest.createEvent(submission, submittedNs, totals, callback), nowNs);
+      return;
+    }
+    UUID keyHash = hashIdempotencyKey(idempotencyKey);
+    int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+    // A request that is never sent keeps this epoch, and a look-up with too old a one is expired.
+    long epoch = shards[shard].getContact().getEpoch();
+    RequestId id =
+        new RequestId(
+            shard, keyHash, 0, epoch, CallFingerprint.computeFingerprint(submission.payload()));
+    boolean hasRoom =
+        shards[shard].getPendingCount() < MAX_PENDING_COUNT_PER_SHARD
+            && totals.requestCount < MAX_PENDING_COUNT
+            && totals.byteCount + payloadSize <= MAX_PENDING_BYTES;
+    addRequest(
+        shard,
+        hasRoom
+            ? PendingRequest.createKeyedEvent(submission, id, submittedNs, totals, callback)
+            : PendingRequest.createShedEvent(id, submittedNs, totals, callback),
+        nowNs);
+  }
+
+  /**
+   * Resolves an unknown outcome. If the request has not taken effect, it is refused for good. The
+   * result is unknown again if the shard is still unavailable.
+   */
+  public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+    lookUpOutcome(id, scheduler.getNowNs(), callback);
+  }
+
+  /** Resolves an unknown outcome, with a timeout that runs from {@code submittedNs}. */
+  public void lookUpOutcome(RequestId id, long submittedNs, Consumer<Completion> callback) {
+    if (id.shard() < 0 || id.shard() >= shards.length) {
+      String reason =
+          "invalid request id: it names shard "
+              + id.shard()
+              + ", and this cluster has "
+              + shards.length
+              + " shards";
+      scheduler.execute(() -> callback.accept(Completion.createUnknown(id, reason)));
+      return;
+    }
+    long nowNs = scheduler.getNowNs();
+    addRequest(id.shard(), PendingRequest.createLookUp(id, submittedNs, totals, callback), nowNs);
+  }
+
+  /** Completes every pending and later request: as unknown if a copy is live, else as refused. */
+  public void close() {
+    isClosed = true;
+    for (ShardClient shard : shards) {
+      shard.abandonAllRequests(scheduler.getNowNs(), CLOSED_REASON);
+    }
+  }
+
+  private static UUID hashIdempotencyKey(String key) {
+    ByteReader digest = new ByteReader(Digests.digestValue(Wtf8.encode(key)));
+    return new UUID(digest.readLong(), digest.readLong());
+  }
+
+  private void addRequest(int shard, PendingRequest request, long nowNs) {
+    String reason = findRefusalReason(shards[shard], request, nowNs);
+    if (reason == null) {
+      shards[shard].addRequest(request, nowNs);
+      scheduleTick();
+    } else {
+      scheduler.execute(() -> request.abandon(reason));
+    }
+  }
+
+  private @Nullable String findRefusalReason(
+      ShardClient shard, PendingRequest request, long nowNs) {
+    if (isClosed) {
+      return CLOSED_REASON;
+    }
+    if (request.hasExternalId() && !shard.hasLostContact(nowNs)) {
+      // Only the shard can refuse it. It has no payload if the client is at a limit.
+      return null;
+    }
+    if (shard.getPendingCount() >= MAX_PENDING_COUNT_PER_SHARD) {
+      String reason =
+          "overloaded: this client has "
+              + MAX_PENDING_COUNT_PER_SHARD
+              + " requests pending for one shard";
+      return shard.getContact().isFresh(nowNs)
+          ? reason
+          : reason + "; " + shard.describeLostContact();
+    }
+    if (totals.requestCount > MAX_PENDING_COUNT || totals.byteCount > MAX_PENDING_BYTES) {
+      return "overloaded: this client has reached its limit of "
+          + MAX_PENDING_COUNT
+          + " requests or "
+          + MAX_PENDING_BYTES
+          + " bytes pending";
+    }
+    return request.hasExternalId()
+            || request.isVersionQuery()
+            || shard.getThrottle().tryAcquirePermit(nowNs)
+        ? null
+        : THROTTLED_REASON;
+  }
+
+  private void handleReply(Address sender, ByteReader reader) {
+    Reply reply = Reply.readFrom(reader);
+    int shard = reply.id().shard();
+    if (shard >= shards.length || reply.homeShard() >= shards.length) {
+      throw new MalformedDataException(
+          "reply names shard "
+              + shard
+              + " and homeShard "
+              + reply.homeShard()
+              + ", but shardCount is "
+              + shards.length);
+    }
+    shards[shard].handleReply(sender, reply, scheduler.getNowNs());
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && totals.requestCount > 0) {
+      isTickScheduled = true;
+      scheduler.schedule(TICK_INTERVAL_NS, this::checkTimeouts);
+    }
+  }
+
+  private void checkTimeouts() {
+    isTickScheduled = false;
+    long nowNs = scheduler.getNowNs();
+    for (ShardClient shard : shards) {
+      if (shard.getPendingCount() > 0) {
+        shard.checkTimeouts(nowNs);
+      }
+    }
+    scheduleTick();
+  }
+
+  private void pollContacts(List<LeaderContact> contacts, long deadlineNs, Runnable onDone) {
+    scheduler.schedule(
+        TICK_INTERVAL_NS,
+        () -> {
+          long nowNs = scheduler.getNowNs();
+          contacts.removeIf(LeaderContact::isConfirmed);
+          if (contacts.isEmpty() || isClosed || nowNs - deadlineNs >= 0) {
+            onDone.run();
+          } else {
+            contacts.forEach(contact -> contact.checkSilence(nowNs));
+            pollContacts(contacts, deadlineNs, onDone);
+          }
+        });
+  }
+}

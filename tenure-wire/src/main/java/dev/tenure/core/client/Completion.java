@@ -1,0 +1,62 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.request.RequestId;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded outcome of a request, as the client reports it to its caller.
+ *
+ * @param id null if the client refused the request before it sent a copy, and with a key mismatch
+ * @param shardCount how many shards the event touched, or 0 if that is not known
+ * @param body the encoded result or exception, or a reason in UTF-8
+ * @param isStored whether the shard has stored this outcome. If not, an answered event wrote
+ *     nothing
+ */
+public record Completion(
+    Status status, @Nullable RequestId id, int shardCount, byte[] body, boolean isStored) {
+  public Completion(Status status, @Nullable RequestId id, int shardCount, byte[] body) {
+    this(status, id, shardCount, body, false);
+  }
+
+  /** What became of a request. */
+  public enum Status {
+    /** The event took effect exactly once. */
+    COMMITTED,
+    /** The application threw an exception, and the event changed nothing. */
+    REJECTED,
+    /** The event has not taken effect and never will. */
+    REFUSED,
+    /** The event may have taken effect, or may still. A look-up of its id resolves this. */
+    UNKNOWN,
+    /** The event may have taken effect, and its outcome is past its retention. */
+    EXPIRED,
+    /** Nothing ran, because the idempotency key was first used with another call. */
+    KEY_MISMATCH
+  }
+
+  public static Completion createRefusal(@Nullable RequestId id, String reason) {
+    return new Completion(Status.REFUSED, id, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static Completion createUnknown(RequestId id, String reason) {
+    return new Completion(Status.UNKNOWN, id, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static Completion createExpiry(RequestId id) {
+    String reason =
+        "expired: shard " + id.shard() + " does not keep outcomes as old as this request";
+    return new Completion(Status.EXPIRED, id, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static Completion createKeyMismatch() {
+    String reason =
+        "idempotency key mismatch: the key was first used with another context, method or arguments, so this call did not run";
+    return new Completion(Status.KEY_MISMATCH, null, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the reason of an outcome that is neither committed nor rejected. */
+  public String getReason() {
+    return new String(body, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tenure.core.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's failure detector for the leader of one shard.
+ *
+ * <p>Contact is <em>fresh</em> while the presumed leader has answered a probe with READY and has
+ * been heard from within {@link #MAX_SILENCE_NS}. Requests are sent only then. That bounds the
+ * window in which a failure can make outcomes unknown, and keeps the epoch of new ids far younger
+ * than {@link RequestId#MAX_EPOCH_AGE_NS}.
+ */
+final class LeaderContact {
+  private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(500);
+  private static final long SUSPICION_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+  private static final long MIN_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+  /** Far below where the network drops messages, which would leave their outcomes unknown. */
+  private static final long MAX_BACKLOG_BYTES = 2 << 20;
+
+  private final int shard;
+  private final Network network;
+  private final ShardRouter router;
+
+  private boolean isConfirmed;
+  private long heardNs;
+  private long epoch;
+  private long nextProbeNs;
+  private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
+
+  LeaderContact(int shard, Network network, ShardRouter router) {
+    this.shard = shard;
+    this.network = network;
+    this.router = router;
+  }
+
+  boolean isFresh(long nowNs) {
+    return isConfirmed && nowNs - heardNs < MAX_SILENCE_NS;
+  }
+
+  boolean isMajorityLost(long sinceNs) {
+    return router.isMajorityLost(shard, sinceNs);
+  }
+
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether earlier requests are still waiting to leave this process. */
+  boolean isBacklogFull() {
+    return network.getBacklogBytes(router.getLeader(shard)) >= MAX_BACKLOG_BYTES;
+  }
+
+  /** Returns whether a large reply is arriving, which may answer any sent request. */
+  boolean isReceivingReply() {
+    return network.isReceivingFrom(router.getLeader(shard));
+  }
+
+  void sendRequest(Request request) {
+    network.send(router.getLeader(shard), Channel.CLIENT, request);
+  }
+
+  /** Starts to expect answers after an idle period, whose silence is no reason for suspicion. */
+  void startMonitoring(long nowNs) {
+    if (isFresh(nowNs)) {
+      nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
+    } else {
+      sendProbe(nowNs);
+    }
+  }
+
+  /** Suspects and probes a silent leader. Called periodically while answers are expected. */
+  void checkSilence(long nowNs) {
+    if (nowNs - nextProbeNs >= 0) {
+      discoverLeader(nowNs);
+    }
+  }
+
+  /**
+   * Probes the presumed leader, and has the router ask the replicas for the leader and its term.
+   */
+  void discoverLeader(long nowNs) {
+    router.suspectLeader(shard);
+    sendProbe(nowNs);
+  }
+
+  /** Probes at once if contact has gone stale since the last probe. */
+  void refreshContact(long nowNs) {
+    if (isConfirmed && !isFresh(nowNs)) {
+      sendProbe(nowNs);
+    }
+  }
+
+  void handleLeaderChange() {
+    isConfirmed = false;
+    denialBackoffNs = MIN_PROBE_INTERVAL_NS;
+  }
+
+  void handleReply(Address sender, Reply reply, long nowNs) {
+    if (!sender.equals(router.getLeader(shard))) {
+      return;
+    }
+    if (reply.status() == Reply.Status.NOT_LEADER) {
+      handleDenial(nowNs);
+    } else if (isConfirmed || reply.status() == Reply.Status.READY) {
+      // Only READY confirms: a deposed leader still reports the outcomes of its earlier entries.
+      isConfirmed = true;
+      heardNs = nowNs;
+      epoch = reply.epoch();
+      nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
+      denialBackoffNs = MIN_PROBE_INTERVAL_NS;
+    }
+  }
+
+  /** A new leader denies until its first entry commits, so the first probes follow quickly. */
+  private void handleDenial(long nowNs) {
+    isConfirmed = false;
+    nextProbeNs = nowNs + Math.min(denialBackoffNs, nextProbeNs - nowNs);
+    router.suspectLeader(shard);
+  }
+
+  private void sendProbe(long nowNs) {
+    isConfirmed = isFresh(nowNs);
+    if (!isConfirmed) {
+      router.refreshGeneration(shard);
+    }
+    nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
+    denialBackoffNs = Math.min(denialBackoffNs * 2, SUSPICION_TIMEOUT_NS);
+    RequestId id = RequestId.createAnonymous(shard);
+    sendRequest(new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]));
+  }
+
+  @Nullable String describeHandshakeFailure() {
+    return router.describeHandshakeFailure(shard);
+  }
+}

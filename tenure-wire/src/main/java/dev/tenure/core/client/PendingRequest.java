@@ -1,0 +1,269 @@
+package dev.tenure.core.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.VersionPin;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request without an outcome yet, and the copies that were sent for it.
+ *
+ * <p>A copy is <em>live</em> from when it is sent until it is answered; no timeout ends that. A
+ * request with an <em>external</em> id (an idempotency key or a look-up) may have copies that this
+ * object did not send, so it always counts as having a live one.
+ */
+final class PendingRequest {
+  /** How long after submission the coordinator may still commit the event. */
+  static final long COORDINATOR_TIMEOUT_NS = SECONDS.toNanos(6);
+
+  /**
+   * Leaves 2 s for the coordinator's refusal to be logged and to arrive, and 2 s of the promised 10
+   * for delivering the answer. New JVMs on saturated cores need more than 1 s for each.
+   */
+  static final long CLIENT_TIMEOUT_NS = SECONDS.toNanos(8);
+
+  static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_COPY_COUNT = Long.SIZE;
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
+  // Only RequestQueue assigns these three.
+  @Nullable RequestQueue queue;
+  @Nullable PendingRequest older;
+  @Nullable PendingRequest younger;
+
+  private Request.Kind initialKind;
+
+  /** Null for a look-up and for a shed request. */
+  private @Nullable Submission submission;
+
+  private final long submittedNs;
+  private final Consumer<Completion> callback;
+  private final PendingTotals totals;
+  private final int payloadSize;
+
+  private @Nullable List<PendingRequest> duplicates;
+  private @Nullable RequestId id;
+  private @Nullable Session session;
+  private int copyCount;
+  private long liveCopyMask;
+  private boolean wasAdmitted;
+  private long backoffNs = MIN_BACKOFF_NS;
+  private long resendNs;
+  private boolean isCompleted;
+
+  private PendingRequest(
+      Request.Kind initialKind,
+      @Nullable RequestId id,
+      @Nullable Submission submission,
+      long nowNs,
+      PendingTotals totals,
+      Consumer<Completion> callback) {
+    this.initialKind = initialKind;
+    this.id = id;
+    this.submission = submission;
+    this.submittedNs = nowNs;
+    this.callback = callback;
+    this.totals = totals;
+    this.payloadSize = submission == null ? 0 : submission.payload().length;
+    totals.requestCount++;
+    totals.byteCount += payloadSize;
+  }
+
+  static PendingRequest createEvent(
+      Submission submission, long nowNs, PendingTotals totals, Consumer<Completion> callback) {
+    return new PendingRequest(Request.Kind.ONLY_COPY, null, submission, nowNs, totals, callback);
+  }
+
+  static PendingRequest createKeyedEvent(
+      Submission submission,
+      RequestId id,
+      long nowNs,
+      PendingTotals totals,
+      Consumer<Completion> callback) {
+    return new PendingRequest(Request.Kind.RETRY, id, submission, nowNs, totals, callback);
+  }
+
+  /** Creates a keyed request without its payload, which only gets a stored outcome or a refusal. */
+  static PendingRequest createShedEvent(
+      RequestId id, long nowNs, PendingTotals totals, Consumer<Completion> callback) {
+    return new PendingRequest(Request.Kind.SHED, id, null, nowNs, totals, callback);
+  }
+
+  static PendingRequest createLookUp(
+      RequestId id, long nowNs, PendingTotals totals, Consumer<Completion> callback) {
+    return new PendingRequest(Request.Kind.LOOK_UP, id, null, nowNs, totals, callback);
+  }
+
+  /** Fixes the id just before the first copy is sent, when the shard's {@code epoch} is fresh. */
+  RequestId assignId(Session currentSession, long epoch) {
+    if (id == null) {
+      session = currentSession;
+      id = currentSession.addRequest(this, epoch);
+    } else if (initialKind != Request.Kind.LOOK_UP) {
+      id = id.withEpoch(epoch);
+    }
+    return id;
+  }
+
+  /** Returns the next copy, which is live from now on if it can run the event. */
+  Request createCopy(long nowNs) {
+    Request.Kind kind = selectKind(nowNs);
+    int copy = copyCount++;
+    byte[] payload = NO_PAYLOAD;
+    if (kind != Request.Kind.TIMED_OUT) {
+      liveCopyMask |= 1L << copy;
+      payload = submission == null ? payload : submission.payload();
+    }
+    resendNs = nowNs + backoffNs;
+    long acknowledgedBelow = session == null ? 0 : session.getAcknowledgedBelow();
+    int timeoutMs =
+        (int) Math.max(1, NANOSECONDS.toMillis(COORDINATOR_TIMEOUT_NS - getAgeNs(nowNs)));
+    boolean isExclusive = submission != null && submission.isExclusive();
+    return new Request(
+        kind, Objects.requireNonNull(id), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
+  }
+
+  private Request.Kind selectKind(long nowNs) {
+    if (hasExternalId()) {
+      return initialKind;
+    }
+    if (liveCopyMask != 0) {
+      return isPastDeadline(nowNs) ? Request.Kind.TIMED_OUT : Request.Kind.RETRY;
+    }
+    return wasAdmitted ? Request.Kind.RETRY : Request.Kind.ONLY_COPY;
+  }
+
+  private boolean isPastDeadline(long nowNs) {
+    return getAgeNs(nowNs) >= COORDINATOR_TIMEOUT_NS;
+  }
+
+  /** Records that {@code copy} was answered without a log entry, so that it cannot take effect. */
+  void endCopy(int copy, boolean wasCopyAdmitted) {
+    if (copy < copyCount) {
+      liveCopyMask &= ~(1L << copy);
+    }
+    wasAdmitted |= wasCopyAdmitted;
+  }
+
+  /** Drops the payload of an unsent request with an external id, so that its shard refuses it. */
+  void shedPayload() {
+    if (initialKind == Request.Kind.RETRY) {
+      initialKind = Request.Kind.SHED;
+      submission = null;
+    }
+  }
+
+  boolean hasExternalId() {
+    return initialKind != Request.Kind.ONLY_COPY;
+  }
+
+  boolean isVersionQuery() {
+    return submission != null && VersionPin.isQuery(submission.payload());
+  }
+
+  boolean hasLiveCopy() {
+    return liveCopyMask != 0 || hasExternalId();
+  }
+
+  boolean isLatestCopy(int copy) {
+    return copy == copyCount - 1;
+  }
+
+  /**
+   * A copy after the coordinator's timeout serves only to settle a live one. Without one, it could
+   * turn the request's certain refusal into an unknown outcome.
+   */
+  boolean isResendDue(long nowNs) {
+    return nowNs - resendNs >= 0
+        && copyCount > 0
+        && copyCount < MAX_COPY_COUNT
+        && (hasLiveCopy() || !isPastDeadline(nowNs));
+  }
+
+  /** Makes the next copy due now, because the latest one went to a node that does not lead. */
+  void resetBackoff(long nowNs) {
+    resendNs = nowNs;
+    backoffNs = 0;
+  }
+
+  /**
+   * Restarts the current backoff, because the leader is slow and is still answering earlier copies.
+   */
+  void postponeResend(long nowNs) {
+    resendNs = nowNs + backoffNs;
+  }
+
+  boolean isMisdirected() {
+    return backoffNs == 0;
+  }
+
+  void increaseBackoff() {
+    backoffNs = Math.max(backoffNs * 2, MIN_BACKOFF_NS);
+  }
+
+  @Nullable ContextKey getRoutingContext() {
+    return submission == null ? null : submission.routingContext();
+  }
+
+  @Nullable RequestId getId() {
+    return id;
+  }
+
+  long getSubmittedNs() {
+    return submittedNs;
+  }
+
+  long getAgeNs(long nowNs) {
+    return nowNs - submittedNs;
+  }
+
+  /**
+   * Shares this request's outcome with {@code duplicate}, which has the same id and is not sent.
+   */
+  void addDuplicate(PendingRequest duplicate) {
+    if (duplicates == null) {
+      duplicates = new ArrayList<>();
+    }
+    duplicates.add(duplicate);
+  }
+
+  /** Completes without an answer: refused if no copy can take effect, and otherwise unknown. */
+  void abandon(String reason) {
+    complete(
+        hasLiveCopy()
+            ? Completion.createUnknown(Objects.requireNonNull(id), reason)
+            : Completion.createRefusal(id, reason));
+  }
+
+  void complete(Completion completion) {
+    if (isCompleted) {
+      return; // A duplicate that timed out before its original.
+    }
+    isCompleted = true;
+    if (queue != null) {
+      queue.removeRequest(this);
+    }
+    totals.requestCount--;
+    totals.byteCount -= payloadSize;
+    if (session != null) {
+      session.handleCompletion(
+          Objects.requireNonNull(id).sequence(), completion.status() != Completion.Status.UNKNOWN);
+    }
+    callback.accept(completion);
+    if (duplicates != null) {
+      for (PendingRequest duplicate : duplicates) {
+        duplicate.complete(completion);
+      }
+    }
+  }
+}

@@ -1,0 +1,284 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.ResendBudget;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A client's requests to one shard.
+ *
+ * <p>A request is <em>held</em> until contact with the leader is fresh and the connection has room,
+ * and is <em>sent</em> from its first copy until it completes. One periodic check of the heads of
+ * both queues replaces a timer per request. A request leaves its queue when it completes.
+ *
+ * <p>Callbacks may submit requests, so none is called during an iteration.
+ */
+final class ShardClient {
+  /** A request that leaves later would have little time to be decided. */
+  private static final long MAX_BACKLOG_WAIT_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
+
+  private final int shard;
+  private final LeaderContact contact;
+  private final HomeShardCache homeShards;
+  private final Counters counters;
+  private final RequestQueue held = new RequestQueue();
+  private final RequestQueue sent = new RequestQueue();
+  private final RequestIndex index;
+  private final OverloadThrottle throttle = new OverloadThrottle();
+  private final ResendBudget resendBudget = new ResendBudget();
+
+  /** Whether a request younger than the minimum backoff may be due for another copy. */
+  private boolean hasMisdirectedRequests;
+
+  ShardClient(
+      int shard,
+      LeaderContact contact,
+      HomeShardCache homeShards,
+      RandomGenerator random,
+      Counters counters) {
+    this.shard = shard;
+    this.contact = contact;
+    this.homeShards = homeShards;
+    this.counters = counters;
+    this.index = new RequestIndex(shard, random);
+  }
+
+  LeaderContact getContact() {
+    return contact;
+  }
+
+  OverloadThrottle getThrottle() {
+    return throttle;
+  }
+
+  int getPendingCount() {
+    return held.getSize() + sent.getSize();
+  }
+
+  void addRequest(PendingRequest request, long nowNs) {
+    if (getPendingCount() == 0) {
+      contact.startMonitoring(nowNs);
+    }
+    if (held.isEmpty() && contact.isFresh(nowNs) && !contact.isBacklogFull()) {
+      sendFirstCopy(request, nowNs);
+    } else {
+      held.addRequest(request);
+      contact.refreshContact(nowNs);
+    }
+  }
+
+  void handleReply(Address sender, Reply reply, long nowNs) {
+    contact.handleReply(sender, reply, nowNs);
+    switch (reply.status()) {
+      case READY -> sendDueRequests(nowNs);
+      case NOT_LEADER -> handleNotLeader(reply, nowNs);
+      case EXPIRED -> completeRequest(reply.id(), Completion.createExpiry(reply.id()));
+      case KEY_MISMATCH -> completeRequest(reply.id(), Completion.createKeyMismatch());
+      case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED, nowNs);
+      case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
+      case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED, nowNs);
+    }
+    if (!held.isEmpty() && contact.isFresh(nowNs)) {
+      sendHeldRequests(nowNs);
+    }
+  }
+
+  /** Events of the previous term may never be answered, so each sent request needs another copy. */
+  void handleLeaderChange(long nowNs) {
+    contact.handleLeaderChange();
+    for (PendingRequest request : sent) {
+      request.resetBackoff(nowNs);
+      hasMisdirectedRequests = true;
+    }
+    if (getPendingCount() > 0) {
+      contact.startMonitoring(nowNs);
+    }
+  }
+
+  void checkTimeouts(long nowNs) {
+    abandonRequests(
+        nowNs,
+        PendingRequest.COORDINATOR_TIMEOUT_NS,
+        PendingRequest.CLIENT_TIMEOUT_NS,
+        () -> describeTimeout(nowNs));
+    if (!contact.isFresh(nowNs)
+        && contact.isMajorityLost(nowNs - PendingRequest.CLIENT_TIMEOUT_NS)) {
+      refuseRequestsWithoutLiveCopy();
+    }
+    if (getPendingCount() > 0) {
+      contact.checkSilence(nowNs);
+      sendDueRequests(nowNs);
+    }
+  }
+
+  void abandonAllRequests(long nowNs, String reason) {
+    abandonRequests(nowNs, 0, 0, () -> reason);
+  }
+
+  /** Returns whether a request has waited in vain for the leader, which an idle client has not. */
+  boolean hasLostContact(long nowNs) {
+    RequestQueue queue = sent.isEmpty() ? held : sent;
+    return !contact.isFresh(nowNs)
+        && !queue.isEmpty()
+        && queue.getOldest().getAgeNs(nowNs) > PendingRequest.MIN_BACKOFF_NS;
+  }
+
+  String describeLostContact() {
+    String reason = "shard " + shard + " has no leader that this client can reach";
+    String handshakeFailure = contact.describeHandshakeFailure();
+    return handshakeFailure == null
+        ? "no majority: " + reason
+        : "not connected: " + reason + "; " + handshakeFailure;
+  }
+
+  private String describeTimeout(long nowNs) {
+    return contact.isFresh(nowNs)
+        ? "deadline exceeded: the leader of shard " + shard + " reported no final outcome in time"
+        : describeLostContact();
+  }
+
+  private void abandonRequests(
+      long nowNs, long heldTimeoutNs, long sentTimeoutNs, Supplier<String> reason) {
+    while (!sent.isEmpty() && sent.getOldest().getAgeNs(nowNs) >= sentTimeoutNs) {
+      counters.increment("client.abandoned_after_sending");
+      abandonRequest(sent.getOldest(), reason.get());
+    }
+    while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
+      counters.increment("client.abandoned_before_sending");
+      abandonRequest(held.getOldest(), reason.get());
+    }
+  }
+
+  private void abandonRequest(PendingRequest request, String reason) {
+    index.removeRequest(request);
+    request.abandon(reason);
+  }
+
+  /**
+   * A request with a live copy would be unknown, so it waits for the majority until its timeout.
+   */
+  private void refuseRequestsWithoutLiveCopy() {
+    List<PendingRequest> refused = new ArrayList<>();
+    for (RequestQueue queue : List.of(sent, held)) {
+      for (PendingRequest request : queue) {
+        if (!request.hasLiveCopy() && contact.isMajorityLost(request.getSubmittedNs())) {
+          refused.add(request);
+        }
+      }
+    }
+    for (PendingRequest request : refused) {
+      counters.increment("client.refused_without_majority");
+      abandonRequest(request, describeLostContact());
+    }
+  }
+
+  private void handleNotLeader(Reply reply, long nowNs) {
+    PendingRequest request = index.findRequest(reply.id());
+    if (request == null) {
+      return;
+    }
+    request.endCopy(reply.copy(), false);
+    if (request.isLatestCopy(reply.copy())) {
+      request.resetBackoff(nowNs);
+      hasMisdirectedRequests = true;
+    }
+  }
+
+  private void completeRequest(RequestId id, Completion completion) {
+    PendingRequest request = index.findRequest(id);
+    if (request != null) {
+      index.removeRequest(request);
+      request.complete(completion);
+    }
+  }
+
+  private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
+    throttle.recordOutcome(reply, nowNs);
+    PendingRequest request = index.findRequest(reply.id());
+    if (request == null) {
+      return;
+    }
+    if (!reply.isLogged()) {
+      request.endCopy(reply.copy(), true);
+      if (request.hasLiveCopy()) {
+        // Nothing durable stops the other copy from committing after this answer.
+        counters.increment("client.unlogged_outcomes_ignored");
+        request.postponeResend(nowNs);
+        return;
+      }
+    }
+    index.removeRequest(request);
+    ContextKey routingContext = reply.homeShard() < 0 ? null : request.getRoutingContext();
+    if (routingContext != null) {
+      homeShards.putHomeShard(routingContext, reply.homeShard());
+    }
+    boolean isStored = reply.isLogged() && !reply.isDiscarded();
+    request.complete(
+        new Completion(status, reply.id(), reply.shardCount(), reply.body(), isStored));
+  }
+
+  private void sendDueRequests(long nowNs) {
+    if (!contact.isFresh(nowNs)) {
+      return;
+    }
+    resendDueRequests(nowNs);
+    sendHeldRequests(nowNs);
+  }
+
+  private void resendDueRequests(long nowNs) {
+    for (PendingRequest request : sent) {
+      if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
+        break;
+      }
+      if (!request.isResendDue(nowNs)) {
+        continue;
+      }
+      if (contact.isBacklogFull()) {
+        return;
+      }
+      // A second copy would make the client ignore the unlogged reply that it is receiving.
+      if (request.isMisdirected()
+          || (!contact.isReceivingReply() && resendBudget.tryAcquirePermit(nowNs))) {
+        counters.increment("client.resent_requests");
+        request.increaseBackoff();
+        contact.sendRequest(request.createCopy(nowNs));
+      }
+    }
+    hasMisdirectedRequests = false;
+  }
+
+  private void sendHeldRequests(long nowNs) {
+    while (!held.isEmpty()) {
+      PendingRequest request = held.getOldest();
+      if (!contact.isBacklogFull()) {
+        sendFirstCopy(held.removeOldest(), nowNs);
+      } else if (request.getAgeNs(nowNs) < MAX_BACKLOG_WAIT_NS) {
+        return;
+      } else if (request.hasExternalId()) {
+        request.shedPayload();
+        sendFirstCopy(held.removeOldest(), nowNs);
+      } else {
+        held.removeOldest()
+            .abandon(
+                "overloaded: this client submits more bytes than shard " + shard + " receives");
+      }
+    }
+  }
+
+  private void sendFirstCopy(PendingRequest request, long nowNs) {
+    PendingRequest original = index.addRequest(request, contact.getEpoch());
+    sent.addRequest(request);
+    if (original == null) {
+      contact.sendRequest(request.createCopy(nowNs));
+    } else {
+      original.addDuplicate(request);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tenure.core.environment;
+
+import java.util.function.Consumer;
+
+/** A network that intercepts the messages of {@link #delegate}, and forwards every query to it. */
+public abstract class ForwardingNetwork implements Network {
+  protected final Network delegate;
+
+  protected ForwardingNetwork(Network delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public final void probeListener(Address node, Consumer<Boolean> callback) {
+    delegate.probeListener(node, callback);
+  }
+
+  @Override
+  public final Address getLocalAddress() {
+    return delegate.getLocalAddress();
+  }
+
+  @Override
+  public final long getBacklogBytes(Address destination) {
+    return delegate.getBacklogBytes(destination);
+  }
+
+  @Override
+  public final long getClientBacklogBytes() {
+    return delegate.getClientBacklogBytes();
+  }
+
+  @Override
+  public final boolean isReceivingFrom(Address sender) {
+    return delegate.isReceivingFrom(sender);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tenure.core.environment;
+
+import dev.tenure.core.codec.ByteReader;
+import java.util.function.Consumer;
+
+/**
+ * Unreliable messaging, used on the event loop only.
+ *
+ * <p>Messages may be lost, delayed, reordered and duplicated, with one exception: a message on
+ * {@link Channel#CLIENT} is delivered at most once, so a client knows how many copies it sent.
+ */
+public interface Network {
+  int MAX_MESSAGE_BYTES = 32 << 20;
+
+  /** Receives the messages of one channel. */
+  @FunctionalInterface
+  interface Handler {
+    /**
+     * Handles one message. {@code reader} is valid only during the call. Throwing {@code
+     * MalformedDataException} closes the sender's connection and affects nothing else.
+     */
+    void handleMessage(Address sender, ByteReader reader);
+  }
+
+  Address getLocalAddress();
+
+  void registerHandler(Channel channel, Handler handler);
+
+  /**
+   * Serializes {@code message} before it returns, and never blocks or calls a handler. The
+   * destination may be the local address.
+   */
+  void send(Address destination, Channel channel, Message message, Urgency urgency);
+
+  /**
+   * Returns whether a message from {@code sender} has partly arrived, and has grown within the last
+   * 100 ms. The sender is then alive, and its later messages are queued behind that one. A reply in
+   * fragments counts until it is complete.
+   */
+  default boolean isReceivingFrom(Address sender) {
+    return false;
+  }
+
+  default void send(Address destination, Channel channel, Message message) {
+    send(destination, channel, message, Urgency.IMMEDIATE);
+  }
+
+  /** Returns the size of the messages for {@code destination} that this process still holds. */
+  default long getBacklogBytes(Address destination) {
+    return 0;
+  }
+
+  /** Returns the sum of {@link #getBacklogBytes} over all clients. */
+  default long getClientBacklogBytes() {
+    return 0;
+  }
+
+  /**
+   * Tells {@code callback} whether a new connection to {@code node} succeeds. Messages do not show
+   * that, since they also travel on a connection that {@code node} opened. Without connections, it
+   * always does.
+   */
+  default void probeListener(Address node, Consumer<Boolean> callback) {
+    callback.accept(true);
+  }
+}

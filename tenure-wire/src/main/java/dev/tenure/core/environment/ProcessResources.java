@@ -1,0 +1,35 @@
+package dev.tenure.core.environment;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * What the event loops of one node process have in common: the counts of their memory. Thread-safe.
+ */
+public final class ProcessResources {
+  /** A use of memory that has one limit for the whole process. */
+  public enum MemoryUse {
+    REPLICAS,
+    OUTCOMES,
+    REQUESTS,
+    EVENTS
+  }
+
+  private final int loopCount;
+  private final List<AtomicLong> totalsBytes =
+      Stream.generate(AtomicLong::new).limit(MemoryUse.values().length).toList();
+
+  public ProcessResources(int loopCount) {
+    this.loopCount = loopCount;
+  }
+
+  public int getLoopCount() {
+    return loopCount;
+  }
+
+  /** Returns a new part of the count of {@code use}, for one loop. */
+  public ProcessTally createTally(MemoryUse use) {
+    return new ProcessTally(totalsBytes.get(use.ordinal()));
+  }
+}

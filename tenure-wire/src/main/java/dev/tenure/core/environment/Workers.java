@@ -1,0 +1,27 @@
+package dev.tenure.core.environment;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Threads for work that must not delay the event loop. */
+public interface Workers {
+  /**
+   * Runs {@code task}, which must not throw, on a worker, and then {@code callback} on the loop.
+   */
+  <T> void submit(Supplier<T> task, Consumer<T> callback);
+
+  /**
+   * Like {@link #submit}, for the runtime's own work. It never waits behind application code, so a
+   * correction can be deployed while that code occupies every other thread.
+   */
+  default <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
+    submit(task, callback);
+  }
+
+  /**
+   * Returns the largest step budget of a run. On real threads, its deadline normally ends it first.
+   */
+  default long getMaxStepBudget() {
+    return 1L << 36;
+  }
+}

@@ -1,0 +1,269 @@
+package dev.tenure.core.map;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of a cluster and the assignment of every shard to them. Immutable.
+ *
+ * <p>The metadata group holds the authoritative map, and every node and client keeps a copy. A
+ * stale copy costs time but never an answer, because each Raft group decides its own membership and
+ * leader.
+ *
+ * @param clusterId random, and fixed when the cluster is founded
+ * @param version increases with every change that the metadata group commits
+ * @param replicationFactor the replicas per shard, once the cluster has that many active members
+ * @param assignments that of the metadata group, followed by those of shards 0, 1 and so on
+ */
+public record ClusterMap(
+    long clusterId,
+    long version,
+    PlacementPolicy policy,
+    int replicationFactor,
+    List<Member> members,
+    List<Assignment> assignments)
+    implements Message {
+  /** The id of the metadata group, which is placed and routed to like any shard. */
+  public static final int METADATA_SHARD = -1;
+
+  /** The cluster id of a node or client that knows no cluster yet. */
+  public static final long NO_CLUSTER = 0;
+
+  public static final long FOUNDING_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+
+  private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
+
+  public ClusterMap {
+    members = List.copyOf(members);
+    assignments = List.copyOf(assignments);
+  }
+
+  /** Returns {@code clusterId} as operators see it: 16 hexadecimal digits. */
+  public static String formatClusterId(long clusterId) {
+    return HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /** Returns the number of shards that hold contexts, which never changes. */
+  public int getShardCount() {
+    return assignments.size() - 1;
+  }
+
+  /** Returns whether {@code shard} is the id of a shard or of the metadata group. */
+  public boolean hasShard(int shard) {
+    return shard >= METADATA_SHARD && shard < getShardCount();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@link #hasShard} holds for {@code shard}. */
+  public void requireShard(int shard) {
+    if (!hasShard(shard)) {
+      throw new IllegalArgumentException(
+          "expected a shard from 0 to %d, or -1 for the metadata group, got %d"
+              .formatted(getShardCount() - 1, shard));
+    }
+  }
+
+  public Assignment getAssignment(int shard) {
+    return assignments.get(shard + 1);
+  }
+
+  public @Nullable Member findMember(Address address) {
+    return members.stream()
+        .filter(member -> member.address().equals(address))
+        .findAny()
+        .orElse(null);
+  }
+
+  public List<Member> getActiveMembers() {
+    return members.stream().filter(Member::isActive).toList();
+  }
+
+  /** Returns the address of each node process, which is also that of its loop 0. */
+  public List<Address> getProcesses() {
+    return members.stream().map(member -> member.address().getProcess()).distinct().toList();
+  }
+
+  /** Returns the members that share a process with {@code node}, itself included. */
+  public List<Member> getLoops(Address node) {
+    return members.stream().filter(member -> member.address().sharesProcessWith(node)).toList();
+  }
+
+  /** Returns one active member of each process that has any. */
+  public List<Member> getActiveProcesses() {
+    Set<Address> processes = new HashSet<>();
+    return getActiveMembers().stream()
+        .filter(member -> processes.add(member.address().getProcess()))
+        .toList();
+  }
+
+  /** Returns the id of the metadata group, followed by those of all shards. */
+  public List<Integer> getShardIds() {
+    return IntStream.range(METADATA_SHARD, getShardCount()).boxed().toList();
+  }
+
+  /** Returns the shards of which {@code node} holds a replica, the metadata group included. */
+  public List<Integer> getHostedShards(Address node) {
+    return getShardIds().stream().filter(shard -> getAssignment(shard).isHostedBy(node)).toList();
+  }
+
+  /** Returns the other nodes with which {@code node} shares a shard. */
+  public SortedSet<Address> getPeers(Address node) {
+    SortedSet<Address> peers = new TreeSet<>();
+    getHostedShards(node).forEach(shard -> peers.addAll(getAssignment(shard).getHosts()));
+    peers.remove(node);
+    return peers;
+  }
+
+  /** Returns whether this map should replace {@code current}, which is null if there is none. */
+  public boolean isSuccessorOf(@Nullable ClusterMap current) {
+    return current == null || (clusterId == current.clusterId && version > current.version);
+  }
+
+  public ClusterMap withNextVersion() {
+    return new ClusterMap(clusterId, version + 1, policy, replicationFactor, members, assignments);
+  }
+
+  /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
+  public ClusterMap withAssignment(int shard, Assignment assignment) {
+    Assignment previous = getAssignment(shard);
+    boolean isSameLeader = assignment.getPreferredLeader().equals(previous.getPreferredLeader());
+    return stampAssignment(
+        shard, assignment, isSameLeader ? previous.handoverVersion() : version + 1);
+  }
+
+  /** Returns the map that plans a handover to {@code leader}, even if it is already preferred. */
+  public ClusterMap withHandover(int shard, Address leader) {
+    return stampAssignment(shard, getAssignment(shard).withPreferredLeader(leader), version + 1);
+  }
+
+  /**
+   * Returns the map that records a forced recovery of {@code shard}. It prefers {@code leader}, so
+   * that no client presumes a lost member to lead. A recovery of the metadata group also raises the
+   * version above any that its lost members can commit.
+   */
+  public ClusterMap withRecovery(int shard, long generation, Address leader) {
+    Assignment assignment = getAssignment(shard).withGeneration(generation);
+    long minVersion = shard == METADATA_SHARD ? Generations.getFirstTerm(generation) : 0;
+    return new ClusterMap(
+            clusterId,
+            Math.max(version, minVersion),
+            policy,
+            replicationFactor,
+            members,
+            assignments)
+        .withAssignment(
+            shard,
+            assignment.replicas().contains(leader)
+                ? assignment.withPreferredLeader(leader)
+                : assignment);
+  }
+
+  private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
+    List<Assignment> newAssignments = new ArrayList<>(assignments);
+    newAssignments.set(
+        shard + 1,
+        new Assignment(
+            assignment.replicas(),
+            assignment.retiring(),
+            version + 1,
+            handoverVersion,
+            assignment.generation()));
+    return new ClusterMap(clusterId, version, policy, replicationFactor, members, newAssignments);
+  }
+
+  /** Returns the map with {@code member} added, or replacing the member with its address. */
+  public ClusterMap withMember(Member member) {
+    List<Member> newMembers = new ArrayList<>(members);
+    Member previous = findMember(member.address());
+    if (previous == null) {
+      newMembers.add(member);
+    } else {
+      newMembers.set(members.indexOf(previous), member);
+    }
+    return withMembers(newMembers);
+  }
+
+  public ClusterMap withMembers(List<Member> newMembers) {
+    return new ClusterMap(clusterId, version, policy, replicationFactor, newMembers, assignments);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeByte(FORMAT_VERSION)
+        .writeLong(clusterId)
+        .writeVarLong(version)
+        .writeEnum(policy)
+        .writeVarInt(replicationFactor)
+        .writeList(members, Member::writeTo);
+    Map<Address, Integer> indexes = new HashMap<>();
+    members.forEach(member -> indexes.put(member.address(), indexes.size()));
+    writer.writeVarInt(assignments.size());
+    for (Assignment assignment : assignments) {
+      writeNodes(assignment.replicas(), indexes, writer);
+      writeNodes(assignment.retiring(), indexes, writer);
+      writer
+          .writeVarLong(assignment.version())
+          .writeVarLong(assignment.handoverVersion())
+          .writeVarLong(assignment.generation());
+    }
+  }
+
+  public static ClusterMap readFrom(ByteReader reader) {
+    int formatVersion = reader.readByte();
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "expected cluster map format version 1 to " + FORMAT_VERSION + ", got " + formatVersion);
+    }
+    long clusterId = reader.readLong();
+    long version = reader.readVarLong();
+    PlacementPolicy policy = reader.readEnum(POLICIES);
+    int replicationFactor = reader.readVarInt();
+    List<Member> members = reader.readList(_ -> Member.readFrom(reader, formatVersion));
+    List<Assignment> assignments =
+        reader.readList(_ ->
+            new Assignment(
+                readNodes(reader, members),
+                readNodes(reader, members),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                formatVersion == 1 ? 0 : reader.readVarLong()));
+    if (assignments.size() < 2
+        || assignments.stream().anyMatch(assignment -> assignment.replicas().isEmpty())) {
+      throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");
+    }
+    return new ClusterMap(clusterId, version, policy, replicationFactor, members, assignments);
+  }
+
+  private static void writeNodes(
+      List<Address> nodes, Map<Address, Integer> indexes, ByteWriter writer) {
+    writer.writeList(
+        nodes, (node, _) -> writer.writeVarInt(Objects.requireNonNull(indexes.get(node))));
+  }
+
+  private static List<Address> readNodes(ByteReader reader, List<Member> members) {
+    return reader.readList(_ -> {
+      int index = reader.readVarInt();
+      if (index >= members.size()) {
+        throw new MalformedDataException(
+            "member index " + index + " is not below " + members.size());
+      }
+      return members.get(index).address();
+    });
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tenure.core.request;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.Arrays;
+
+/** The unit keys of stored outcomes: a prefix, the session, and the sequence number. */
+@SuppressWarnings("MutablePublicArray")
+public final class OutcomeKeys {
+  /** The prefix of all sessions and outcomes. */
+  public static final byte[] SESSIONS = {1};
+
+  /** The key of a session is this prefix of the keys of its outcomes. */
+  public static final int SESSION_KEY_LENGTH = 1 + 2 * Long.BYTES;
+
+  private OutcomeKeys() {}
+
+  public static byte[] createKey(RequestId id) {
+    return createKey(id, id.sequence());
+  }
+
+  /** Returns the key of the request with {@code sequence} in the session of {@code id}. */
+  public static byte[] createKey(RequestId id, long sequence) {
+    return new ByteWriter(SESSION_KEY_LENGTH + Long.BYTES)
+        .writeRaw(SESSIONS)
+        .writeLong(id.session().getMostSignificantBits())
+        .writeLong(id.session().getLeastSignificantBits())
+        .writeLong(sequence)
+        .getBuffer();
+  }
+
+  public static byte[] getSessionKey(byte[] outcomeKey) {
+    return Arrays.copyOf(outcomeKey, SESSION_KEY_LENGTH);
+  }
+
+  /** Returns whether the key at {@code keyOffset} is that of a request with an idempotency key. */
+  public static boolean isKeyed(byte[] keyData, int keyOffset) {
+    return new ByteReader(keyData, keyOffset + SESSION_KEY_LENGTH, Long.BYTES).readLong() == 0;
+  }
+}

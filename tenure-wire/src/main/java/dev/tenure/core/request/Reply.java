@@ -1,0 +1,86 @@
+package dev.tenure.core.request;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Message;
+
+/**
+ * The only message from a node to a client on the client channel.
+ *
+ * @param copy the copy of the request that this answers
+ * @param isLogged whether the outcome is durable. One that is not is final only if the client has
+ *     no other copy that may be alive; otherwise the client ignores it and waits for its retry's
+ *     answer
+ * @param isDiscarded whether the log has a refusal in place of this large result, which wrote
+ *     nothing
+ * @param epoch the shard's current outcome epoch; 0 with NOT_LEADER
+ * @param shardCount how many shards the event touched; 0 if the outcome was read from the log
+ * @param homeShard where the routing context lives if that is not {@code id.shard()}, else -1
+ * @param body the encoded result or exception, or a reason in UTF-8
+ */
+public record Reply(
+    Status status,
+    RequestId id,
+    int copy,
+    boolean isLogged,
+    boolean isDiscarded,
+    long epoch,
+    int shardCount,
+    int homeShard,
+    byte[] body)
+    implements Message {
+  private static final Status[] STATUSES = Status.values();
+
+  /** What became of the request. Stored outcomes depend on the order of the constants. */
+  public enum Status {
+    COMMITTED,
+    REJECTED,
+    REFUSED,
+    /** This copy was not admitted and never will be. Other copies are not affected. */
+    NOT_LEADER,
+    /** The request is older than the outcomes that the shard keeps, so its outcome is unknown. */
+    EXPIRED,
+    /** The answer to a probe: this node leads the shard. */
+    READY,
+    /** The idempotency key belongs to another call, so this one did not run. */
+    KEY_MISMATCH
+  }
+
+  public Reply(
+      Status status,
+      RequestId id,
+      int copy,
+      boolean isLogged,
+      long epoch,
+      int shardCount,
+      int homeShard,
+      byte[] body) {
+    this(status, id, copy, isLogged, false, epoch, shardCount, homeShard, body);
+  }
+
+  public static Reply readFrom(ByteReader reader) {
+    return new Reply(
+        reader.readEnum(STATUSES),
+        RequestId.readFrom(reader),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarInt() - 1,
+        reader.readBytes());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    id.writeTo(writer.writeEnum(status));
+    writer
+        .writeVarInt(copy)
+        .writeBoolean(isLogged)
+        .writeBoolean(isDiscarded)
+        .writeVarLong(epoch)
+        .writeVarInt(shardCount)
+        .writeVarInt(homeShard + 1)
+        .writeBytes(body);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tenure.core.request;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Message;
+
+/**
+ * The only message from a client to a node on the client channel.
+ *
+ * @param copy numbers the messages sent for this request; the reply repeats it
+ * @param acknowledgedBelow the client has the final outcome of every request of this session to
+ *     this shard with a lower sequence number, and will not ask about them again
+ * @param timeoutMs how long the coordinator may try before it refuses the event
+ * @param isExclusive whether to use exclusive admission from the start
+ */
+public record Request(
+    Kind kind,
+    RequestId id,
+    int copy,
+    long acknowledgedBelow,
+    int timeoutMs,
+    boolean isExclusive,
+    byte[] payload)
+    implements Message {
+  public static final int MAX_PAYLOAD_BYTES = 4 << 20;
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** What the client asks for. */
+  public enum Kind {
+    /** Run the event. No other copy can be alive: each earlier one was answered with NOT_LEADER. */
+    ONLY_COPY,
+    /**
+     * Run the event unless it has an outcome, and log the outcome. Idempotency keys always use
+     * this.
+     */
+    RETRY,
+    /** Return the outcome; if there is none and the event is not running, log a refusal. */
+    LOOK_UP,
+    /** Answer with READY or NOT_LEADER, which tells the client the epoch. Admits nothing. */
+    PROBE,
+    /**
+     * Like {@link #LOOK_UP}, for a keyed request that its client has no room to hold. Only the
+     * shard can refuse it, since an earlier call with the key may have committed.
+     */
+    SHED,
+    /** Like {@link #LOOK_UP}, for a request whose deadline has passed while a copy is live. */
+    TIMED_OUT
+  }
+
+  public static Request readFrom(ByteReader reader) {
+    return new Request(
+        reader.readEnum(KINDS),
+        RequestId.readFrom(reader),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readBytes());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    id.writeTo(writer.writeEnum(kind));
+    writer
+        .writeVarInt(copy)
+        .writeVarLong(acknowledgedBelow)
+        .writeVarInt(timeoutMs)
+        .writeBoolean(isExclusive)
+        .writeBytes(payload);
+  }
+}

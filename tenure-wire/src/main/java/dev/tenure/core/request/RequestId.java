@@ -1,0 +1,90 @@
+package dev.tenure.core.request;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Message;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/**
+ * The identity of a request, which takes effect at most once.
+ *
+ * @param shard where the outcome is stored and every copy is sent: the presumed home of the routing
+ *     context or, for a caller's idempotency key, a hash of the key
+ * @param session random for a client, or a hash of the idempotency key
+ * @param sequence increases within a session; 0 for an idempotency key
+ * @param epoch the shard's outcome epoch, as the client learned it at most {@link
+ *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
+ *     does not identify it
+ * @param fingerprint for an idempotency key, a hash of the call that the key is used with; else
+ *     {@link #NO_FINGERPRINT}
+ */
+public record RequestId(int shard, UUID session, long sequence, long epoch, long fingerprint)
+    implements Message {
+  /** Matches every call. Ids and outcomes of format 1 have no other fingerprint. */
+  public static final long NO_FINGERPRINT = 0;
+
+  public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
+
+  public RequestId(int shard, UUID session, long sequence, long epoch) {
+    this(shard, session, sequence, epoch, NO_FINGERPRINT);
+  }
+
+  /** Returns the id of messages about {@code shard} that concern no request, such as probes. */
+  public static RequestId createAnonymous(int shard) {
+    return new RequestId(shard, new UUID(0, 0), 0, 0);
+  }
+
+  public static RequestId readFrom(ByteReader reader) {
+    int shard = reader.readVarInt();
+    UUID session = new UUID(reader.readLong(), reader.readLong());
+    long sequence = reader.readVarLong();
+    long epoch = reader.readVarLong();
+    long fingerprint = sequence == 0 && reader.hasRemaining() ? reader.readLong() : NO_FINGERPRINT;
+    return new RequestId(shard, session, sequence, epoch, fingerprint);
+  }
+
+  /** Returns whether this id derives from an idempotency key, so that many calls may share it. */
+  public boolean isKeyed() {
+    return sequence == 0;
+  }
+
+  /** Returns whether an outcome with {@code outcomeFingerprint} belongs to this id's call. */
+  public boolean matchesFingerprint(long outcomeFingerprint) {
+    return fingerprint == outcomeFingerprint
+        || fingerprint == NO_FINGERPRINT
+        || outcomeFingerprint == NO_FINGERPRINT;
+  }
+
+  public RequestId withEpoch(long newEpoch) {
+    return new RequestId(shard, session, sequence, newEpoch, fingerprint);
+  }
+
+  /** Parses the result of {@link #toString}. */
+  public static RequestId parse(String text) {
+    try {
+      return readFrom(new ByteReader(HexFormat.of().parseHex(text)));
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("'" + text + "' is not a request id", e);
+    }
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeVarInt(shard)
+        .writeLong(session.getMostSignificantBits())
+        .writeLong(session.getLeastSignificantBits())
+        .writeVarLong(sequence)
+        .writeVarLong(epoch);
+    if (isKeyed()) {
+      writer.writeLong(fingerprint);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(encode());
+  }
+}

@@ -1,0 +1,360 @@
+package dev.tenure.core.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Generations;
+import dev.tenure.core.map.Member;
+import dev.tenure.core.routing.RoutingMessage.LeaderQuery;
+import dev.tenure.core.routing.RoutingMessage.LeaderReply;
+import dev.tenure.core.routing.RoutingMessage.MapQuery;
+import dev.tenure.core.routing.RoutingMessage.MapReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ShardRouter} of nodes and clients. Event loop only.
+ *
+ * <p>It asks about no leader until one is suspected. A suspicion starts a <em>search</em>, which
+ * queries the shard's replicas repeatedly until one answers that it leads. A node says so only of
+ * itself, and only once it admits events, so a leader that the router reports is ready for them.
+ * Answers carry the version of the sender's map, which is how the router notices moved replicas.
+ */
+public final class ClusterRouter implements ShardRouter {
+  private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(40);
+  private static final long SLOW_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
+  private static final long MAP_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(100);
+  private static final long MAP_REFRESH_INTERVAL_NS = SECONDS.toNanos(5);
+
+  /** The least time between the last query of one search and the first query of the next. */
+  private static final long MIN_SEARCH_GAP_NS = MILLISECONDS.toNanos(10);
+
+  /** A search that lasts longer than this is not explained by an ordinary election. */
+  private static final long LONG_SEARCH_NS = SECONDS.toNanos(1);
+
+  /** Outlasts two retransmission timeouts, so that a client's own packet loss blames no node. */
+  private static final long UNREACHABLE_TIMEOUT_NS = MILLISECONDS.toNanos(1_600);
+
+  /** A search ends this long after the last suspicion, when every request has timed out. */
+  private static final long SEARCH_TIMEOUT_NS = SECONDS.toNanos(10);
+
+  /** The presumed leader of one shard, and the search for it. */
+  private static final class Route {
+    final int shard;
+    final MajorityLossDetector majorityLoss = new MajorityLossDetector();
+
+    /** The replicas that have answered during the current search. */
+    final Set<Address> respondents = new TreeSet<>();
+
+    Address leader;
+    long term;
+    long searchStartNs;
+    long lastSuspicionNs;
+    long lastQueryNs;
+
+    /** Not null exactly during a search. */
+    Scheduler.@Nullable Cancellable nextQuery;
+
+    Route(int shard, Assignment assignment, long nowNs) {
+      this.shard = shard;
+      this.leader = assignment.getPreferredLeader();
+      this.term = Generations.getFirstTerm(assignment.generation());
+      this.lastQueryNs = nowNs - MIN_SEARCH_GAP_NS;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final RandomGenerator random;
+  private final List<Route> routes = new ArrayList<>();
+  private final List<IntConsumer> leaderListeners = new ArrayList<>();
+  private final List<Runnable> readyCallbacks = new ArrayList<>();
+  private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
+  private final HandshakeFailures handshakeFailures;
+  private Consumer<Address> suspicionListener = _ -> {};
+  private @Nullable ClusterMap map;
+  private long lastMapQueryNs;
+  private long highestAnnouncedVersion;
+
+  ClusterRouter(Scheduler scheduler, Network network, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.random = random;
+    this.handshakeFailures = new HandshakeFailures(scheduler);
+    this.lastMapQueryNs = scheduler.getNowNs() - MAP_QUERY_INTERVAL_NS;
+  }
+
+  /**
+   * Returns a client's router, which handles {@link Channel#ROUTING} and asks {@code seeds} in turn
+   * until one sends the map. Call it on the event loop.
+   */
+  public static ClusterRouter connectToSeeds(
+      Scheduler scheduler, Network network, RandomGenerator random, List<Address> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds must have at least one address");
+    }
+    ClusterRouter router = new ClusterRouter(scheduler, network, random);
+    network.registerHandler(
+        Channel.ROUTING,
+        (sender, reader) -> router.handleReply(sender, RoutingMessage.readFrom(reader)));
+    router.refreshMap(List.copyOf(seeds), random.nextInt(seeds.size()));
+    return router;
+  }
+
+  /** Returns whether the map has arrived. Until then, no shard can be looked up or suspected. */
+  public boolean isReady() {
+    return map != null;
+  }
+
+  /** Runs {@code callback} when the map arrives, or now if it has. */
+  public void runWhenReady(Runnable callback) {
+    if (isReady()) {
+      callback.run();
+    } else {
+      readyCallbacks.add(callback);
+    }
+  }
+
+  /** Calls {@code listener} with each later map, before the router acts on it. */
+  public void addMapListener(Consumer<ClusterMap> listener) {
+    mapListeners.add(listener);
+  }
+
+  /** Sets the listener that receives each replica that has not answered a query of a search. */
+  public void setSuspicionListener(Consumer<Address> listener) {
+    suspicionListener = listener;
+  }
+
+  /** Records that {@code node} has other credentials, or belongs to another cluster. */
+  public void recordHandshakeFailure(Address node, String reason) {
+    handshakeFailures.recordFailure(node, reason);
+  }
+
+  /** Returns why one of {@code nodes} has recently failed a handshake, or null if none has. */
+  public @Nullable String describeHandshakeFailure(List<Address> nodes) {
+    return handshakeFailures.describeFailure(nodes);
+  }
+
+  @Override
+  public @Nullable String describeHandshakeFailure(int shard) {
+    return describeHandshakeFailure(getMap().getAssignment(shard).getHosts());
+  }
+
+  /** Returns the newest map that this router has seen. */
+  public ClusterMap getMap() {
+    if (map == null) {
+      throw new IllegalStateException("the cluster map has not arrived yet");
+    }
+    return map;
+  }
+
+  /** {@inheritDoc} {@code shard} may be {@link ClusterMap#METADATA_SHARD}. */
+  @Override
+  public Address getLeader(int shard) {
+    return getRoute(shard).leader;
+  }
+
+  @Override
+  public void suspectLeader(int shard) {
+    Route route = getRoute(shard);
+    long nowNs = scheduler.getNowNs();
+    route.lastSuspicionNs = nowNs;
+    if (route.nextQuery == null) {
+      route.searchStartNs = nowNs;
+      route.majorityLoss.clearEvidence();
+      route.respondents.clear();
+      scheduleQuery(route, Math.max(0, route.lastQueryNs + MIN_SEARCH_GAP_NS - nowNs));
+    }
+  }
+
+  @Override
+  public void refreshGeneration(int shard) {
+    Route route = getRoute(shard);
+    if (route.nextQuery == null) {
+      network.send(
+          route.leader,
+          Channel.ROUTING,
+          new RoutingMessage.GenerationQuery(shard, Generations.getGeneration(route.term)));
+    }
+  }
+
+  @Override
+  public boolean isMajorityLost(int shard, long sinceNs) {
+    Route route = getRoute(shard);
+    if (route.nextQuery != null && route.majorityLoss.isConfirmedSince(sinceNs)) {
+      return true;
+    }
+    if (!isSearchLong(route)) {
+      return false;
+    }
+    List<Address> hosts = getMap().getAssignment(shard).getHosts();
+    return 2 * handshakeFailures.countFailedNodes(hosts, sinceNs) > hosts.size();
+  }
+
+  /** {@inheritDoc} It is never called for the metadata group. */
+  @Override
+  public void addLeaderListener(IntConsumer listener) {
+    leaderListeners.add(listener);
+  }
+
+  void handleReply(Address sender, RoutingMessage message) {
+    handshakeFailures.recordSuccess(sender);
+    if (message instanceof MapReply reply) {
+      updateMap(reply.map());
+    } else if (message instanceof LeaderReply reply && map != null && map.hasShard(reply.shard())) {
+      handleLeaderReply(sender, reply);
+    }
+  }
+
+  void updateMap(ClusterMap newMap) {
+    if (!newMap.isSuccessorOf(map)) {
+      return;
+    }
+    map = newMap;
+    mapListeners.forEach(listener -> listener.accept(newMap));
+    if (routes.isEmpty()) {
+      createRoutes(newMap);
+      return;
+    }
+    for (Route route : routes) {
+      Assignment assignment = newMap.getAssignment(route.shard);
+      long minTerm = Generations.getFirstTerm(assignment.generation());
+      if (!assignment.isHostedBy(route.leader) || route.term < minTerm) {
+        setLeader(route, assignment.getPreferredLeader(), Math.max(route.term, minTerm));
+      }
+      if (route.nextQuery != null) {
+        queryReplicas(route);
+      }
+    }
+  }
+
+  private void createRoutes(ClusterMap firstMap) {
+    for (int shard = ClusterMap.METADATA_SHARD; shard < firstMap.getShardCount(); shard++) {
+      routes.add(new Route(shard, firstMap.getAssignment(shard), scheduler.getNowNs()));
+    }
+    readyCallbacks.forEach(Runnable::run);
+    readyCallbacks.clear();
+  }
+
+  private Route getRoute(int shard) {
+    return routes.get(shard + 1);
+  }
+
+  private void handleLeaderReply(Address sender, LeaderReply reply) {
+    if (reply.mapVersion() > getMap().version()
+        && (reply.mapVersion() > highestAnnouncedVersion || isMapQueryDue())) {
+      highestAnnouncedVersion = Math.max(highestAnnouncedVersion, reply.mapVersion());
+      queryMap(sender);
+    }
+    Route route = getRoute(reply.shard());
+    route.respondents.add(sender);
+    route.majorityLoss.recordReply(reply.isWaitingForMajority());
+    // A lower term is normally a deposed leader's. But old or damaged disks can lose terms, so it
+    // is accepted once a long search has found nothing better. A lower generation never is.
+    if (reply.term() == LeaderReply.NOT_LEADING
+        || Generations.getGeneration(reply.term()) < Generations.getGeneration(route.term)
+        || (reply.term() < route.term && !isSearchLong(route))) {
+      return;
+    }
+    if (route.nextQuery != null) {
+      route.nextQuery.cancel();
+      route.nextQuery = null;
+    }
+    if (reply.term() != route.term || !sender.equals(route.leader)) {
+      setLeader(route, sender, reply.term());
+    }
+  }
+
+  private void setLeader(Route route, Address leader, long term) {
+    route.leader = leader;
+    route.term = term;
+    if (route.shard != ClusterMap.METADATA_SHARD) {
+      leaderListeners.forEach(listener -> listener.accept(route.shard));
+    }
+  }
+
+  private void scheduleQuery(Route route, long delayNs) {
+    route.nextQuery = scheduler.schedule(delayNs, () -> continueSearch(route, delayNs));
+  }
+
+  private void continueSearch(Route route, long intervalNs) {
+    if (scheduler.getNowNs() - route.lastSuspicionNs > SEARCH_TIMEOUT_NS) {
+      route.nextQuery = null;
+      return;
+    }
+    route.majorityLoss.endQueryInterval(route.lastQueryNs, intervalNs);
+    queryReplicas(route);
+    reportSilentReplicas(route);
+    boolean isLong = isSearchLong(route);
+    if (isLong && isMapQueryDue()) {
+      // Every replica that this map names may have left the cluster.
+      queryMap(pickMember());
+    }
+    scheduleQuery(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS);
+  }
+
+  /** The silent replica of a long search may be a leader that only this process cannot reach. */
+  private void reportSilentReplicas(Route route) {
+    long durationNs = scheduler.getNowNs() - route.searchStartNs;
+    for (Address host : getMap().getAssignment(route.shard).getHosts()) {
+      if (route.respondents.contains(host)) {
+        continue;
+      }
+      if (durationNs > QUERY_INTERVAL_NS) {
+        suspicionListener.accept(host);
+      }
+      if (durationNs > UNREACHABLE_TIMEOUT_NS) {
+        RoutingMessage complaint = new RoutingMessage.UnreachableNode(host);
+        route.respondents.forEach(node -> network.send(node, Channel.ROUTING, complaint));
+      }
+    }
+  }
+
+  private boolean isSearchLong(Route route) {
+    return route.nextQuery != null && scheduler.getNowNs() - route.searchStartNs > LONG_SEARCH_NS;
+  }
+
+  private void queryReplicas(Route route) {
+    route.lastQueryNs = scheduler.getNowNs();
+    LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard);
+    for (Address host : getMap().getAssignment(route.shard).getHosts()) {
+      network.send(host, Channel.ROUTING, query);
+    }
+  }
+
+  /**
+   * Keeps a client's map recent, so that it still knows a member after those it started with leave.
+   */
+  private void refreshMap(List<Address> seeds, int seedIndex) {
+    queryMap(map == null ? seeds.get(seedIndex) : pickMember());
+    scheduler.schedule(
+        map == null ? MAP_QUERY_INTERVAL_NS : MAP_REFRESH_INTERVAL_NS,
+        () -> refreshMap(seeds, (seedIndex + 1) % seeds.size()));
+  }
+
+  private Address pickMember() {
+    List<Member> members = getMap().members();
+    return members.get(random.nextInt(members.size())).address();
+  }
+
+  private boolean isMapQueryDue() {
+    return scheduler.getNowNs() - lastMapQueryNs >= MAP_QUERY_INTERVAL_NS;
+  }
+
+  private void queryMap(Address node) {
+    lastMapQueryNs = scheduler.getNowNs();
+    network.send(node, Channel.ROUTING, new MapQuery(map == null ? 0 : map.version()));
+  }
+}

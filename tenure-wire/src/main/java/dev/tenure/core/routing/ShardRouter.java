@@ -1,0 +1,47 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.environment.Address;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks which node leads each shard. Its answers are hints: safety never depends on them. */
+public interface ShardRouter {
+  /** Returns the presumed leader of {@code shard}; initially its preferred replica. */
+  Address getLeader(int shard);
+
+  /**
+   * Reports that the presumed leader of {@code shard} is silent or denies leading it. The router
+   * asks the shard's replicas, at a bounded rate however often this is called.
+   */
+  void suspectLeader(int shard);
+
+  /**
+   * Asks the presumed leader of {@code shard} whether the shard was recovered by force since the
+   * last contact. A caller that it serves from then on must not return to the lost members.
+   */
+  default void refreshGeneration(int shard) {}
+
+  /**
+   * Returns whether the reachable replicas of a suspected {@code shard} have been unable to start
+   * an election for longer than a failover takes, or most of them fail the handshake. Silence alone
+   * never shows this, since the shard may only be slow.
+   *
+   * @param sinceNs when the caller's request started. The replicas must have confirmed the loss
+   *     since then, because the majority may have just returned
+   */
+  default boolean isMajorityLost(int shard, long sinceNs) {
+    return false;
+  }
+
+  /**
+   * Returns why a replica of {@code shard} has recently failed a handshake, or null if none has.
+   */
+  default @Nullable String describeHandshakeFailure(int shard) {
+    return null;
+  }
+
+  /**
+   * Calls {@code listener} with a shard whenever its presumed leader or that leader's term changes.
+   */
+  void addLeaderListener(IntConsumer listener);
+}

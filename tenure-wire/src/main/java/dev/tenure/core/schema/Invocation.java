@@ -1,0 +1,128 @@
+package dev.tenure.core.schema;
+
+import dev.tenure.Ref;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.ContextResolver;
+import dev.tenure.core.value.Members;
+import dev.tenure.core.value.StoredNames;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a request or follow-up event: what to run, and on which context.
+ *
+ * @param target for {@link Kind#CREATION} only a routing hint, since the constructor chooses the id
+ * @param methodId the id of a {@link MethodModel}, or the number of a system event
+ * @param fingerprint the version of the method that the caller has; see {@link Fingerprints}
+ * @param arguments encoded by the {@link MethodModel}, or by the system event
+ * @param typesHash {@link MethodModel#hashParameterTypes} for the class that the caller took the
+ *     target to have, if converting the arguments depended on it; else 0
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Invocation(
+    Kind kind, ContextKey target, int methodId, long fingerprint, byte[] arguments, int typesHash) {
+  /** Format 1 has no fingerprint. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** Precedes a {@link #typesHash} other than 0, and is no format version. */
+  private static final int TYPES_MARKER = 0x81;
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** What is invoked. Stored follow-up events depend on the order of the constants. */
+  public enum Kind {
+    CALL,
+    CREATION,
+    SYSTEM_EVENT
+  }
+
+  public static Invocation ofCall(
+      Ref<?> target, MethodModel method, @Nullable Object[] arguments, ContextResolver resolver) {
+    if (method.isConstructor()) {
+      throw new IllegalArgumentException(
+          "expected a method of " + target + ", got the constructor " + method);
+    }
+    return ofCall(
+        StoredNames.getContextKey(target), method, method.encodeArguments(arguments, resolver));
+  }
+
+  /** Returns a call whose arguments the caller has already encoded. */
+  public static Invocation ofCall(ContextKey target, MethodModel method, byte[] encodedArguments) {
+    return new Invocation(
+        Kind.CALL, target, method.getId(), method.getFingerprint(), encodedArguments, 0);
+  }
+
+  /** Returns a creation that is routed as if its first {@code String} argument were the new id. */
+  public static Invocation ofCreation(
+      MethodModel constructor, @Nullable Object[] arguments, ContextResolver resolver) {
+    if (!constructor.isConstructor()) {
+      throw new IllegalArgumentException(
+          "expected a constructor such as Course::new, got " + constructor);
+    }
+    return ofCreation(constructor, arguments, constructor.encodeArguments(arguments, resolver));
+  }
+
+  /** Returns a creation whose {@code arguments} the caller has already encoded. */
+  public static Invocation ofCreation(
+      MethodModel constructor, @Nullable Object[] arguments, byte[] encodedArguments) {
+    String probableId =
+        (String) Arrays.stream(arguments).filter(String.class::isInstance).findFirst().orElse("");
+    ContextKey target =
+        StoredNames.getContextKey(Ref.of(constructor.getDeclaringClass(), probableId));
+    return new Invocation(
+        Kind.CREATION,
+        target,
+        constructor.getId(),
+        constructor.getFingerprint(),
+        encodedArguments,
+        0);
+  }
+
+  public static Invocation ofSystemEvent(ContextKey target, int eventNumber, byte[] arguments) {
+    return new Invocation(Kind.SYSTEM_EVENT, target, eventNumber, Fingerprints.NONE, arguments, 0);
+  }
+
+  public static Invocation decode(byte[] payload) {
+    ByteReader reader = VersionPin.skipPin(payload);
+    int typesHash = 0;
+    if (reader.hasRemaining()
+        && Byte.toUnsignedInt(payload[reader.getPosition()]) == TYPES_MARKER) {
+      reader.skipBytes(1);
+      typesHash = reader.readInt();
+    }
+    int formatVersion = reader.readFormatVersion("invocation", FORMAT_VERSION);
+    return new Invocation(
+        reader.readEnum(KINDS),
+        ContextKey.readFrom(reader),
+        reader.readInt(),
+        formatVersion == 1 ? Fingerprints.NONE : reader.readLong(),
+        reader.readRaw(reader.getRemaining()),
+        typesHash);
+  }
+
+  public Invocation withTypesHash(int hash) {
+    return new Invocation(kind, target, methodId, fingerprint, arguments, hash);
+  }
+
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter(arguments.length + 40);
+    if (typesHash != 0) {
+      writer.writeByte(TYPES_MARKER).writeInt(typesHash);
+    }
+    target.writeTo(writer.writeByte(FORMAT_VERSION).writeEnum(kind));
+    return writer.writeInt(methodId).writeLong(fingerprint).writeRaw(arguments).toByteArray();
+  }
+
+  /** Returns the id by which {@link Schema#findResultType} finds the type of the result later. */
+  public int computeResultId() {
+    return Fingerprints.computeResultId(methodId, fingerprint);
+  }
+
+  /** Returns the first context among the arguments of a call, else the target. */
+  public ContextKey findRoutingContext() {
+    ContextKey first = kind == Kind.CALL ? Members.findFirstMember(arguments) : null;
+    return first == null ? target : first;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tenure.core.schema;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An optional prefix of a client's payload, which names the only application that may run it. A
+ * node pins what it converted from JSON, since names and types differ between versions. A pin
+ * without an invocation runs no code, and so only asks whether the application is current.
+ *
+ * @param digestPrefix the first eight bytes of the digest of the application's code
+ */
+public record VersionPin(long digestPrefix) {
+  /** Starts the reason for refusing a payload that is pinned to another application. */
+  private static final String REFUSAL_PREFIX = "stale application: the cluster runs ";
+
+  /** No invocation starts with this byte, since that is its format version. */
+  private static final byte MARKER = (byte) 0x80;
+
+  private static final int LENGTH = 1 + Long.BYTES;
+
+  /** Returns the pin of the application with the hexadecimal {@code digest}. */
+  public static VersionPin ofDigest(String digest) {
+    return new VersionPin(HexFormat.fromHexDigitsToLong(digest, 0, 2 * Long.BYTES));
+  }
+
+  /** Returns a reader of the invocation in {@code payload}, which may have a pin. */
+  public static ByteReader skipPin(byte[] payload) {
+    return new ByteReader(payload, getLength(payload), payload.length - getLength(payload));
+  }
+
+  /** Returns whether {@code payload} is a pin without an invocation. */
+  public static boolean isQuery(byte[] payload) {
+    return payload.length == LENGTH && payload[0] == MARKER;
+  }
+
+  private static int getLength(byte[] payload) {
+    return payload.length >= LENGTH && payload[0] == MARKER ? LENGTH : 0;
+  }
+
+  public static @Nullable VersionPin findInPayload(byte[] payload) {
+    return getLength(payload) == 0
+        ? null
+        : new VersionPin(new ByteReader(payload, 1, Long.BYTES).readLong());
+  }
+
+  /** Returns the pin of the current application if {@code reason} is a stale pin's refusal. */
+  public static @Nullable VersionPin findInRefusal(String reason) {
+    return reason.startsWith(REFUSAL_PREFIX)
+        ? ofDigest(reason.substring(REFUSAL_PREFIX.length()))
+        : null;
+  }
+
+  /** Returns the reason for refusing other pins while this one is current. */
+  public String describeRefusal() {
+    return REFUSAL_PREFIX + HexFormat.of().toHexDigits(digestPrefix);
+  }
+
+  public byte[] pinPayload(byte[] invocation) {
+    return new ByteWriter(LENGTH + invocation.length)
+        .writeByte(MARKER)
+        .writeLong(digestPrefix)
+        .writeRaw(invocation)
+        .toByteArray();
+  }
+}

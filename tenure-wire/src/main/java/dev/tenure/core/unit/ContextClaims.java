@@ -1,0 +1,219 @@
+package dev.tenure.core.unit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run's claims on one context at one shard, as a slice of a plan's bytes that a {@link
+ * ClaimCursor} reads.
+ *
+ * <p>The claims are in ascending key order, with at most one claim per unit, apart from ranges,
+ * which may overlap anything. Except in a system context, the first is on the header, with an exact
+ * or absent guard.
+ */
+public final class ContextClaims {
+  private final int shard;
+  private final ContextKey context;
+  private final long level;
+  private final int claimCount;
+  private final boolean hasEffect;
+  private final byte[] data;
+  private final int start;
+  private final int end;
+  private boolean mayHaveRange = true;
+
+  /** The guards that refer to the large values that were digested in this process. */
+  private @Nullable List<Guard.Digest> largeDigests;
+
+  /**
+   * Refers to the encoded claims from {@code start} to {@code end}, which must not change.
+   *
+   * @param level the level in the resident header that the run saw at {@code shard}, else 0
+   */
+  public ContextClaims(
+      int shard,
+      ContextKey context,
+      long level,
+      int claimCount,
+      boolean hasEffect,
+      byte[] data,
+      int start,
+      int end) {
+    this.shard = shard;
+    this.context = context;
+    this.level = level;
+    this.claimCount = claimCount;
+    this.hasEffect = hasEffect;
+    this.data = data;
+    this.start = start;
+    this.end = end;
+  }
+
+  /** Encodes {@code claims}, which must not change. */
+  public ContextClaims(int shard, ContextKey context, long level, List<Claim> claims) {
+    ByteWriter writer = new ByteWriter();
+    boolean hasAnyEffect = false;
+    for (Claim claim : claims) {
+      ClaimCodec.writeClaim(writer, claim);
+      hasAnyEffect |= claim.hasEffect();
+    }
+    this(
+        shard,
+        context,
+        level,
+        claims.size(),
+        hasAnyEffect,
+        writer.getBuffer(),
+        0,
+        writer.getSize());
+
+    for (Claim claim : claims) {
+      if (claim.guard() instanceof Guard.Digest digest && digest.source() != null) {
+        addLargeDigest(digest);
+      }
+    }
+  }
+
+  /** Reads what {@link #writeTo} wrote. The result refers to the reader's buffer. */
+  public static ContextClaims readFrom(ByteReader reader, int shard, ClaimCursor cursor) {
+    ContextKey context = ContextKey.readFrom(reader);
+    long level = reader.readVarLong();
+    int claimCount = reader.readCount();
+    int start = reader.getPosition();
+    cursor.moveTo(reader.getBuffer(), start, start + reader.getRemaining());
+    boolean hasEffect = false;
+    boolean hasRange = false;
+    for (int index = 0; index < claimCount; index++) {
+      cursor.advanceChecked();
+      hasEffect |= cursor.hasEffect();
+      hasRange |= cursor.isRange();
+    }
+    int end = cursor.getClaimEnd();
+    reader.skipBytes(end - start);
+    ContextClaims claims =
+        new ContextClaims(
+            shard, context, level, claimCount, hasEffect, reader.getBuffer(), start, end);
+    claims.mayHaveRange = hasRange;
+    return claims;
+  }
+
+  /** Lets validation in this process compare a value with the source of {@code guard}. */
+  public void addLargeDigest(Guard.Digest guard) {
+    if (largeDigests == null) {
+      largeDigests = new ArrayList<>();
+    }
+    largeDigests.add(guard);
+  }
+
+  /**
+   * Returns the value from which the digest at {@code digestOffset} was computed, if it is known.
+   */
+  public byte @Nullable [] findDigestSource(int digestOffset) {
+    if (largeDigests != null) {
+      for (Guard.Digest guard : largeDigests) {
+        if (guard.source() != null
+            && UnitKeys.compare(data, digestOffset, guard.digest().length, guard.digest()) == 0) {
+          return guard.source().get();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Compares by ownership order: by level, then context, then shard. */
+  public int compareOrder(ContextClaims other) {
+    int order = Long.compare(level, other.level);
+    if (order == 0) {
+      order = context.compareTo(other.context);
+    }
+    return order != 0 ? order : Integer.compare(shard, other.shard);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    context.writeTo(writer);
+    writer.writeVarLong(level).writeVarInt(claimCount).writeRaw(data, start, end - start);
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public ContextKey context() {
+    return context;
+  }
+
+  public long level() {
+    return level;
+  }
+
+  public int getClaimCount() {
+    return claimCount;
+  }
+
+  /** Returns how many bytes {@link #writeTo} writes. */
+  public int getByteCount() {
+    return context.getByteCount()
+        + ByteWriter.measureVarLong(context.getByteCount() - Integer.BYTES)
+        + ByteWriter.measureVarLong(level)
+        + ByteWriter.measureVarLong(claimCount)
+        + end
+        - start;
+  }
+
+  public boolean hasEffect() {
+    return hasEffect;
+  }
+
+  /** Returns the sum of {@link ClaimCursor#getRangeCost} over the claims. */
+  public long sumRangeCosts(ClaimCursor cursor) {
+    long cost = 0;
+    for (cursor.moveTo(this); mayHaveRange && cursor.advance(); ) {
+      cost += cursor.getRangeCost();
+    }
+    return cost;
+  }
+
+  public byte[] getData() {
+    return data;
+  }
+
+  public int getStart() {
+    return start;
+  }
+
+  public int getEnd() {
+    return end;
+  }
+
+  /** Decodes the claims into objects, which is too slow for the path of an ordinary event. */
+  public List<Claim> claims() {
+    List<Claim> claims = new ArrayList<>(claimCount);
+    for (ClaimCursor cursor = new ClaimCursor().moveTo(this); cursor.advance(); ) {
+      claims.add(cursor.decodeClaim());
+    }
+    return claims;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ContextClaims that
+        && shard == that.shard
+        && level == that.level
+        && context.equals(that.context)
+        && Arrays.equals(data, start, end, that.data, that.start, that.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * context.hashCode() + shard;
+  }
+
+  @Override
+  public String toString() {
+    return claimCount + " claims on " + context + " at shard " + shard;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tenure.core.unit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The keys of {@link SystemContexts#OUTBOX}: the due time in ms, the time of sending in ms, a nonce
+ * and a sequence number. The due time is 0 for a follow-up with no delay, so that no jump of a
+ * clock postpones it.
+ *
+ * <p>The follow-ups from one event to one target form a <i>stream</i>, and share the time of
+ * sending and the nonce. Those that also share the due time form a <i>batch</i>, and are adjacent.
+ */
+public final class OutboxKeys {
+  private static final int BATCH_PREFIX_LENGTH = 3 * Long.BYTES;
+
+  /** Identifies a stream. */
+  public record StreamId(long sentMs, long nonce) {}
+
+  private OutboxKeys() {}
+
+  public static byte[] createKey(long dueMs, long sentMs, long nonce, int sequence) {
+    return new ByteWriter(BATCH_PREFIX_LENGTH + Integer.BYTES)
+        .writeLong(dueMs)
+        .writeLong(sentMs)
+        .writeLong(nonce)
+        .writeInt(sequence)
+        .toByteArray();
+  }
+
+  /** Returns the nonce of a stream. Applications can read it, so it is a digest of the seed. */
+  public static long computeNonce(long randomSeed, ContextKey target) {
+    ByteWriter stream = new ByteWriter().writeLong(randomSeed);
+    target.writeTo(stream);
+    return new ByteReader(Digests.digestValue(stream.toByteArray())).readLong();
+  }
+
+  /** Returns a key after all follow-ups with no delay, and before all timers. */
+  public static byte[] createTimerLowerBound() {
+    return new ByteWriter(Long.BYTES).writeLong(1).toByteArray();
+  }
+
+  public static boolean isTimer(byte[] key) {
+    return new ByteReader(key).readLong() != 0;
+  }
+
+  /** Returns the due time of a timer, or else the time of sending. */
+  public static long getDueMs(byte[] key) {
+    return isTimer(key) ? new ByteReader(key).readLong() : getStreamId(key).sentMs();
+  }
+
+  public static StreamId getStreamId(byte[] key) {
+    ByteReader reader = new ByteReader(key, Long.BYTES, 2 * Long.BYTES);
+    return new StreamId(reader.readLong(), reader.readLong());
+  }
+
+  public static byte[] getBatchPrefix(byte[] key) {
+    return Arrays.copyOf(key, BATCH_PREFIX_LENGTH);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tenure.core.unit;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runtime's own tables. Every shard has its own instance of each, with no header and level 0.
+ */
+public final class SystemContexts {
+  /** Grants that this shard has logged as a participant, by attempt. */
+  public static final ContextKey PREPARES = new ContextKey(1, "");
+
+  /** Staged plans, and commit decisions that some participant has yet to apply, by attempt. */
+  public static final ContextKey DECISIONS = new ContextKey(2, "");
+
+  /** Outcomes of requests, by session and sequence number. */
+  public static final ContextKey OUTCOMES = new ContextKey(3, "");
+
+  /** Copies of other shards' units to which this shard has standing access. */
+  public static final ContextKey STANDING_COPIES = new ContextKey(4, "");
+
+  /** Pending follow-up events, by {@link OutboxKeys}. */
+  public static final ContextKey OUTBOX = new ContextKey(5, "");
+
+  /** Follow-up events that the application rejected. */
+  public static final ContextKey DEAD_LETTERS = new ContextKey(6, "");
+
+  /** The deployed application. */
+  public static final ContextKey APPLICATION = new ContextKey(7, "");
+
+  /** The progress of a restore from a backup. */
+  public static final ContextKey RESTORE = new ContextKey(8, "");
+
+  /** The terms of other shards whose staged plans this shard's grants no longer commit. */
+  public static final ContextKey TERM_FENCES = new ContextKey(9, "");
+
+  /** The latest time that an event has read and then written to this shard. */
+  public static final ContextKey LATEST_TIME = new ContextKey(20, "");
+
+  /**
+   * Has an empty unit at the {@link #createDeletionKey} of each id of this hash shard that was
+   * deleted.
+   */
+  public static final ContextKey DELETIONS = new ContextKey(21, "");
+
+  private static final int DELETION_KEY_COUNT = 4096;
+  private static final int ADMISSION_QUEUE_CLASS_ID = 255;
+
+  private SystemContexts() {}
+
+  /** Returns the key of {@code context} in {@link #DELETIONS}, which it shares with other ids. */
+  public static byte[] createDeletionKey(ContextKey context) {
+    return CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1);
+  }
+
+  /**
+   * Returns the unstored context at which events queue for {@code dominator}; null is the implicit
+   * root.
+   */
+  public static ContextKey createAdmissionQueue(@Nullable ContextKey dominator) {
+    return new ContextKey(ADMISSION_QUEUE_CLASS_ID, dominator == null ? "" : dominator.toString());
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Rewrites encoded values so that equal ones have equal bytes, without the application's classes.
+ * It drops the class of each container, the order of sets and maps, and how a struct is to be
+ * built.
+ */
+public final class CanonicalValues {
+  private final byte[] input;
+  private final ByteReader reader;
+
+  private CanonicalValues(byte[] input) {
+    this.input = input;
+    this.reader = new ByteReader(input);
+  }
+
+  /** Returns the canonical form of a sequence of encoded {@code values}, which is not decodable. */
+  public static byte[] canonicalizeValues(byte[] values) {
+    CanonicalValues source = new CanonicalValues(values);
+    ByteWriter output = new ByteWriter(values.length);
+    while (source.reader.hasRemaining()) {
+      source.copyValue(output, 0);
+    }
+    return output.toByteArray();
+  }
+
+  private void copyValue(ByteWriter output, int depth) {
+    ValueReader.checkDepth(depth);
+    int start = reader.getPosition();
+    int tag = reader.readByte();
+    switch (tag) {
+      case Tag.SHAPE -> {
+        reader.skipBytes(reader.readVarInt());
+        copyValue(output, depth + 1);
+      }
+      case Tag.CLASS_ID -> copyValue(output.writeByte(tag).writeInt(reader.readInt()), depth + 1);
+      case Tag.STRUCT, Tag.INPUT_STRUCT, Tag.COMPUTED_RECORD, Tag.LIST -> {
+        int count = reader.readCount();
+        output.writeByte(tag == Tag.LIST ? tag : Tag.STRUCT).writeVarInt(count);
+        for (int index = 0; index < count; index++) {
+          copyValue(tag == Tag.LIST ? output : output.writeInt(reader.readInt()), depth + 1);
+        }
+      }
+      case Tag.UNORDERED_SET, Tag.LINKED_SET, Tag.SORTED_SET ->
+          copyEntries(output.writeByte(Tag.UNORDERED_SET), /* valuesPerEntry= */ 1, depth);
+      case Tag.UNORDERED_MAP, Tag.LINKED_MAP, Tag.SORTED_MAP ->
+          copyEntries(output.writeByte(Tag.UNORDERED_MAP), /* valuesPerEntry= */ 2, depth);
+      default -> {
+        ByteReader scalar = new ByteReader(input, start, input.length - start);
+        Members.skipValue(scalar);
+        int length = input.length - start - scalar.getRemaining();
+        reader.skipBytes(length - 1);
+        output.writeRaw(input, start, length);
+      }
+    }
+  }
+
+  private void copyEntries(ByteWriter output, int valuesPerEntry, int depth) {
+    int count = reader.readCount();
+    int start = output.writeVarInt(count).getSize();
+    List<byte[]> entries = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      for (int part = 0; part < valuesPerEntry; part++) {
+        copyValue(output, depth + 1);
+      }
+      entries.add(Arrays.copyOfRange(output.getBuffer(), start, output.getSize()));
+      output.truncate(start);
+    }
+    entries.sort(Arrays::compareUnsigned);
+    entries.forEach(output::writeRaw);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tenure.core.value;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** What only the bytecode says about a value class. Rewriting adds it, so a client has none. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface ClassTraits {
+  /** Whether an instance can be an operand of {@code ==} or of {@code Object.equals}. */
+  boolean isComparedByIdentity();
+
+  /** Whether the source code declares {@code equals}. */
+  boolean hasExplicitEquals();
+
+  /** The record components to which the constructor may assign other values than its arguments. */
+  String[] computedComponents();
+
+  /** Whether a constructor of a record may modify an argument in place. */
+  boolean mayModifyArguments();
+}

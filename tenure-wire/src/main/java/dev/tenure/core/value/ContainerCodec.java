@@ -1,0 +1,210 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.value.ContainerShape.Implementation;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a collection or map as one value.
+ *
+ * <p>The tag and the declared type imply a {@link ContainerShape}. Any other shape precedes the
+ * tag. A stored value keeps its whole shape, an argument or result is a modifiable copy in the same
+ * order, and a key keeps only what {@code equals} compares.
+ */
+abstract class ContainerCodec extends ValueCodec {
+  /** The codec of the keys of a map or the elements of a collection. */
+  final ValueCodec keyCodec;
+
+  private final ValueCodecs codecs;
+
+  ContainerCodec(ValueType type, ValueCodec keyCodec, ValueCodecs codecs) {
+    super(type);
+    this.keyCodec = keyCodec;
+    this.codecs = codecs;
+  }
+
+  /** Returns the shape that {@code tag} implies, or throws if the declared type has none. */
+  abstract ContainerShape getImpliedShape(int tag);
+
+  /** Writes the count and the elements, in the order of their encodings if {@code isCanonical}. */
+  abstract void writeContent(Object container, boolean isCanonical, ValueWriter writer);
+
+  /** Reads the count and the elements. The result may lack the declared type. */
+  abstract Object readContent(int tag, ContainerShape shape, ValueReader reader);
+
+  /** Returns a container of the shape that {@code tag} implies, with the same elements. */
+  abstract Object copyContainer(Object container, int tag);
+
+  /** Like {@link #findDifferingPart}, from the first element or entry. */
+  abstract @Nullable ValueCodec findDifferingElement(
+      int tag, ContainerShape shape, FirstDifference difference);
+
+  @Override
+  final void writeValue(Object value, ValueWriter writer) {
+    if (!(value instanceof Collection || value instanceof Map)) {
+      throw new InvalidValueException(
+          value.getClass().getName() + " is not a value; use a List, a Deque or a NavigableSet");
+    }
+    writer.registerContainer(value);
+    ContainerShape shape = selectShape(value, writer);
+    int tag = selectTag(shape, value);
+    if (writer.purpose == ValueWriter.Purpose.VALUE && !shape.equals(getImpliedShape(tag))) {
+      ByteWriter encoding = new ByteWriter(8);
+      shape.writeTo(encoding);
+      writer.output.writeByte(Tag.SHAPE).writeBytes(encoding.toByteArray());
+    }
+    writer.output.writeByte(tag);
+    boolean isUnordered = tag == Tag.UNORDERED_SET || tag == Tag.UNORDERED_MAP;
+    writeContent(value, isUnordered && writer.purpose != ValueWriter.Purpose.RESULT, writer);
+    if (tag != Tag.LIST && writer.isFinalEncoding() && !(keyCodec instanceof ScalarCodec)) {
+      checkKeys(value, shape);
+    }
+  }
+
+  private ContainerShape selectShape(Object value, ValueWriter writer) {
+    boolean isStored = writer.purpose == ValueWriter.Purpose.VALUE && writer.isStoredState;
+    ContainerShape shape =
+        isStored ? ShapeClassifier.classifyStored(value) : ShapeClassifier.classifyCopy(value);
+    Class<?> enumClass = shape.enumClass();
+    if (enumClass != null
+        && enumClass != keyCodec.getType().rawClass()
+        && !codecs.isSelectable(enumClass)) {
+      throw new InvalidValueException(
+          "a collection of " + enumClass.getName() + " cannot be stored as " + getType());
+    }
+    return switch (writer.purpose) {
+      case VALUE -> {
+        ShapeClassifier.checkComparator(shape);
+        yield shape;
+      }
+      case KEY -> selectKeyShape(value, shape);
+      case RESULT -> selectResultShape(shape);
+    };
+  }
+
+  private ContainerShape selectKeyShape(Object value, ContainerShape shape) {
+    if (shape.comparator() != null
+        || !(value instanceof List || value instanceof Set || value instanceof Map)) {
+      throw KeyCodec.createEqualityException(ValueType.of(value.getClass()));
+    }
+    return (value instanceof List ? Implementation.ARRAY_LIST : Implementation.HASH).getShape();
+  }
+
+  /** A result has no explicit shape, so that clients in any language can decode it. */
+  private ContainerShape selectResultShape(ContainerShape shape) {
+    if (shape.implementation() == Implementation.PRIORITY_QUEUE
+        && !shape.equals(getImpliedShape(Tag.LIST))) {
+      throw new InvalidValueException(
+          "a PriorityQueue cannot be returned as " + getType() + "; return a sorted List");
+    } else if (shape.comparator() == null) {
+      return shape;
+    } else if (isDeclaredAs(SortedSet.class) || isDeclaredAs(SortedMap.class)) {
+      throw new InvalidValueException(
+          "a " + getType() + " with a comparator cannot be returned; return a List");
+    }
+    return Implementation.INSERTION_ORDER.getShape();
+  }
+
+  private static int selectTag(ContainerShape shape, Object value) {
+    boolean isMap = value instanceof Map;
+    return switch (shape.implementation()) {
+      case HASH -> isMap ? Tag.UNORDERED_MAP : Tag.UNORDERED_SET;
+      case INSERTION_ORDER, ACCESS_ORDER -> isMap ? Tag.LINKED_MAP : Tag.LINKED_SET;
+      case TREE, ENUM -> isMap ? Tag.SORTED_MAP : Tag.SORTED_SET;
+      case EMPTY, SINGLETON ->
+          Wrapper.unwrapContainer(value) instanceof List
+              ? Tag.LIST
+              : selectTag(Implementation.HASH.getShape(), value);
+      default -> Tag.LIST;
+    };
+  }
+
+  /** Refuses keys that were changed in place such that decoding would merge or reorder them. */
+  private void checkKeys(Object value, ContainerShape shape) {
+    Collection<?> keys = value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value;
+    if (keys.size() < 2 || keyCodec instanceof EnumCodec) {
+      return;
+    }
+    Object[] storedKeys = keys.toArray();
+    Collection<@Nullable Object> decodedKeys = shape.createCollection(true);
+    Collections.addAll(decodedKeys, storedKeys);
+    if (!Arrays.equals(decodedKeys.toArray(), storedKeys)) {
+      throw new InvalidValueException(
+          "a key or element of a "
+              + getType()
+              + " was changed in place, so that it equals or sorts past another; remove it, change"
+              + " it and add it again");
+    }
+  }
+
+  @Override
+  final Object readValue(int tag, ValueReader reader) {
+    if (tag != Tag.SHAPE) {
+      return readContent(tag, getImpliedShape(tag), reader);
+    }
+    ContainerShape shape = readShape(reader.input);
+    int contentTag = reader.input.readByte();
+    getImpliedShape(contentTag);
+    Object container = readContent(contentTag, shape, reader);
+    // A deployment may have narrowed the declared type.
+    return isInstance(container) ? container : copyContainer(container, contentTag);
+  }
+
+  private ContainerShape readShape(ByteReader input) {
+    return ContainerShape.readFrom(
+        new ByteReader(input.readBytes()), keyCodec.getType().rawClass(), codecs);
+  }
+
+  @Override
+  final @Nullable ValueCodec findDifferingPart(int tag, FirstDifference difference) {
+    ContainerShape shape = tag == Tag.SHAPE ? readShape(difference.input) : getImpliedShape(tag);
+    int contentTag = tag == Tag.SHAPE ? difference.input.readByte() : tag;
+    return difference.isPassed() || difference.compareCounts()
+        ? null
+        : findDifferingElement(contentTag, shape, difference);
+  }
+
+  /** Returns what {@code finisher} builds, which fails if the input's shape contradicts itself. */
+  final Object finishContainer(Supplier<Object> finisher) {
+    try {
+      return finisher.get();
+    } catch (ClassCastException | NoSuchElementException e) {
+      throw new MalformedDataException("the shape of a " + getType() + " does not fit its content");
+    }
+  }
+
+  /** Refuses to drop stored keys that a changed class or context has made equal. */
+  final void checkCount(int decodedCount, int encodedCount, ValueReader reader) {
+    if (decodedCount != encodedCount && isStoredState(reader.resolver)) {
+      throw new MalformedDataException(
+          "only "
+              + decodedCount
+              + " of the "
+              + encodedCount
+              + " stored keys or elements of a "
+              + getType()
+              + " are distinct");
+    }
+  }
+
+  /** Returns whether {@code resolver} is that of a context's state or of a follow-up event. */
+  private static boolean isStoredState(ContextResolver resolver) {
+    return resolver instanceof ObjectIdentities.Provider;
+  }
+
+  final boolean isDeclaredAs(Class<?> supertype) {
+    return supertype.isAssignableFrom(getType().rawClass());
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.unit.ContextKey;
+
+/** Converts between the context objects of a run or a client and the keys that values store. */
+public interface ContextResolver {
+  /** Returns the object that stands for the context with {@code key} at a {@code declaredType}. */
+  Object resolveContext(ContextKey key, Class<?> declaredType);
+
+  /** Returns the key of {@code context}, an instance of a context class. */
+  ContextKey getContextKey(Object context);
+
+  /** Returns false if the arguments that are decoded with this resolver were encoded by a run. */
+  default boolean isClientInput() {
+    return true;
+  }
+}

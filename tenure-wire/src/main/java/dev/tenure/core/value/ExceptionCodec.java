@@ -1,0 +1,264 @@
+package dev.tenure.core.value;
+
+import dev.tenure.Ref;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the exception that rejected an event to the client. Thread-safe.
+ *
+ * <p>The encoding has the names of the exception's class and superclasses, its message, and the
+ * fields that the application declares with value types. If the application overrides {@code
+ * getMessage}, the message that the override started from follows. The client instantiates the
+ * first of those classes that is in the application, in Tenure's API or in a core package of the
+ * JDK. Causes and stack traces stay on the node.
+ */
+public final class ExceptionCodec {
+  private static final int MAX_MESSAGE_LENGTH = 16_384;
+  private static final Set<String> SHARED_PACKAGES =
+      Set.of("java.lang", "java.util", "java.io", "java.time", "java.time.format", "dev.tenure");
+
+  /**
+   * The part of an encoded exception that can be read without the application's classes.
+   *
+   * @param classNames the exception's class and its superclasses, most specific first, each
+   *     followed by its stored name if that differs; never empty
+   */
+  public record Summary(List<String> classNames, @Nullable String message) {
+    static Summary readFrom(ByteReader reader) {
+      List<String> classNames = reader.readList(ByteReader::readString);
+      String message = readMessage(reader);
+      if (classNames.isEmpty()) {
+        throw new MalformedDataException("an encoded exception names no class");
+      }
+      return new Summary(classNames, message);
+    }
+
+    @Override
+    public String toString() {
+      return message == null ? classNames.getFirst() : classNames.getFirst() + ": " + message;
+    }
+  }
+
+  /** What every encoding of one exception class has in common. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record ThrownClass(byte[] encodedNames, boolean overridesMessage) {}
+
+  private final ValueCodecs codecs;
+  private final Map<Class<?>, StructMembers> membersByClass = new ConcurrentHashMap<>();
+  private final Map<Class<?>, ThrownClass> thrownClasses = new ConcurrentHashMap<>();
+  private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
+
+  public ExceptionCodec(ValueCodecs codecs) {
+    this.codecs = codecs;
+  }
+
+  /**
+   * Encodes an {@link IllegalArgumentException} with {@code message}, which needs no application.
+   */
+  public static byte[] encodeMessage(@Nullable String message) {
+    ByteWriter writer =
+        new ByteWriter().writeRaw(encodeNames(List.of(IllegalArgumentException.class.getName())));
+    writeMessage(message, writer);
+    return writer.toByteArray();
+  }
+
+  public static Summary readSummary(byte[] bytes) {
+    return Summary.readFrom(new ByteReader(bytes));
+  }
+
+  /** Encodes {@code exception}, without its fields if they hold something that is not a value. */
+  public byte[] encode(Throwable exception, ContextResolver resolver) {
+    ThrownClass thrown = thrownClasses.get(exception.getClass());
+    if (thrown == null) {
+      thrown = thrownClasses.computeIfAbsent(exception.getClass(), this::describeClass);
+    }
+    ValueWriter writer =
+        new ValueWriter(resolver, ValueWriter.Purpose.RESULT, 2 * thrown.encodedNames().length);
+    writeMessage(exception.getMessage(), writer.output.writeRaw(thrown.encodedNames()));
+    int summarySize = writer.output.getSize();
+    try {
+      getMembers(exception.getClass()).writeMembers(exception, writer);
+    } catch (InvalidValueException e) {
+      writer.output.truncate(summarySize);
+      writer.output.writeByte(Tag.NULL);
+    }
+    if (thrown.overridesMessage()) {
+      writeMessage(getInheritedMessage(exception), writer.output);
+    }
+    return writer.toByteArray();
+  }
+
+  private ThrownClass describeClass(Class<?> type) {
+    return new ThrownClass(encodeNames(listClassNames(type)), overridesMessage(type));
+  }
+
+  private static byte[] encodeNames(List<String> classNames) {
+    return new ByteWriter()
+        .writeList(classNames, (name, output) -> output.writeString(name))
+        .toByteArray();
+  }
+
+  private static void writeMessage(@Nullable String message, ByteWriter writer) {
+    writer.writeNullableBytes(
+        message == null
+            ? null
+            : Text.encode(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
+  }
+
+  private static @Nullable String readMessage(ByteReader reader) {
+    byte[] message = reader.readNullableBytes();
+    return message == null ? null : Text.decode(message, 0, message.length);
+  }
+
+  private static boolean overridesMessage(Class<?> type) {
+    return !ClassCatalog.isJdkClass(type) && computesMessage(type);
+  }
+
+  /** Returns the result of the JDK's {@code getMessage}, without the application's overrides. */
+  private static @Nullable String getInheritedMessage(Throwable exception) {
+    Class<?> topmost = exception.getClass();
+    while (!ClassCatalog.isJdkClass(topmost.getSuperclass())) {
+      topmost = topmost.getSuperclass();
+    }
+    try {
+      return (String)
+          MethodHandles.privateLookupIn(topmost, MethodHandles.lookup())
+              .findSpecial(
+                  topmost.getSuperclass(),
+                  "getMessage",
+                  MethodType.methodType(String.class),
+                  topmost)
+              .invoke(exception);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot read the message of " + topmost.getName(), e);
+    }
+  }
+
+  private List<String> listClassNames(Class<?> exceptionClass) {
+    List<String> classNames = new ArrayList<>();
+    for (Class<?> type = exceptionClass; type != Object.class; type = type.getSuperclass()) {
+      boolean isShared = SHARED_PACKAGES.contains(type.getPackageName()) && !computesMessage(type);
+      if (isShared || codecs.getCatalog().allowsClass(type)) {
+        classNames.add(type.getName());
+        if (!StoredNames.getStoredName(type).equals(type.getName())) {
+          classNames.add(StoredNames.getStoredName(type));
+        }
+      }
+      if (isShared && !Modifier.isAbstract(type.getModifiers())) {
+        break;
+      }
+    }
+    return classNames;
+  }
+
+  /**
+   * Returns whether {@code type} derives its message from fields, which the JDK's classes do not
+   * expose.
+   */
+  private static boolean computesMessage(Class<?> type) {
+    try {
+      return type.getMethod("getMessage").getDeclaringClass() != Throwable.class
+          && type != NullPointerException.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(type + " is not an exception class", e);
+    }
+  }
+
+  public Throwable decode(byte[] bytes, ContextResolver resolver) {
+    ValueReader reader = new ValueReader(bytes, 0, resolver);
+    Summary summary = Summary.readFrom(reader.input);
+    for (String className : summary.classNames()) {
+      Class<?> type = classesByName.computeIfAbsent(className, this::findExceptionClass);
+      if (type != null) {
+        boolean hasFields = reader.input.hasRemaining() && reader.input.readByte() == Tag.STRUCT;
+        List<Throwable> failures = new ArrayList<>();
+        @Nullable Object @Nullable [] values =
+            hasFields
+                ? getMembers(type).readMembers(reader, codec -> readField(codec, reader, failures))
+                : null;
+        boolean hasInheritedMessage = reader.input.hasRemaining() && overridesMessage(type);
+        Throwable exception =
+            Instances.allocateException(
+                type, hasInheritedMessage ? readMessage(reader.input) : summary.message());
+        if (values != null) {
+          getMembers(type).setValues(exception, values);
+        }
+        failures.forEach(exception::addSuppressed);
+        return exception;
+      }
+    }
+    throw new MalformedDataException("no known exception class among " + summary.classNames());
+  }
+
+  /** A value that the client's classes cannot decode must not cost it the exception's class. */
+  private static @Nullable Object readField(
+      ValueCodec codec, ValueReader reader, List<Throwable> failures) {
+    byte[] value = reader.readEncodedValue();
+    try {
+      return codec.decode(value, reader.resolver);
+    } catch (MalformedDataException e) {
+      failures.add(e);
+      return codec.getDefaultValue();
+    }
+  }
+
+  private @Nullable Class<?> findExceptionClass(String name) {
+    try {
+      boolean isShared =
+          SHARED_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
+      Class<?> type =
+          isShared
+              ? Class.forName(name, false, Ref.class.getClassLoader())
+              : codecs.getCatalog().findClass(name);
+      return type != null
+              && Throwable.class.isAssignableFrom(type)
+              && !Modifier.isAbstract(type.getModifiers())
+          ? type
+          : null;
+    } catch (ClassNotFoundException e) {
+      return null;
+    }
+  }
+
+  StructMembers getMembers(Class<?> exceptionClass) {
+    return membersByClass.computeIfAbsent(
+        exceptionClass,
+        _ -> {
+          SequencedMap<Field, ValueCodec> fields = new LinkedHashMap<>();
+          ValueType.of(exceptionClass)
+              .listFields()
+              .forEach((field, type) -> {
+                if (codecs.getCatalog().allowsClass(field.getDeclaringClass())
+                    && isValueType(type)) {
+                  fields.put(field, codecs.getCodec(type));
+                }
+              });
+          return new StructMembers(fields);
+        });
+  }
+
+  private boolean isValueType(ValueType type) {
+    try {
+      TypeSurvey.of(codecs.getCodec(type));
+      return true;
+    } catch (InvalidValueException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package dev.tenure.core.value;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Member;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a record or plain object from the members that a client wrote, as a Java caller would have
+ * to: by a constructor, then by setters and assignments. The class's own checks therefore see every
+ * value. It uses only what is as accessible as the class, since a private constructor may rely on a
+ * factory method's checks. Immutable.
+ */
+final class InputConstructor {
+  /** How a member's value reaches the object. */
+  private enum Source {
+    /** A constructor parameter of the member's name, which may normalize the value. */
+    NAMED_PARAMETER,
+    /** A parameter that only has the member's type, so the field must end up with the value. */
+    TYPED_PARAMETER,
+    SETTER,
+    ASSIGNMENT,
+    /** Only the class sets the field. Input may omit the member, or repeat the field's value. */
+    DERIVED
+  }
+
+  private static final Object ABSENT = new Object();
+
+  private static final ClassValue<Optional<Constructor<?>>> SOLE_CONSTRUCTORS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Constructor<?>> computeValue(Class<?> type) {
+          return findSoleConstructor(type);
+        }
+      };
+
+  private final Class<?> type;
+  private final StructMembers struct;
+  private final List<StructMembers.Member> declaredMembers;
+  private final Constructor<?> constructor;
+  private final List<StructMembers.Member> parameters;
+
+  /** By {@link StructMembers.Member#index}. */
+  private final Source[] sources;
+
+  private final @Nullable Method[] setters;
+
+  private InputConstructor(
+      StructMembers struct, Constructor<?> constructor, List<StructMembers.Member> parameters) {
+    this.type = constructor.getDeclaringClass();
+    this.struct = struct;
+    this.declaredMembers = listInDeclarationOrder(type, struct);
+    this.constructor = constructor;
+    this.parameters = parameters;
+    this.sources = new Source[struct.listMembers().size()];
+    this.setters = new Method[sources.length];
+    constructor.setAccessible(true);
+    for (StructMembers.Member member : struct.listMembers()) {
+      setters[member.index()] = findSetter(member.field());
+      sources[member.index()] = selectSource(member);
+    }
+  }
+
+  /**
+   * Selects the constructor of {@code type} that leaves the fewest members derived, and among those
+   * the one with most parameters.
+   *
+   * @throws InvalidValueException if no constructor's parameters are members
+   */
+  static InputConstructor of(Class<?> type, StructMembers struct) {
+    List<InputConstructor> candidates = new ArrayList<>();
+    for (Constructor<?> constructor : type.getDeclaredConstructors()) {
+      List<StructMembers.Member> parameters =
+          isAccessible(constructor, type) ? matchParameters(constructor, struct) : null;
+      if (parameters != null) {
+        candidates.add(new InputConstructor(struct, constructor, parameters));
+      }
+    }
+    return candidates.stream()
+        .min(
+            Comparator.<InputConstructor>comparingLong(each -> each.countSources(Source.DERIVED))
+                .thenComparingLong(each -> each.countSources(Source.TYPED_PARAMETER))
+                .thenComparingInt(each -> -each.parameters.size())
+                .thenComparing(each -> each.constructor.toString()))
+        .orElseThrow(() ->
+            new InvalidValueException(
+                type.getSimpleName()
+                    + " cannot be built from input: it needs a constructor, as accessible as the"
+                    + " class, whose parameters are among its fields "
+                    + struct.listNames()));
+  }
+
+  /**
+   * Checks the {@code values} of an immutable plain object that a Java client built, perhaps with
+   * an older class. If {@code type} has one constructor, every instance has passed its checks, so
+   * this calls it where its parameters name fields, and throws what it throws.
+   */
+  static void validateValues(Class<?> type, StructMembers struct, @Nullable Object[] values) {
+    Constructor<?> constructor = SOLE_CONSTRUCTORS.get(type).orElse(null);
+    if (constructor == null) {
+      return;
+    }
+    Parameter[] parameters = constructor.getParameters();
+    @Nullable Object[] arguments = new Object[parameters.length];
+    for (int index = 0; index < parameters.length; index++) {
+      arguments[index] = values[struct.listNames().lastIndexOf(parameters[index].getName())];
+    }
+    ValueSnapshot sent = ValueSnapshot.of(arguments);
+    Instances.invokeConstructor(constructor, arguments);
+    sent.restoreContent();
+  }
+
+  private static Optional<Constructor<?>> findSoleConstructor(Class<?> type) {
+    Constructor<?>[] constructors = type.getDeclaredConstructors();
+    Map<String, Class<?>> fieldClasses = new HashMap<>();
+    ValueType.of(type)
+        .listFields()
+        .keySet()
+        .forEach(field -> fieldClasses.put(field.getName(), field.getType()));
+    List<Constructor<?>> declared =
+        Arrays.stream(constructors).filter(each -> !each.isSynthetic()).toList();
+    if (declared.size() != 1
+        || !Arrays.stream(declared.getFirst().getParameters())
+            .allMatch(parameter -> parameter.getType() == fieldClasses.get(parameter.getName()))) {
+      return Optional.empty();
+    }
+    declared.getFirst().setAccessible(true);
+    return Optional.of(declared.getFirst());
+  }
+
+  /** Returns whether input may omit {@code member}, because the class computes it. */
+  boolean isDerived(StructMembers.Member member) {
+    return sources[member.index()] == Source.DERIVED;
+  }
+
+  /** Reads what follows {@link Tag#INPUT_STRUCT}, and throws what the class's code throws. */
+  Object readObject(ValueReader reader) {
+    record Present(@Nullable Object value) {}
+    @Nullable Object[] values =
+        struct.readMembers(reader, codec -> new Present(reader.readValue(codec)));
+    for (StructMembers.Member member : struct.listMembers()) {
+      int index = member.index();
+      if (values[index] instanceof Present present) {
+        values[index] = present.value();
+      } else if (isDerived(member)) {
+        values[index] = ABSENT;
+      }
+    }
+    try {
+      return buildObject(values, reader.resolver);
+    } catch (InvocationTargetException e) {
+      throw InputConstructor.<RuntimeException>throwUnchecked(e.getTargetException());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot build a " + type.getName(), e);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // ABSENT is a sentinel.
+  private Object buildObject(@Nullable Object[] values, ContextResolver resolver)
+      throws ReflectiveOperationException {
+    // Encoded first, since the class's code may modify what it receives.
+    byte[][] expectedValues = new byte[values.length][];
+    for (StructMembers.Member member : struct.listMembers()) {
+      int index = member.index();
+      if (sources[index] == Source.TYPED_PARAMETER
+          || (isDerived(member) && values[index] != ABSENT)) {
+        expectedValues[index] = member.codec().encode(values[index], resolver);
+      }
+    }
+    @Nullable Object[] arguments = new Object[parameters.size()];
+    for (int index = 0; index < arguments.length; index++) {
+      arguments[index] = values[parameters.get(index).index()];
+    }
+    Object object = constructor.newInstance(arguments);
+    for (StructMembers.Member member : declaredMembers) {
+      Method setter = setters[member.index()];
+      if (sources[member.index()] == Source.SETTER && setter != null) {
+        setter.invoke(object, values[member.index()]);
+      } else if (sources[member.index()] == Source.ASSIGNMENT) {
+        member.field().set(object, values[member.index()]);
+      }
+    }
+    for (StructMembers.Member member : struct.listMembers()) {
+      byte[] expected = expectedValues[member.index()];
+      if (expected != null
+          && !Arrays.equals(
+              expected, member.codec().encode(member.field().get(object), resolver))) {
+        throw new InvalidValueException(
+            "the constructor of "
+                + type.getSimpleName()
+                + " gave the field '"
+                + member.field().getName()
+                + "' another value than the input has; omit a member that the class computes, or"
+                + " give the class a setter or a constructor parameter of that name");
+      }
+    }
+    return object;
+  }
+
+  /** Returns the member for each parameter, or null if a parameter has none. */
+  private static @Nullable List<StructMembers.Member> matchParameters(
+      Constructor<?> constructor, StructMembers struct) {
+    Class<?> type = constructor.getDeclaringClass();
+    List<StructMembers.Member> unused = listInDeclarationOrder(type, struct);
+    if (type.isRecord()) {
+      List<Class<?>> componentTypes =
+          unused.stream().<Class<?>>map(member -> member.field().getType()).toList();
+      return componentTypes.equals(List.of(constructor.getParameterTypes())) ? unused : null;
+    }
+    Parameter[] parameters = constructor.getParameters();
+    StructMembers.Member[] matches = new StructMembers.Member[parameters.length];
+    for (int index = 0; index < parameters.length; index++) {
+      Parameter parameter = parameters[index];
+      matches[index] =
+          removeFirst(
+              unused,
+              field ->
+                  field.getName().equals(parameter.getName())
+                      && parameter.getType().isAssignableFrom(field.getType()));
+    }
+    for (int index = 0; index < parameters.length; index++) {
+      Class<?> parameterClass = parameters[index].getType();
+      if (matches[index] == null) {
+        matches[index] =
+            removeFirst(unused, field -> parameterClass.isAssignableFrom(field.getType()));
+      }
+    }
+    return Arrays.asList(matches).contains(null) ? null : List.of(matches);
+  }
+
+  private static StructMembers.@Nullable Member removeFirst(
+      List<StructMembers.Member> members, Predicate<Field> predicate) {
+    for (int index = 0; index < members.size(); index++) {
+      if (predicate.test(members.get(index).field())) {
+        return members.remove(index);
+      }
+    }
+    return null;
+  }
+
+  private static List<StructMembers.Member> listInDeclarationOrder(
+      Class<?> type, StructMembers struct) {
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+      fields.addAll(0, List.of(owner.getDeclaredFields()));
+    }
+    List<StructMembers.Member> members = new ArrayList<>(struct.listMembers());
+    members.sort(
+        Comparator.comparingInt(
+            member -> type.isRecord() ? member.index() : fields.indexOf(member.field())));
+    return members;
+  }
+
+  private Source selectSource(StructMembers.Member member) {
+    Field field = member.field();
+    int parameterIndex = parameters.indexOf(member);
+    if (parameterIndex >= 0) {
+      return type.isRecord()
+              || constructor.getParameters()[parameterIndex].getName().equals(field.getName())
+          ? Source.NAMED_PARAMETER
+          : Source.TYPED_PARAMETER;
+    } else if (setters[member.index()] != null) {
+      return Source.SETTER;
+    }
+    // Without a constructor that takes values, a class has no check for a field to bypass.
+    boolean isOpen =
+        !Modifier.isPrivate(field.getModifiers())
+            && Arrays.stream(type.getDeclaredConstructors())
+                .allMatch(other -> other.getParameterCount() == 0);
+    return (isOpen || isAccessible(field, type)) && !Modifier.isFinal(field.getModifiers())
+        ? Source.ASSIGNMENT
+        : Source.DERIVED;
+  }
+
+  private @Nullable Method findSetter(Field field) {
+    String name =
+        "set" + Character.toUpperCase(field.getName().charAt(0)) + field.getName().substring(1);
+    for (Method method : field.getDeclaringClass().getDeclaredMethods()) {
+      if (method.getName().equals(name)
+          && List.of(method.getParameterTypes()).equals(List.of(field.getType()))
+          && !Modifier.isStatic(method.getModifiers())
+          && isAccessible(method, type)) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    return null;
+  }
+
+  private long countSources(Source source) {
+    return Arrays.stream(sources).filter(source::equals).count();
+  }
+
+  private static boolean isAccessible(Member member, Class<?> type) {
+    int modifiers = member.getModifiers();
+    return !member.isSynthetic()
+        && (Modifier.isPublic(type.getModifiers())
+            ? Modifier.isPublic(modifiers)
+            : !Modifier.isPrivate(modifiers) || Modifier.isPrivate(type.getModifiers()));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <E extends Throwable> RuntimeException throwUnchecked(Throwable thrown) throws E {
+    throw (E) thrown;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the contexts that encoded values own, without the application's classes. */
+public final class Members {
+  private Members() {}
+
+  /**
+   * Reports every owning reference in the key and value of a field's or a collection entry's unit.
+   */
+  public static void findMembers(Unit unit, Consumer<ContextKey> action) {
+    if (UnitKeys.hasPrefix(unit.key(), UnitKeys.ENTRIES)) {
+      findKeyMembers(unit.key(), action);
+    }
+    findMembers(unit.value(), action);
+  }
+
+  /** Reports every owning reference in {@code values}, a sequence of encoded values, in order. */
+  public static void findMembers(byte[] values, Consumer<ContextKey> action) {
+    scanValues(values, action, false);
+  }
+
+  /** Returns the first owning reference in {@code values}, or null. */
+  public static @Nullable ContextKey findFirstMember(byte[] values) {
+    if (values.length > 0 && values[0] == Tag.CONTEXT) {
+      return ContextKey.readFrom(new ByteReader(values, 1, values.length - 1));
+    }
+    List<ContextKey> members = new ArrayList<>();
+    findMembers(values, members::add);
+    return members.isEmpty() ? null : members.getFirst();
+  }
+
+  /** Reports every reference in {@code values}, owning or not. */
+  public static void findMembersAndRefs(byte[] values, Consumer<ContextKey> action) {
+    scanValues(values, action, true);
+  }
+
+  /** Reports every owning reference in the unit key of a collection's entry. */
+  public static void findKeyMembers(byte[] entryKey, Consumer<ContextKey> action) {
+    int offset = UnitKeys.ENTRY_PREFIX_LENGTH;
+    if (entryKey[offset] != Tag.ORDERED_KEY) {
+      scanValue(new ByteReader(entryKey, offset, entryKey.length - offset), action, false, 0);
+    }
+  }
+
+  static void skipValue(ByteReader reader) {
+    scanValue(reader, _ -> {}, false, 0);
+  }
+
+  private static void scanValues(byte[] values, Consumer<ContextKey> action, boolean includesRefs) {
+    ByteReader reader = new ByteReader(values);
+    while (reader.hasRemaining()) {
+      scanValue(reader, action, includesRefs, 0);
+    }
+  }
+
+  private static void scanValue(
+      ByteReader reader, Consumer<ContextKey> action, boolean includesRefs, int depth) {
+    ValueReader.checkDepth(depth);
+    int tag = reader.readByte();
+    long childCount = 0;
+    switch (tag) {
+      case Tag.NULL, Tag.FALSE, Tag.TRUE -> {}
+      case Tag.INTEGER -> reader.readVarLong();
+      case Tag.TEXT, Tag.BYTES -> reader.skipBytes(reader.readVarInt());
+      case Tag.ENUM -> reader.readInt();
+      case Tag.CONTEXT, Tag.REF -> {
+        ContextKey key = ContextKey.readFrom(reader);
+        if (includesRefs || tag == Tag.CONTEXT) {
+          action.accept(key);
+        }
+      }
+      case Tag.CLASS_ID -> childCount = 1;
+      case Tag.CLASS_NAME, Tag.SHAPE -> {
+        reader.skipBytes(reader.readVarInt());
+        childCount = 1;
+      }
+      case Tag.STRUCT,
+          Tag.INPUT_STRUCT,
+          Tag.COMPUTED_RECORD,
+          Tag.LIST,
+          Tag.UNORDERED_SET,
+          Tag.LINKED_SET,
+          Tag.SORTED_SET ->
+          childCount = reader.readCount();
+      case Tag.UNORDERED_MAP, Tag.LINKED_MAP, Tag.SORTED_MAP ->
+          childCount = 2L * reader.readCount();
+      default -> throw new MalformedDataException("unknown value tag " + tag);
+    }
+    for (long index = 0; index < childCount; index++) {
+      if (tag == Tag.STRUCT
+          || tag == Tag.INPUT_STRUCT
+          || tag == Tag.COMPUTED_RECORD
+          || tag == Tag.CLASS_ID) {
+        reader.skipBytes(Integer.BYTES);
+      }
+      scanValue(reader, action, includesRefs, depth + 1);
+    }
+  }
+}

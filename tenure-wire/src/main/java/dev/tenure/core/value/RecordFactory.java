@@ -1,0 +1,124 @@
+package dev.tenure.core.value;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the decoded instances of one record class. Thread-safe.
+ *
+ * <p>An encoded record has been through its constructor once, and a second time could change it
+ * again. Rewriting therefore adds {@link RecordObject#tenure$createRecord}.
+ */
+public final class RecordFactory {
+  private final List<Field> fields;
+  private final Constructor<?> canonicalConstructor;
+  private final boolean isConstructorTrivial;
+
+  private final boolean isRewritten;
+
+  /** An instance of a rewritten class that creates the others. A race allocates two. */
+  private @Nullable RecordObject prototype;
+
+  /** Creates the factory of {@code type}, whose components are {@code fields}, in order. */
+  RecordFactory(Class<?> type, List<Field> fields) throws ReflectiveOperationException {
+    this.fields = fields;
+    Class<?>[] parameterTypes = fields.stream().map(Field::getType).toArray(Class<?>[]::new);
+    canonicalConstructor = type.getDeclaredConstructor(parameterTypes);
+    canonicalConstructor.setAccessible(true);
+    ClassTraits traits = type.getAnnotation(ClassTraits.class);
+    isConstructorTrivial =
+        traits != null && traits.computedComponents().length == 0 && !traits.mayModifyArguments();
+    isRewritten = RecordObject.class.isAssignableFrom(type);
+  }
+
+  /** Calls the canonical constructor. */
+  private Object construct(@Nullable Object[] values) {
+    return Instances.invokeConstructor(canonicalConstructor, values);
+  }
+
+  /** Returns a record with exactly the components {@code values}, and runs no application code. */
+  Object createExact(@Nullable Object[] values) {
+    RecordObject creator = prototype;
+    if (creator == null) {
+      Class<?> type = canonicalConstructor.getDeclaringClass();
+      if (!isRewritten) {
+        return Instances.allocateRecord(type, fields, values);
+      }
+      creator = (RecordObject) Instances.allocate(type);
+      prototype = creator;
+    }
+    return creator.tenure$createRecord(values);
+  }
+
+  /**
+   * Returns the record that a Java client sent, or throws what the constructor throws.
+   *
+   * <p>The client may have an older class, so a normalization by the constructor applies. A change
+   * that the constructor would make yet again, such as escaping, is one that the client has made.
+   */
+  Object createFromClient(@Nullable Object[] values, StructMembers members) {
+    if (isConstructorTrivial) {
+      return construct(values);
+    }
+    ValueSnapshot sent = ValueSnapshot.of(values);
+    Object record = construct(values);
+    @Nullable Object[] normalized = members.getValues(record);
+    if (!sent.isModified() && Arrays.deepEquals(normalized, values)) {
+      return record;
+    }
+    ValueSnapshot constructed = ValueSnapshot.of(normalized);
+    Object repeated = tryConstruct(normalized);
+    if (repeated != null
+        && !constructed.isModified()
+        && Arrays.deepEquals(members.getValues(repeated), normalized)) {
+      return record;
+    }
+    sent.restoreContent();
+    return revertComponents(record, values, _ -> true, members);
+  }
+
+  /**
+   * Returns a record whose encoding may lack components or their collections' modifiability. The
+   * constructor supplies the absent components and its equal copies, and changes nothing else.
+   */
+  Object createCompleted(@Nullable Object[] values, BitSet presentIndexes, StructMembers members) {
+    ValueSnapshot decoded = ValueSnapshot.of(values);
+    Object record = tryConstruct(values);
+    decoded.restoreContent();
+    return record == null
+        ? createExact(values)
+        : revertComponents(record, values, presentIndexes::get, members);
+  }
+
+  /**
+   * Returns {@code record} with each component that {@code isPresent} equal to that in {@code
+   * values}.
+   */
+  private Object revertComponents(
+      Object record, @Nullable Object[] values, IntPredicate isPresent, StructMembers members) {
+    @Nullable Object[] completed = members.getValues(record);
+    boolean isChanged = false;
+    for (int index = 0; index < values.length; index++) {
+      if (isPresent.test(index) && !Objects.deepEquals(completed[index], values[index])) {
+        completed[index] = values[index];
+        isChanged = true;
+      }
+    }
+    return isChanged ? createExact(completed) : record;
+  }
+
+  /** Returns null if the constructor refuses {@code values}, which can be its own output. */
+  private @Nullable Object tryConstruct(@Nullable Object[] values) {
+    try {
+      return construct(values);
+    } catch (RuntimeException | AssertionError _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tenure.core.value;
+
+import dev.tenure.Ref;
+import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.unit.ContextKey;
+
+/** Stores a {@link Ref} as the key of its context. */
+final class RefCodec extends ValueCodec {
+  private final ClassCatalog catalog;
+  private final Class<?> declaredClass;
+
+  /** 0 if the declared class of the context does not determine its hierarchy. */
+  private final int rootClassId;
+
+  RefCodec(ValueType type, ClassCatalog catalog) {
+    super(type);
+    this.catalog = catalog;
+    this.declaredClass = type.getArgument(0).rawClass();
+    this.rootClassId = StoredNames.getRootClassId(declaredClass);
+  }
+
+  @Override
+  void writeValue(Object value, ValueWriter writer) {
+    Ref<?> ref = (Ref<?>) value;
+    ContextKey key = StoredNames.getContextKey(ref);
+    if (rootClassId != 0 && key.getClassId() != rootClassId) {
+      throw new InvalidValueException("expected " + getType() + ", got " + ref);
+    }
+    if (rootClassId == 0 && writer.purpose == ValueWriter.Purpose.RESULT) {
+      writer.output.writeByte(Tag.CLASS_NAME).writeString(StoredNames.getStoredName(ref.getType()));
+    }
+    key.writeTo(writer.output.writeByte(Tag.REF));
+  }
+
+  @Override
+  Object readValue(int tag, ValueReader reader) {
+    boolean isNamed = tag == Tag.CLASS_NAME;
+    Class<?> contextClass = isNamed ? catalog.findClass(reader.readText()) : declaredClass;
+    requireTag(isNamed ? reader.input.readByte() : tag, Tag.REF);
+    ContextKey key = ContextKey.readFrom(reader.input);
+    if (rootClassId == 0 && !isNamed) {
+      contextClass = catalog.findClass(key.getClassId());
+    }
+    if (contextClass == null
+        || key.isSystem()
+        || StoredNames.getRootClassId(contextClass) != key.getClassId()) {
+      throw new MalformedDataException("expected a " + getType() + ", got " + key);
+    }
+    return Ref.of(contextClass, key.getId());
+  }
+
+  @Override
+  void describeContent(TypeSurvey survey) {}
+}

@@ -1,0 +1,128 @@
+package dev.tenure.core.value;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instances of one class that static fields refer to, directly or not. Immutable.
+ *
+ * <p>Each has a negative <em>object id</em>, derived from the path to it. A value is stored with
+ * its content and that id, and is decoded as the constant only while the content is the same, so a
+ * version that changes a constant does not change stored values.
+ */
+final class StaticConstants {
+  private final StructMembers members;
+  private final IdentityHashMap<Object, Long> idsByConstant = new IdentityHashMap<>();
+  private final Map<Long, Object> constantsById = new HashMap<>();
+  private final List<Object> constants = new ArrayList<>();
+
+  /**
+   * Finds the constants of exactly {@code type}.
+   *
+   * @param paths the result of {@link #findPaths} for the application, which a client lacks
+   */
+  StaticConstants(Class<?> type, StructMembers members, IdentityHashMap<Object, String> paths) {
+    this.members = members;
+    for (Field field : listFields(type, true)) {
+      addConstant(type, readField(field, null), getPath(field));
+    }
+    paths.entrySet().stream()
+        .filter(entry -> entry.getKey().getClass() == type)
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(entry -> addConstant(type, entry.getKey(), entry.getValue()));
+  }
+
+  /** Returns a path to each object that the static fields of {@code classes} lead to. */
+  static IdentityHashMap<Object, String> findPaths(Collection<Class<?>> classes) {
+    IdentityHashMap<Object, String> paths = new IdentityHashMap<>();
+    for (Class<?> type : classes) {
+      listFields(type, true)
+          .forEach(field -> addPaths(readField(field, null), getPath(field), paths));
+    }
+    return paths;
+  }
+
+  long getId(Object object) {
+    return idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
+  }
+
+  /** Returns a constant whose members are {@code values}, preferably the one with {@code id}. */
+  @Nullable Object findConstant(long id, @Nullable Object[] values) {
+    Object named = constantsById.get(id);
+    if (named != null && hasValues(named, values)) {
+      return named;
+    }
+    return constants.stream().filter(other -> hasValues(other, values)).findFirst().orElse(null);
+  }
+
+  private boolean hasValues(Object constant, @Nullable Object[] values) {
+    return Arrays.deepEquals(members.getValues(constant), values);
+  }
+
+  private void addConstant(Class<?> type, @Nullable Object value, String path) {
+    if (value != null && value.getClass() == type && !idsByConstant.containsKey(value)) {
+      long id = -1 - Integer.toUnsignedLong(StoredNames.computeId(path));
+      idsByConstant.put(value, id);
+      constantsById.put(id, value);
+      constants.add(value);
+    }
+  }
+
+  private static void addPaths(
+      @Nullable Object value, String path, IdentityHashMap<Object, String> paths) {
+    if (value == null || paths.putIfAbsent(value, path) != null) {
+      return;
+    }
+    List<@Nullable Object> parts = new ArrayList<>();
+    if (!ClassCatalog.isJdkClass(value.getClass())) {
+      for (Class<?> type = value.getClass();
+          !ClassCatalog.isJdkClass(type);
+          type = type.getSuperclass()) {
+        listFields(type, false).forEach(field -> parts.add(readField(field, value)));
+      }
+    } else if (value instanceof Collection<?> collection) {
+      parts.addAll(collection);
+    } else if (value instanceof Map<?, ?> map) {
+      map.forEach((key, mapped) -> Collections.addAll(parts, key, mapped));
+    } else if (value instanceof Map.Entry<?, ?> entry) {
+      Collections.addAll(parts, entry.getKey(), entry.getValue());
+    } else if (value instanceof Optional<?> optional) {
+      parts.add(optional.orElse(null));
+    }
+    for (int index = 0; index < parts.size(); index++) {
+      addPaths(parts.get(index), path + "." + index, paths);
+    }
+  }
+
+  private static List<Field> listFields(Class<?> type, boolean isStatic) {
+    return Arrays.stream(type.getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()) == isStatic)
+        .filter(field -> Modifier.isFinal(field.getModifiers()) && !field.isSynthetic())
+        .toList();
+  }
+
+  private static String getPath(Field field) {
+    return StoredNames.getStoredName(field.getDeclaringClass())
+        + "."
+        + StoredNames.getStoredName(field);
+  }
+
+  static @Nullable Object readField(Field field, @Nullable Object target) {
+    field.setAccessible(true);
+    try {
+      return field.get(target);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read " + field, e);
+    }
+  }
+}

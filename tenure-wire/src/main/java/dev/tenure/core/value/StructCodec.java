@@ -1,0 +1,242 @@
+package dev.tenure.core.value;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The codec of exactly one record or plain class of the application. A plain object is decoded
+ * without a constructor, and a record as {@link RecordFactory} describes. {@link ObjectIdentities}
+ * and {@link StaticConstants} preserve identity where the application can observe it.
+ */
+final class StructCodec extends ValueCodec {
+  private final ValueCodecs codecs;
+  private final SequencedMap<Field, ValueType> fields;
+  private final @Nullable RecordFactory recordFactory;
+  private final boolean isRewritten;
+  private final boolean hasMutableField;
+  private final boolean hasFinalEquals;
+  private final boolean hasComponentEquality;
+
+  /** Whether instances can be shared, and can be told from their copies. */
+  private final boolean hasIdentity;
+
+  /** The indexes of {@link ClassTraits#computedComponents}. */
+  private final BitSet computedIndexes = new BitSet();
+
+  /** Resolved on first use, because a class can contain itself. */
+  private volatile @Nullable StructMembers members;
+
+  private volatile @Nullable StaticConstants constants;
+  private volatile @Nullable InputConstructor inputConstructor;
+
+  StructCodec(ValueType type, ValueCodecs codecs) {
+    super(type);
+    this.codecs = codecs;
+    this.fields = type.listFields();
+    this.hasMutableField =
+        fields.keySet().stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
+    Class<?> rawClass = type.rawClass();
+    ClassTraits traits = rawClass.getAnnotation(ClassTraits.class);
+    this.isRewritten = traits != null;
+    try {
+      this.recordFactory = rawClass.isRecord() ? createRecordFactory(rawClass, fields) : null;
+      Method equals = rawClass.getMethod("equals", Object.class);
+      // The compiler declares the implicit equals method of a record final.
+      this.hasFinalEquals = rawClass.isRecord() && Modifier.isFinal(equals.getModifiers());
+      this.hasIdentity =
+          !hasMutableField
+              && (equals.getDeclaringClass() == Object.class
+                  || (traits != null && traits.isComparedByIdentity()));
+    } catch (ReflectiveOperationException e) {
+      throw new InvalidValueException("record " + rawClass.getName() + " is malformed: " + e);
+    }
+    this.hasComponentEquality = hasFinalEquals && (traits == null || !traits.hasExplicitEquals());
+    if (traits != null) {
+      List<String> names = fields.keySet().stream().map(Field::getName).toList();
+      Arrays.stream(traits.computedComponents()).map(names::indexOf).forEach(computedIndexes::set);
+    }
+  }
+
+  /** Returns the factory, and puts {@code fields} in the order of the record's components. */
+  private static RecordFactory createRecordFactory(
+      Class<?> recordClass, SequencedMap<Field, ValueType> fields)
+      throws ReflectiveOperationException {
+    for (RecordComponent component : recordClass.getRecordComponents()) {
+      Field field = recordClass.getDeclaredField(component.getName());
+      fields.putLast(field, fields.get(field));
+    }
+    return new RecordFactory(recordClass, List.copyOf(fields.keySet()));
+  }
+
+  StructMembers getMembers() {
+    StructMembers resolved = members;
+    if (resolved == null) {
+      SequencedMap<Field, ValueCodec> fieldCodecs = new LinkedHashMap<>();
+      fields.forEach((field, type) -> {
+        try {
+          fieldCodecs.put(field, codecs.getCodec(type));
+        } catch (InvalidValueException e) {
+          throw new InvalidValueException(
+              "in " + StoredNames.describeField(field) + ", " + e.getMessage());
+        }
+      });
+      resolved = new StructMembers(fieldCodecs);
+      members = resolved;
+    }
+    return resolved;
+  }
+
+  /** Throws {@link InvalidValueException} if the class cannot be built from input. */
+  InputConstructor getInputConstructor() {
+    InputConstructor resolved = inputConstructor;
+    if (resolved == null) {
+      resolved = InputConstructor.of(getType().rawClass(), getMembers());
+      inputConstructor = resolved;
+    }
+    return resolved;
+  }
+
+  @Override
+  void writeValue(Object value, ValueWriter writer) {
+    if (writer.purpose == ValueWriter.Purpose.KEY) {
+      if (!hasComponentEquality) {
+        throw KeyCodec.createEqualityException(getType());
+      }
+      getMembers().writeMembers(value, writer);
+      return;
+    }
+    if (hasMutableField) {
+      writer.registerMutable(value);
+    }
+    boolean isComputed = !computedIndexes.isEmpty() && writer.purpose != ValueWriter.Purpose.RESULT;
+    long objectId = findObjectId(value, writer);
+    boolean wasStoredState = writer.isStoredState;
+    // Whichever location of a shared object is decoded first stands for all of them.
+    writer.isStoredState |= objectId > 0;
+    getMembers()
+        .writeMembers(
+            value,
+            writer,
+            isComputed ? Tag.COMPUTED_RECORD : Tag.STRUCT,
+            objectId,
+            computedIndexes);
+    writer.isStoredState = wasStoredState;
+  }
+
+  @Override
+  Object readValue(int tag, ValueReader reader) {
+    if (tag == Tag.INPUT_STRUCT) {
+      return getInputConstructor().readObject(reader);
+    }
+    if (tag != Tag.COMPUTED_RECORD) {
+      requireTag(tag, Tag.STRUCT);
+    }
+    if (isRewritten && !hasIdentity && computedIndexes.isEmpty()) {
+      @Nullable Object[] values = getMembers().readMembers(reader);
+      if (recordFactory == null) {
+        return createPlainObject(values, reader);
+      }
+      return reader.isClientInput
+          ? recordFactory.createFromClient(values, getMembers())
+          : recordFactory.createExact(values);
+    }
+    StructMembers.Metadata metadata = new StructMembers.Metadata();
+    @Nullable Object[] values = getMembers().readMembers(reader, null, metadata);
+    // A key has no object id, since equal keys have the same bytes.
+    if (!hasMutableField && (metadata.objectId < 0 || (reader.isKey && hasIdentity))) {
+      Object constant = getConstants().findConstant(metadata.objectId, values);
+      if (constant != null) {
+        return constant;
+      }
+    }
+    Object object =
+        recordFactory == null
+            ? createPlainObject(values, reader)
+            : createRecord(recordFactory, tag, values, metadata.presentIndexes, reader);
+    return hasIdentity
+            && metadata.objectId > 0
+            && reader.resolver instanceof ObjectIdentities.Provider provider
+        ? provider.getIdentities().internObject(metadata.objectId, object)
+        : object;
+  }
+
+  @Override
+  @Nullable ValueCodec findDifferingPart(int tag, FirstDifference difference) {
+    // The constructor of any other record can replace its components.
+    boolean isDecodedExactly = recordFactory == null || (isRewritten && computedIndexes.isEmpty());
+    return tag == Tag.STRUCT && isDecodedExactly
+        ? getMembers().findDifferingMember(difference)
+        : null;
+  }
+
+  @Override
+  void describeContent(TypeSurvey survey) {
+    if (hasMutableField) {
+      survey.markMutable();
+    }
+    if (hasIdentity) {
+      survey.markIdentity();
+    }
+    // An explicit final equals is refused by the event and not at load, where it would keep a
+    // stored application from starting.
+    if (!hasFinalEquals) {
+      survey.markCustomEquality(getType());
+    }
+    getMembers().describeContent(survey);
+  }
+
+  private long findObjectId(Object value, ValueWriter writer) {
+    // A client does not know whether the node's code compares the class by identity.
+    if (hasMutableField || (isRewritten && !hasIdentity)) {
+      return ObjectIdentities.NO_ID;
+    }
+    long constantId = getConstants().getId(value);
+    return constantId == ObjectIdentities.NO_ID && hasIdentity
+        ? writer.registerShareable(value)
+        : constantId;
+  }
+
+  private StaticConstants getConstants() {
+    StaticConstants found = constants;
+    if (found == null) {
+      found = codecs.findConstants(getType().rawClass(), getMembers());
+      constants = found;
+    }
+    return found;
+  }
+
+  private Object createPlainObject(@Nullable Object[] values, ValueReader reader) {
+    if (reader.isClientInput && !hasMutableField) {
+      InputConstructor.validateValues(getType().rawClass(), getMembers(), values);
+    }
+    Object object = Instances.allocate(getType().rawClass());
+    getMembers().setValues(object, values);
+    return object;
+  }
+
+  private Object createRecord(
+      RecordFactory factory,
+      int tag,
+      @Nullable Object[] values,
+      BitSet presentIndexes,
+      ValueReader reader) {
+    if (reader.isClientInput) {
+      return factory.createFromClient(values, getMembers());
+    }
+    boolean isComplete =
+        (isRewritten && (reader.isKey || computedIndexes.isEmpty()))
+            || (tag == Tag.COMPUTED_RECORD
+                && computedIndexes.stream().allMatch(presentIndexes::get));
+    return isComplete
+        ? factory.createExact(values)
+        : factory.createCompleted(values, presentIndexes, getMembers());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.unit.CounterCodec;
+
+/**
+ * The first byte of every encoded value, which determines the layout of the rest. Stored data
+ * depends on these numbers. A count is a variable-width integer, and an id has four bytes.
+ */
+final class Tag {
+  static final int NULL = 0;
+  static final int FALSE = 1;
+  static final int TRUE = 2;
+
+  /** A length, then {@link Text}. */
+  static final int TEXT = 3;
+
+  /** A length, then opaque bytes. */
+  static final int BYTES = 4;
+
+  /** The id of an enum constant. */
+  static final int ENUM = 5;
+
+  /** The key of an owned context. */
+  static final int CONTEXT = 6;
+
+  /** The key of a context that is not owned. */
+  static final int REF = 7;
+
+  /** A count, then the id and value of each member that is not a default, in ascending id order. */
+  static final int STRUCT = 8;
+
+  /** A count, then the elements. The three set tags have the same layout. */
+  static final int LIST = 9;
+
+  static final int UNORDERED_SET = 10;
+  static final int LINKED_SET = 11;
+  static final int SORTED_SET = 12;
+
+  /** A count, then alternating keys and values. The other two map tags have the same layout. */
+  static final int UNORDERED_MAP = 13;
+
+  static final int LINKED_MAP = 14;
+  static final int SORTED_MAP = 15;
+
+  /** The id of a class other than the declared one, then a value of that class. */
+  static final int CLASS_ID = 16;
+
+  /** Like {@link #CLASS_ID} with a class name. Only in results, since clients have no catalog. */
+  static final int CLASS_NAME = 17;
+
+  /** Only in keys: the rest of the key is a scalar in its order-preserving form. */
+  static final int ORDERED_KEY = 18;
+
+  /** A length and a {@link ContainerShape}, then a collection or map. Never in keys or results. */
+  static final int SHAPE = 28;
+
+  /** Like {@link #STRUCT}, for an {@link InputConstructor}. Only in arguments from a client. */
+  static final int INPUT_STRUCT = 31;
+
+  /**
+   * Like {@link #STRUCT}, for a record whose constructor computes components. Those are written
+   * even if they are defaults, so an absent one was added by a later version.
+   */
+  static final int COMPUTED_RECORD = 40;
+
+  /** A zigzag integer. It is the form of a counter, so escrow can add to any stored integer. */
+  static final int INTEGER = CounterCodec.TAG;
+
+  private Tag() {}
+}

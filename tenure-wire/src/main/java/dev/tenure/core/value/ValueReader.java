@@ -1,0 +1,92 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The input and the state of one decoding. */
+final class ValueReader {
+  final ByteReader input;
+  final ContextResolver resolver;
+  private final byte[] bytes;
+  private int depth;
+
+  /** Those of the innermost object that is being read, if it has any. */
+  private @Nullable List<UnknownMember> unknownMembers;
+
+  /** Whether the bytes come from a client, so that a record's constructor must validate them. */
+  boolean isClientInput;
+
+  /** Whether the bytes are a key, whose decoded value must have the same encoding. */
+  boolean isKey;
+
+  ValueReader(byte[] bytes, int offset, ContextResolver resolver) {
+    this(bytes, offset, bytes.length - offset, resolver);
+  }
+
+  ValueReader(byte[] bytes, int offset, int length, ContextResolver resolver) {
+    this.input = new ByteReader(bytes, offset, length);
+    this.resolver = resolver;
+    this.bytes = bytes;
+  }
+
+  @Nullable Object readValue(ValueCodec codec) {
+    int tag = input.readByte();
+    if (tag == Tag.NULL && !codec.isPrimitive()) {
+      return null;
+    }
+    checkDepth(++depth);
+    List<UnknownMember> outerMembers = unknownMembers;
+    unknownMembers = null;
+    Object value = codec.readValue(tag, this);
+    if (unknownMembers != null && resolver instanceof ObjectIdentities.Provider stored) {
+      stored.retainUnknownMembers(value, unknownMembers);
+    }
+    unknownMembers = outerMembers;
+    depth--;
+    return value;
+  }
+
+  /** Reads the value of the member {@code id}, which the class of the current object lacks. */
+  void readUnknownMember(int id) {
+    if (unknownMembers == null) {
+      unknownMembers = new ArrayList<>();
+    }
+    unknownMembers.add(new UnknownMember(id, readEncodedValue()));
+  }
+
+  /** Returns the next value without decoding it. */
+  byte[] readEncodedValue() {
+    int start = input.getPosition();
+    Members.skipValue(input);
+    return Arrays.copyOfRange(bytes, start, input.getPosition());
+  }
+
+  /** Reads a value that extends to the end of the input. */
+  @Nullable Object readLastValue(ValueCodec codec) {
+    Object value = readValue(codec);
+    requireEnd();
+    return value;
+  }
+
+  String readText() {
+    int length = input.readVarInt();
+    return Text.decode(bytes, input.skipBytes(length), length);
+  }
+
+  void requireEnd() {
+    if (input.hasRemaining()) {
+      throw new MalformedDataException(input.getRemaining() + " bytes follow the last value");
+    }
+  }
+
+  static void checkDepth(int depth) {
+    if (depth > ValueCodec.MAX_DEPTH) {
+      throw new MalformedDataException(
+          "a value is nested deeper than the limit of " + ValueCodec.MAX_DEPTH);
+    }
+  }
+}

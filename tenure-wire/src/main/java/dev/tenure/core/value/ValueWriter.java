@@ -1,0 +1,159 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The output and the state of one encoding. */
+final class ValueWriter {
+  /** What the bytes are for. */
+  enum Purpose {
+    /** A stored value or an argument. */
+    VALUE,
+    /** A key of a collection, whose bytes must be equal exactly if the values are. */
+    KEY,
+    /** A result, which a client decodes without a catalog. */
+    RESULT
+  }
+
+  final ByteWriter output;
+  final ContextResolver resolver;
+  final Purpose purpose;
+
+  /** Whether containers keep their whole shape, and are not written as modifiable copies. */
+  boolean isStoredState;
+
+  private @Nullable AliasDetector aliases;
+  private String fieldName = "";
+  private @Nullable List<Object> containers;
+  private boolean isStoredKey;
+  private int depth;
+
+  ValueWriter(ContextResolver resolver, Purpose purpose) {
+    this(resolver, purpose, 32);
+  }
+
+  ValueWriter(ContextResolver resolver, Purpose purpose, int expectedBytes) {
+    this.output = new ByteWriter(expectedBytes);
+    this.resolver = resolver;
+    this.purpose = purpose;
+    this.isStoredState =
+        resolver instanceof ObjectIdentities.Provider provider && !provider.isFollowUp();
+  }
+
+  ValueWriter detectAliases(AliasDetector detector, String holdingField) {
+    aliases = detector;
+    fieldName = holdingField;
+    return this;
+  }
+
+  /** Like {@link #detectAliases}, for the stored key of an entry. */
+  ValueWriter detectKeyAliases(AliasDetector detector, String holdingField) {
+    isStoredKey = true;
+    return detectAliases(detector, holdingField);
+  }
+
+  /** Makes this writer add each collection and map that it writes to {@code destination}. */
+  ValueWriter collectContainers(List<Object> destination) {
+    containers = destination;
+    return this;
+  }
+
+  /** Returns whether the output is the state that the run's code has left in a field. */
+  boolean isFinalEncoding() {
+    return aliases != null;
+  }
+
+  ValueWriter writeValue(ValueCodec codec, @Nullable Object value) {
+    if (value == null && !codec.isPrimitive()) {
+      output.writeByte(Tag.NULL);
+      return this;
+    }
+    if (value == null || !codec.isInstance(value)) {
+      throw new InvalidValueException(
+          "expected "
+              + codec.getType()
+              + ", got "
+              + (value == null ? "null" : value.getClass().getName()));
+    }
+    if (++depth > ValueCodec.MAX_DEPTH) {
+      throw new InvalidValueException(
+          "a value of "
+              + codec.getType()
+              + " is cyclic or nested deeper than the limit of "
+              + ValueCodec.MAX_DEPTH
+              + "; build deep structures from contexts");
+    }
+    codec.writeValue(value, this);
+    depth--;
+    if (output.getSize() > ValueCodec.MAX_BYTES) {
+      throw new InvalidValueException(
+          "a value exceeds the limit of "
+              + ValueCodec.MAX_BYTES
+              + " bytes; send it in several events, and store it in a field declared Map, Set or List");
+    }
+    return this;
+  }
+
+  /** Returns the retained members of {@code struct} that belong in the output. */
+  List<UnknownMember> getUnknownMembers(Object struct) {
+    return purpose == Purpose.VALUE && resolver instanceof ObjectIdentities.Provider stored
+        ? stored.getUnknownMembers(struct)
+        : List.of();
+  }
+
+  /** Notes that the output contains {@code object}, which the application can modify. */
+  void registerMutable(Object object) {
+    if (aliases != null) {
+      aliases.registerObject(object, fieldName);
+    }
+  }
+
+  /** Returns the id with which the immutable {@code object} is stored, if it is shared. */
+  long registerShareable(Object object) {
+    if (!(resolver instanceof ObjectIdentities.Provider provider)) {
+      return ObjectIdentities.NO_ID;
+    }
+    if (provider.isFollowUp()) {
+      provider.getIdentities().noteArgument(object);
+    } else if (aliases != null) {
+      provider.getIdentities().noteLocation(object);
+    }
+    return provider.getIdentities().getId(object);
+  }
+
+  /** Notes that the output contains {@code container}, a collection or map. */
+  void registerContainer(Object container) {
+    BuiltInClasses.checkContainerClass(container);
+    if (containers != null) {
+      containers.add(container);
+    }
+    if (aliases != null) {
+      aliases.registerContainer(container, fieldName, isStoredKey);
+    }
+  }
+
+  /**
+   * Writes {@code elements} in the order of their encodings, which is independent of their history.
+   */
+  <T> void writeCanonically(Collection<T> elements, Consumer<T> encoder) {
+    int start = output.getSize();
+    List<byte[]> encodings = new ArrayList<>();
+    for (T element : elements) {
+      int offset = output.getSize();
+      encoder.accept(element);
+      encodings.add(Arrays.copyOfRange(output.getBuffer(), offset, output.getSize()));
+    }
+    encodings.sort(Arrays::compareUnsigned);
+    output.truncate(start);
+    encodings.forEach(output::writeRaw);
+  }
+
+  byte[] toByteArray() {
+    return output.finishBytes();
+  }
+}
