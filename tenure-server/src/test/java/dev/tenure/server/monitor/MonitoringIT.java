@@ -219,6 +219,9 @@ class MonitoringIT {
           () -> assertThat(browser.readTexts("#health")).containsExactly("3 of 3 nodes ready"));
       checkCharts(browser);
       checkGraph(browser);
+      // To the page, a paused node is a request that never ends.
+      browser.driver.executeScript("window.fetch = () => new Promise(() => {})");
+      waitUntil(() -> assertThat(browser.readTexts("#health.red")).containsExactly("Stale"));
     }
   }
 

@@ -10,6 +10,7 @@ import { createNodeRow, createUnitRow } from "./tables.js";
 /** @import { HotReport } from "./tables.js" */
 
 const POLL_INTERVAL_MS = 1000;
+const STALE_TIMEOUT_MS = 5000;
 const FETCH_TIMEOUT_MS = 30_000;
 const contextInput = /** @type {HTMLInputElement} */ (getElement("#graph input"));
 
@@ -36,6 +37,10 @@ async function fetchJson(query) {
 async function pollSummary(previous) {
   /** @type {Summary | undefined} */
   let summary;
+  const staleTimer = setTimeout(
+    () => showHealth("Stale", [`This node has not answered for ${STALE_TIMEOUT_MS / 1000} s.`]),
+    STALE_TIMEOUT_MS,
+  );
   try {
     summary = /** @type {Summary} */ (await fetchJson("summary"));
     const sample = previous && computeSample(previous, summary);
@@ -46,6 +51,7 @@ async function pollSummary(previous) {
   } catch (error) {
     showHealth("Disconnected", [String(error)]);
   }
+  clearTimeout(staleTimer);
   setTimeout(() => pollSummary(summary), POLL_INTERVAL_MS);
 }
 
