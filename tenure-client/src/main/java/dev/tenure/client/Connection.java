@@ -78,5 +78,10 @@ public interface Connection {
     return future.join();
   }
 
+  /** Returns whether this connection was closed, or has failed and so closed itself. */
+  default boolean isClosed() {
+    return false;
+  }
+
   void close();
 }

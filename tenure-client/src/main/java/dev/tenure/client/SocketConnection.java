@@ -112,7 +112,10 @@ final class SocketConnection implements Connection {
 
   @Override
   public void submit(Submission submission, long startNs, Consumer<Completion> callback) {
-    executeIfOpen(() -> protocol.resultNow().submit(submission, startNs, callback));
+    queueRequest(
+        submission.payload().length,
+        () -> protocol.resultNow().submit(submission, startNs, callback),
+        reason -> callback.accept(protocol.resultNow().createUnsentCompletion(submission, reason)));
   }
 
   @Override
@@ -127,7 +130,15 @@ final class SocketConnection implements Connection {
 
   @Override
   public void lookUpOutcome(RequestId id, long startNs, Consumer<Completion> callback) {
-    executeIfOpen(() -> protocol.resultNow().lookUpOutcome(id, startNs, callback));
+    queueRequest(
+        /* payloadBytes= */ 0,
+        () -> protocol.resultNow().lookUpOutcome(id, startNs, callback),
+        reason -> callback.accept(Completion.createUnknown(id, reason)));
+  }
+
+  @Override
+  public boolean isClosed() {
+    return isClosed;
   }
 
   @Override
@@ -204,9 +215,24 @@ final class SocketConnection implements Connection {
     protocol.completeExceptionally(new ConnectException(reason));
   }
 
-  private void executeIfOpen(Runnable task) {
-    if (isClosed || !submissions.tryAddTask(task)) {
-      throw new IllegalStateException("the client is closed", loopFailure);
+  /** Runs {@code request} on the loop, or else passes the reason to {@code onUnsent}. */
+  private void queueRequest(int payloadBytes, Runnable request, Consumer<String> onUnsent) {
+    Runnable task =
+        () -> {
+          if (loopFailure == null) {
+            request.run();
+          } else {
+            onUnsent.accept("closed: the client failed with " + loopFailure);
+          }
+        };
+    switch (isClosed ? SubmissionQueue.Result.CLOSED : submissions.tryAddTask(task, payloadBytes)) {
+      case ADDED -> {}
+      case FULL ->
+          onUnsent.accept(
+              "overloaded: this client has "
+                  + SubmissionQueue.MAX_BYTES
+                  + " bytes of submissions that its thread has not taken");
+      case CLOSED -> throw new IllegalStateException("the client is closed", loopFailure);
     }
   }
 
@@ -224,6 +250,7 @@ final class SocketConnection implements Connection {
     markClosed(failure);
     protocol.completeExceptionally(failure);
     var _ = protocol.thenAccept(ClientProtocol::close);
+    submissions.close();
     backgroundTasks.close();
     loop.close();
   }

@@ -6,6 +6,7 @@ import dev.tenure.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -29,39 +30,62 @@ final class SubmissionQueue {
   /** One pause, and no wait for room, since a callback on the loop may need a submitter's lock. */
   static final long BACKPRESSURE_PAUSE_NS = 500_000;
 
-  /** {@code depth} counts this node and those below it. */
-  private record Node(Runnable task, @Nullable Node previous, int depth) {}
+  /** The size from which tasks of other threads than the loop's are declined. */
+  static final long MAX_BYTES = 256L << 20;
+
+  /** What each task counts beside its payload, which limits their number to 262,144. */
+  private static final int TASK_OVERHEAD_BYTES = 1024;
+
+  /** What became of a task. Only one that is added ever runs. */
+  enum Result {
+    ADDED,
+    FULL,
+    CLOSED
+  }
+
+  private record Task(Runnable action, int byteCount) {}
+
+  /** {@code depth} and {@code totalBytes} count this node and those below it. */
+  private record Node(@Nullable Task task, @Nullable Node previous, int depth, long totalBytes) {}
 
   // The three empty stacks, which are compared by identity.
-  private static final Node IDLE = new Node(() -> {}, null, 0);
-  private static final Node RUNNING = new Node(() -> {}, null, 0);
-  private static final Node CLOSED = new Node(() -> {}, null, 0);
+  private static final Node IDLE = new Node(null, null, 0, 0);
+  private static final Node RUNNING = new Node(null, null, 0, 0);
+  private static final Node CLOSED = new Node(null, null, 0, 0);
 
   private final EventLoop loop;
   private final AtomicReference<Node> top = new AtomicReference<>(IDLE);
 
   // The loop's own: the tasks that it has taken from the stack, oldest first.
-  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private final Queue<Task> backlog = new ArrayDeque<>();
   private volatile int backlogSize;
+  private final AtomicLong backlogBytes = new AtomicLong();
 
   SubmissionQueue(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Returns false, and never runs {@code task}, if the queue is closed. */
-  boolean tryAddTask(Runnable task) {
+  /** Adds {@code action}, which holds {@code payloadBytes} until it runs. */
+  Result tryAddTask(Runnable action, int payloadBytes) {
+    Task task = new Task(action, payloadBytes + TASK_OVERHEAD_BYTES);
     Node previous = requireNonNull(top.get());
     if (previous.depth + backlogSize >= MAX_TASK_COUNT && !loop.isCurrentThread()) {
       LockSupport.parkNanos(BACKPRESSURE_PAUSE_NS);
     }
-    while (previous != CLOSED
-        && !top.compareAndSet(previous, new Node(task, previous, previous.depth + 1))) {
+    do {
       previous = requireNonNull(top.get());
-    }
+      if (previous == CLOSED) {
+        return Result.CLOSED;
+      } else if (previous.totalBytes + backlogBytes.get() >= MAX_BYTES && !loop.isCurrentThread()) {
+        return Result.FULL;
+      }
+    } while (!top.compareAndSet(
+        previous,
+        new Node(task, previous, previous.depth + 1, previous.totalBytes + task.byteCount)));
     if (previous == IDLE) {
       loop.execute(this::runBatch);
     }
-    return previous != CLOSED;
+    return Result.ADDED;
   }
 
   /** Runs every queued task now, and accepts no more. Call it on the loop. */
@@ -87,18 +111,23 @@ final class SubmissionQueue {
 
   private void takeTasks(Node replacement) {
     Node node = top.getAndSet(replacement);
-    Runnable[] tasks = new Runnable[node.depth];
+    backlogBytes.addAndGet(node.totalBytes);
+    Task[] tasks = new Task[node.depth];
     for (; node.previous != null; node = node.previous) {
-      tasks[node.depth - 1] = node.task;
+      tasks[node.depth - 1] = requireNonNull(node.task);
     }
     Collections.addAll(backlog, tasks);
     backlogSize = backlog.size();
   }
 
   private void runTasks(int maxCount) {
+    long releasedBytes = 0;
     for (int count = 0; count < maxCount && !backlog.isEmpty(); count++) {
-      backlog.remove().run();
+      Task task = backlog.remove();
+      releasedBytes += task.byteCount;
+      task.action.run();
     }
     backlogSize = backlog.size();
+    backlogBytes.addAndGet(-releasedBytes);
   }
 }

@@ -1,7 +1,9 @@
 package dev.tenure.client;
 
+import static dev.tenure.client.SubmissionQueue.Result.ADDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.client.SubmissionQueue.Result;
 import dev.tenure.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,7 @@ class SubmissionQueueTest {
   void timerRunsBeforeABacklogHasDrained() {
     CompletableFuture<Integer> executedCountAtTimer = new CompletableFuture<>();
     loop.execute(() -> {
-      queue.tryAddTask(
+      tryAddTask(
           () -> loop.schedule(0, () -> executedCountAtTimer.complete(executedIndexes.size())));
       addBacklog();
     });
@@ -44,11 +46,10 @@ class SubmissionQueueTest {
     long durationNs =
         loop.callAndWait(() -> {
           // A pause for each of these would exceed the test's timeout.
-          IntStream.range(0, 4 * SubmissionQueue.MAX_TASK_COUNT)
-              .forEach(_ -> queue.tryAddTask(() -> {}));
+          IntStream.range(0, 4 * SubmissionQueue.MAX_TASK_COUNT).forEach(_ -> tryAddTask(() -> {}));
           long startNs = System.nanoTime();
           CompletableFuture.runAsync(
-                  () -> IntStream.range(0, excessCount).forEach(_ -> queue.tryAddTask(() -> {})),
+                  () -> IntStream.range(0, excessCount).forEach(_ -> tryAddTask(() -> {})),
                   Thread.ofPlatform()::start)
               .join();
           return System.nanoTime() - startNs;
@@ -75,7 +76,7 @@ class SubmissionQueueTest {
     Supplier<Long> addUntilClosed =
         () -> {
           long acceptedCount = 0;
-          while (queue.tryAddTask(
+          while (tryAddTask(
               () -> {
                 executedCount.increment();
                 lastTask.complete(null);
@@ -96,9 +97,28 @@ class SubmissionQueueTest {
     assertThat(loop.callAndWait(executedCount::sum)).isEqualTo(acceptedCount);
   }
 
+  @Test
+  void declinesAnotherThreadBeyondTheByteLimitUntilTheLoopHasDrained() {
+    int payloadBytes = (int) (SubmissionQueue.MAX_BYTES / 4);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    loop.execute(release::join);
+    List<Result> results =
+        Stream.generate(() -> queue.tryAddTask(() -> executedIndexes.add(0), payloadBytes))
+            .limit(5)
+            .toList();
+    release.complete(null);
+
+    assertThat(results).containsExactly(ADDED, ADDED, ADDED, ADDED, Result.FULL);
+    assertThat(loop.callAndWait(executedIndexes::size)).isEqualTo(4);
+    assertThat(queue.tryAddTask(() -> {}, payloadBytes)).isEqualTo(ADDED);
+  }
+
+  private boolean tryAddTask(Runnable task) {
+    return queue.tryAddTask(task, /* payloadBytes= */ 0) == ADDED;
+  }
+
   private void addBacklog() {
-    IntStream.range(0, TASK_COUNT)
-        .forEach(index -> queue.tryAddTask(() -> executedIndexes.add(index)));
-    queue.tryAddTask(() -> lastTask.complete(null));
+    IntStream.range(0, TASK_COUNT).forEach(index -> tryAddTask(() -> executedIndexes.add(index)));
+    tryAddTask(() -> lastTask.complete(null));
   }
 }

@@ -1,12 +1,17 @@
 package dev.tenure.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.VersionPin;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.SchemaCache;
@@ -28,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -47,7 +53,35 @@ class GatewayConnectionIT {
         client.create(Account::new, "a");
         assertThat(countAnsweredProbes(session)).isPositive();
       }
+      checkFailureOfTheLoop(Connection.open(cluster.getNode(0).getAddress(), credentials));
     }
+  }
+
+  /** The loop fails in a callback, while more submissions wait for it than its queue holds. */
+  private static void checkFailureOfTheLoop(Connection connection) {
+    CompletableFuture<Void> callbackStart = new CompletableFuture<>();
+    CompletableFuture<Void> failure = new CompletableFuture<>();
+    connection.lookUpOutcome(
+        RequestId.createAnonymous(Integer.MAX_VALUE),
+        _ -> {
+          callbackStart.complete(null);
+          failure.join();
+        });
+    callbackStart.join();
+    Submission submission =
+        new Submission(new ContextKey(1000, "a"), new byte[4 << 20], false, null);
+    List<Completion> completions = new CopyOnWriteArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      connection.submit(submission, completions::add);
+    }
+    assertThat(completions)
+        .hasSize(36)
+        .allMatch(refusal -> refusal.getReason().startsWith("overloaded"));
+
+    failure.completeExceptionally(new IllegalStateException("injected"));
+    await().until(() -> completions.size() == 100);
+    assertThat(completions).extracting(Completion::status).containsOnly(Completion.Status.REFUSED);
+    assertThat(connection.isClosed()).isTrue();
   }
 
   @Test

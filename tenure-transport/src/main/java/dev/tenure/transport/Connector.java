@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its receiver.
 final class Connector {
   /** Above this, the oldest is closed, so that idle sockets cannot use up the file descriptors. */
-  static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
+  static final int MAX_UNAUTHENTICATED_CONNECTIONS = ConnectionLimit.computeLimit();
 
   private final TcpNetwork network;
   private final SequencedSet<SocketChannel> unauthenticatedSockets = new LinkedHashSet<>();

@@ -37,10 +37,14 @@ public final class Credentials {
   public static final String NODE_CERTIFICATE_FILE = "node.crt";
   public static final String NODE_KEY_FILE = "node.key";
 
+  /** Grants only a node's metrics over HTTP. A node that lacks the file accepts no such token. */
+  public static final String METRICS_TOKEN_FILE = "metrics.token";
+
   private static final int MIN_TOKEN_LENGTH = 32;
 
   private final Role role;
   private final Map<Role, byte[]> tokens = new EnumMap<>(Role.class);
+  private byte @Nullable [] metricsToken;
   private @Nullable SslContext initiatorTls;
   private @Nullable SslContext acceptorTls;
 
@@ -59,6 +63,10 @@ public final class Credentials {
       for (Role tokenRole : role.getHeldTokens()) {
         Path tokenFile = directory.resolve(tokenRole.getTokenFileName());
         credentials.tokens.put(tokenRole, readToken(tokenFile));
+      }
+      Path metricsTokenFile = directory.resolve(METRICS_TOKEN_FILE);
+      if (role == Role.NODE && !Files.notExists(metricsTokenFile)) {
+        credentials.metricsToken = readToken(metricsTokenFile);
       }
       if (Files.exists(directory.resolve(CA_CERTIFICATE_FILE))) {
         credentials.loadCertificates(directory);
@@ -81,6 +89,11 @@ public final class Credentials {
   /** Compares in constant time. */
   public boolean isValidToken(Role tokenRole, String token) {
     return MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), tokens.get(tokenRole));
+  }
+
+  /** Compares in constant time. */
+  public boolean isValidMetricsToken(String token) {
+    return MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), metricsToken);
   }
 
   /** Returns the context with a node's certificate, or null without TLS. */

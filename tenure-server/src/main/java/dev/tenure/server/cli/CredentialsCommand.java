@@ -41,6 +41,7 @@ final class CredentialsCommand {
               nodes need           every file except ca.key
               clients need         ca.crt and client.token
               administrators need  ca.crt and admin.token
+              scrapers need        ca.crt and metrics.token
             """);
       }
       return ExitCode.OK;

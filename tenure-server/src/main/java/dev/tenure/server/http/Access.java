@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The credential that a route requires. */
 public enum Access {
+  /** The metrics token, the client token or the admin token. */
+  METRICS,
   /** The client token or the admin token. */
   CLIENT,
   /** The admin token. */
@@ -15,35 +17,40 @@ public enum Access {
 
   /** Throws {@link HttpException} unless the Authorization {@code header} grants this access. */
   void authorizeRequest(String method, @Nullable String header, Credentials credentials) {
-    String token = header == null ? "" : parseToken(method, header);
-    if (credentials.isValidToken(Role.ADMIN, token)) {
+    // A browser also attaches Basic credentials to the requests of other sites. Those must not
+    // change anything, and even a client's GET does: a look-up refuses its request for good.
+    boolean allowsBasic = method.equals("GET") && this != CLIENT;
+    String token = header == null ? "" : parseToken(header, allowsBasic);
+    if (credentials.isValidToken(Role.ADMIN, token)
+        || (this == METRICS && credentials.isValidMetricsToken(token))) {
       return;
     }
     if (!credentials.isValidToken(Role.CLIENT, token)) {
-      Role role = this == ADMIN ? Role.ADMIN : Role.CLIENT;
       throw new HttpException(
               HttpStatus.UNAUTHORIZED,
-              "expected 'Authorization: Bearer TOKEN' with the content of "
-                  + role.getTokenFileName())
-          .addHeader(
-              "WWW-Authenticate",
-              (method.equals("GET") ? "Basic" : "Bearer") + " realm=\"tenure\"");
+              "expected 'Authorization: Bearer TOKEN' with the content of " + getTokenFileName())
+          .addHeader("WWW-Authenticate", (allowsBasic ? "Basic" : "Bearer") + " realm=\"tenure\"");
     }
     if (this == ADMIN) {
       throw new HttpException(HttpStatus.FORBIDDEN, "this path requires the admin token");
     }
   }
 
-  /**
-   * Basic authentication, with the token as the password, lets a browser open a page. It is limited
-   * to GET because a browser also attaches it to a form that another site submits.
-   */
-  private static String parseToken(String method, String header) {
+  private String getTokenFileName() {
+    return switch (this) {
+      case METRICS -> Credentials.METRICS_TOKEN_FILE;
+      case CLIENT -> Role.CLIENT.getTokenFileName();
+      case ADMIN -> Role.ADMIN.getTokenFileName();
+    };
+  }
+
+  /** Basic authentication, with the token as the password, lets a browser open a page. */
+  private static String parseToken(String header, boolean allowsBasic) {
     String[] parts = header.strip().split(" ", 2);
     if (parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")) {
       return parts[1].strip();
     }
-    if (parts.length < 2 || !parts[0].equalsIgnoreCase("Basic") || !method.equals("GET")) {
+    if (parts.length < 2 || !parts[0].equalsIgnoreCase("Basic") || !allowsBasic) {
       return "";
     }
     try {

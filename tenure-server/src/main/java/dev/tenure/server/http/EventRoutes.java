@@ -49,7 +49,7 @@ public final class EventRoutes {
     this.connection = connection;
   }
 
-  /** Adds the routes. {@code opener} is first called by a request, and never after it succeeds. */
+  /** Adds the routes. {@code opener} is called by a request that finds no open connection. */
   public static void addRoutes(
       HttpEndpoint endpoint, SchemaCache schemas, ConnectionOpener opener) {
     EventRoutes routes = new EventRoutes(schemas, new LazyConnection(opener));

@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import dev.tenure.transport.ConnectionLimit;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -12,10 +13,10 @@ import java.util.concurrent.TimeUnit;
  * take a {@link Channel} are for the endpoint's thread, and the others for any.
  */
 final class HttpCapacity {
-  static final int MAX_CONNECTIONS = 1024;
+  static final int MAX_CONNECTIONS = ConnectionLimit.computeLimit();
 
   /** Below the connection limit, so that a health check always finds a connection to replace. */
-  static final int MAX_RUNNING_REQUESTS = MAX_CONNECTIONS - 64;
+  static final int MAX_RUNNING_REQUESTS = MAX_CONNECTIONS - MAX_CONNECTIONS / 16;
 
   /** A response of up to this size needs no permits, since the count of requests bounds those. */
   static final int SMALL_RESPONSE_BYTES = 8 << 10;

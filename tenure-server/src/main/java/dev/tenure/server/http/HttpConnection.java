@@ -51,20 +51,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RequestDecoder decoder;
   private final RouteTable routes;
   private final HttpCapacity capacity;
+  private final PauseDetector pauses;
+  private final long acceptedNs;
   private @Nullable Future<?> timeout;
   private @Nullable Reception reception;
   private boolean isRequestComplete;
   private boolean isResponseComplete;
   private boolean isAnswering;
   private boolean isHeadRequest;
+  private boolean isClosing;
   private volatile boolean isKeptAlive = true;
 
   HttpConnection(
-      Channel channel, RequestDecoder decoder, RouteTable routes, HttpCapacity capacity) {
+      Channel channel,
+      RequestDecoder decoder,
+      RouteTable routes,
+      HttpCapacity capacity,
+      PauseDetector pauses) {
     this.channel = channel;
     this.decoder = decoder;
     this.routes = routes;
     this.capacity = capacity;
+    this.pauses = pauses;
+    this.acceptedNs = pauses.getNowNs();
   }
 
   @Override
@@ -102,7 +111,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     try {
       if (message.decoderResult().isFailure()) {
-        // The decoder discards all further input, so the client or the timeout ends the connection.
+        // The decoder discards all further input.
         isKeptAlive = false;
         rejectRequest(describeDecodingFailure(message.decoderResult().cause()));
         return;
@@ -161,14 +170,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               .exceptionally(HttpConnection::createErrorResponse)
               .thenAcceptAsync(this::writeResponse, channel.eventLoop());
       case HandlerRoute route -> {
-        capacity.beginRequest(channel);
+        // This dates the request, so a pause after the check counts against its deadline.
         received.request().finishBody();
+        checkForPause();
+        capacity.beginRequest(channel);
         Thread.startVirtualThread(() -> runHandler(route, received.request()));
       }
     }
     reception = null;
     isAnswering = true;
     restartTimeout(RESPONSE_TIMEOUT_SECONDS);
+  }
+
+  private void checkForPause() {
+    if (pauses.hasPausedSince(acceptedNs)) {
+      isKeptAlive = false;
+      throw new HttpException(
+          HttpStatus.BAD_GATEWAY,
+          "this node was paused for over "
+              + PauseDetector.MAX_PAUSE_SECONDS
+              + " s, so the age of the request is unknown; send it on a new connection");
+    }
   }
 
   /** Runs on the request's virtual thread. */
@@ -183,7 +205,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     write.addListener(result -> {
       request.releaseCapacity();
-      capacity.endRequest();
+      if (isKeptAlive || channel.config().isAutoRead()) {
+        capacity.endRequest();
+      } else {
+        // A stopping node must not exit with unread input, which would reset the connection.
+        channel.closeFuture().addListener(_ -> capacity.endRequest());
+      }
       completeResponse(result.isSuccess());
     });
   }
@@ -269,29 +296,50 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void endExchangeIfComplete() {
-    if (isRequestComplete && isResponseComplete) {
+    if (isResponseComplete && (isRequestComplete || !isKeptAlive)) {
       // A new task, since this may run inside the decoder, and so that connections take turns.
       channel.eventLoop().execute(this::awaitNextRequest);
     }
   }
 
   private void awaitNextRequest() {
-    if (!isKeptAlive || !channel.isActive()) {
-      channel.close();
+    if (isClosing || !channel.isActive()) {
+      return;
+    }
+    capacity.markReplaceable(channel);
+    restartTimeout(RECEIVE_TIMEOUT_SECONDS);
+    if (!isKeptAlive) {
+      isClosing = true;
+      LingeringClose.closeChannel(channel);
       return;
     }
     isRequestComplete = false;
     isResponseComplete = false;
     isAnswering = false;
     isHeadRequest = false;
-    capacity.markReplaceable(channel);
-    restartTimeout(RECEIVE_TIMEOUT_SECONDS);
     decoder.resumeDecoding(channel.pipeline());
+  }
+
+  private void handleTimeout() {
+    if (reception != null) {
+      isKeptAlive = false;
+      restartTimeout(RESPONSE_TIMEOUT_SECONDS);
+      rejectRequest(
+          new HttpException(
+              HttpStatus.REQUEST_TIMEOUT,
+              "the body did not arrive within " + RECEIVE_TIMEOUT_SECONDS + " s"));
+    } else if (isKeptAlive && isResponseComplete) {
+      // The body of a rejected request is still arriving.
+      isKeptAlive = false;
+      awaitNextRequest();
+    } else {
+      channel.close();
+    }
   }
 
   private void restartTimeout(long seconds) {
     cancelTimeout();
-    timeout = channel.eventLoop().schedule(() -> channel.close(), seconds, TimeUnit.SECONDS);
+    timeout = channel.eventLoop().schedule(this::handleTimeout, seconds, TimeUnit.SECONDS);
   }
 
   private void cancelTimeout() {

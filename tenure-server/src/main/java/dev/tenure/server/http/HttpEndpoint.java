@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -39,6 +40,12 @@ public final class HttpEndpoint implements AutoCloseable {
   /** The deadline of a request. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Netty accepts up to this many connections in each pass over the sockets. */
+  private static final int ACCEPTS_PER_PASS = 16;
+
+  /** The connections that queued during a pause are all accepted before its recovery ends. */
+  private static final int BACKLOG = ACCEPTS_PER_PASS * (PauseDetector.RECOVERY_TICK_COUNT - 16);
+
   private static final int READ_BYTES = 16 << 10;
 
   /** The kernel's buffers count towards a container's memory, and would grow to several MiB. */
@@ -57,6 +64,7 @@ public final class HttpEndpoint implements AutoCloseable {
   private final RouteTable routes;
   private final HttpCapacity capacity = new HttpCapacity();
   private final EventLoopGroup thread;
+  private final PauseDetector pauses;
   private final Channel listener;
 
   /** Binds {@code address}. Requests are served after {@link #start}. */
@@ -67,6 +75,8 @@ public final class HttpEndpoint implements AutoCloseable {
     this.thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("tenure-http", true), NioIoHandler.newFactory());
+    this.pauses = new PauseDetector(thread.next());
+    pauses.start();
     ChannelFuture binding = createBootstrap().bind(listenAddress).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       close();
@@ -129,7 +139,10 @@ public final class HttpEndpoint implements AutoCloseable {
         .group(thread)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.AUTO_READ, false)
-        .option(ChannelOption.SO_BACKLOG, HttpCapacity.MAX_CONNECTIONS)
+        .option(ChannelOption.SO_BACKLOG, BACKLOG)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
         .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
         .childOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -156,6 +169,6 @@ public final class HttpEndpoint implements AutoCloseable {
         .addLast(
             decoder,
             new HttpResponseEncoder(),
-            new HttpConnection(channel, decoder, routes, capacity));
+            new HttpConnection(channel, decoder, routes, capacity, pauses));
   }
 }

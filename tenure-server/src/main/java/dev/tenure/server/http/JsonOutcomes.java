@@ -102,7 +102,7 @@ final class JsonOutcomes {
 
   private RouteResponse encodeResponse(
       int resultId, Completion completion, Consumer<TreeWriter> details) throws IOException {
-    RequestId id = completion.id();
+    RequestId id = completion.findLookUpId();
     Consumer<TreeWriter> content =
         output -> {
           output.beginMap();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a connection on first use, so that a node without HTTP traffic pays nothing for it.
- * Concurrent callers share one attempt, and the call after a failed attempt starts another.
+ * Concurrent callers share one attempt, and the call after a failure starts another.
  */
 final class LazyConnection {
   private static final long TIMEOUT_SECONDS = 5;
@@ -59,7 +59,9 @@ final class LazyConnection {
   }
 
   private synchronized Future<Connection> getOrStartAttempt() {
-    if (attempt == null || attempt.state() == Future.State.FAILED) {
+    if (attempt == null
+        || attempt.state() == Future.State.FAILED
+        || (attempt.state() == Future.State.SUCCESS && attempt.resultNow().isClosed())) {
       attempt = new FutureTask<>(opener::openConnection);
       Thread.startVirtualThread(attempt);
     }

@@ -3,6 +3,7 @@ package dev.tenure.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundInvoker;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -10,7 +11,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Decodes one request at a time. While it is paused, a pipelined request stays undecoded, and the
@@ -66,7 +69,10 @@ final class RequestDecoder extends HttpRequestDecoder {
     isPaused = false;
     if (!pipeline.channel().config().isAutoRead()) {
       pipeline.channel().config().setAutoRead(true);
-      pipeline.fireChannelRead(Unpooled.EMPTY_BUFFER);
+      // An empty buffer makes this decoder go on with its input, but TLS would not pass it on.
+      ChannelInboundInvoker source =
+          Objects.requireNonNullElse(pipeline.context(SslHandler.class), pipeline);
+      source.fireChannelRead(Unpooled.EMPTY_BUFFER);
     }
   }
 

@@ -39,7 +39,7 @@ public final class MetricRoutes {
     endpoint.addRoute(
         "GET",
         "/metrics",
-        Access.CLIENT,
+        Access.METRICS,
         _ -> {
           // Counters that lack a loop would seem to have been reset.
           NodeStatus status =

@@ -28,19 +28,23 @@ public final class CredentialsGenerator {
   public static void createCredentials(Path directory, List<String> hosts) throws IOException {
     PrivateFiles.createDirectories(directory);
     for (Role role : Role.values()) {
-      Path file = directory.resolve(role.getTokenFileName());
-      if (!Files.exists(file)) {
-        byte[] token = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(token);
-        PrivateFiles.replaceFile(file, HexFormat.of().formatHex(token) + "\n");
-      }
+      createTokenIfAbsent(directory.resolve(role.getTokenFileName()));
     }
+    createTokenIfAbsent(directory.resolve(Credentials.METRICS_TOKEN_FILE));
     if (!hosts.isEmpty()) {
       try {
         createCertificates(directory, hosts);
       } catch (GeneralSecurityException e) {
         throw new IOException("cannot create certificates in " + directory + ": " + e, e);
       }
+    }
+  }
+
+  private static void createTokenIfAbsent(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      byte[] token = new byte[TOKEN_BYTES];
+      new SecureRandom().nextBytes(token);
+      PrivateFiles.replaceFile(file, HexFormat.of().formatHex(token) + "\n");
     }
   }
 

@@ -337,10 +337,18 @@ class EventRoutesTest {
         Object result = method.invoke(new Echo(invocation.target().getId()), arguments);
         Object value = method.isConstructor() ? Ref.of(Echo.class, ((Echo) result).id) : result;
         return new Completion(
-            Completion.Status.COMMITTED, REQUEST_ID, 1, method.encodeResult(value, this));
+            Completion.Status.COMMITTED,
+            REQUEST_ID,
+            1,
+            method.encodeResult(value, this),
+            isOutcomeStored);
       } catch (Throwable thrown) {
         return new Completion(
-            Completion.Status.REJECTED, REQUEST_ID, 1, SCHEMA.encodeException(thrown, this));
+            Completion.Status.REJECTED,
+            REQUEST_ID,
+            1,
+            SCHEMA.encodeException(thrown, this),
+            isOutcomeStored);
       }
     }
 
@@ -366,6 +374,11 @@ class EventRoutesTest {
     }
 
     @Override
+    public boolean isClosed() {
+      return isConnectionClosed;
+    }
+
+    @Override
     public void close() {}
   }
 
@@ -377,6 +390,8 @@ class EventRoutesTest {
   private volatile Completion.Status forcedStatus;
   private volatile boolean isClusterReachable = true;
   private volatile boolean isVersionQueryRefused;
+  private volatile boolean isOutcomeStored = true;
+  private volatile boolean isConnectionClosed;
 
   @BeforeEach
   void startEndpoint() throws IOException {
@@ -388,6 +403,8 @@ class EventRoutesTest {
         new SchemaCache(() -> new PinnedSchema(new VersionPin(1), SCHEMA), null),
         this::openConnection);
     endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
+    endpoint.addRoute(
+        "GET", "/metrics", Access.METRICS, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
     endpoint.start();
   }
 
@@ -640,6 +657,36 @@ class EventRoutesTest {
     assertThat(submissions.getFirst().routingContext().getId()).isEqualTo("e2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"getId, 200", "exceedLimit, 409"})
+  void idOfAnOutcomeThatIsNotStoredSaysSo(String method, int status) throws Exception {
+    isOutcomeStored = false;
+    assertResponse(
+        postJson("Echo/e1/" + method, ""),
+        status,
+        "\"request_id\":\"" + REQUEST_ID.withEpoch(RequestId.UNSTORED_EPOCH));
+  }
+
+  @Test
+  void connectsAgainAfterTheConnectionHasFailed() throws Exception {
+    assertResponse(postJson("Echo/e1/getId", ""), 200, "committed");
+    isConnectionClosed = true;
+    isClusterReachable = false;
+    assertResponse(postJson("Echo/e1/getId", ""), 502, "no node answered");
+  }
+
+  @Test
+  void metricsTokenGrantsOnlyMetrics() throws Exception {
+    String header =
+        "Bearer " + Files.readString(credentials.resolve(Credentials.METRICS_TOKEN_FILE)).strip();
+    assertResponse(sendRequest(startRequest("/metrics")), 401, "metrics.token");
+    assertResponse(sendRequest(startRequest("/metrics").header("Authorization", header)), 200, "");
+    assertResponse(sendRequest(startClientRequest("/metrics")), 200, "");
+    for (String path : List.of("/v1/contexts", "/v1/outcomes/" + REQUEST_ID, "/admin")) {
+      assertResponse(sendRequest(startRequest(path).header("Authorization", header)), 401, "");
+    }
+  }
+
   @Test
   void connectsAgainAfterFailedAttempt() throws Exception {
     isClusterReachable = false;
@@ -662,6 +709,10 @@ class EventRoutesTest {
     assertResponse(sendRequest(startClientRequest("/admin")), 403, "admin token");
     assertResponse(
         sendRequest(startRequest("/admin").header("Authorization", adminLogin)), 200, "");
+    assertResponse(
+        sendRequest(startRequest("/v1/outcomes/" + REQUEST_ID).header("Authorization", adminLogin)),
+        401,
+        "Bearer TOKEN");
     for (String header : List.of("Bearer incorrect", "Bearer", "Basic !", adminLogin)) {
       HttpRequest.Builder request =
           startRequest("/v1/contexts/Echo/e1/getId").POST(BodyPublishers.noBody());

@@ -108,6 +108,28 @@ class HttpEndpointTest {
   }
 
   @Test
+  void lastResponseOfAConnectionArrivesWholeDespiteUnreadInput() throws IOException {
+    String request =
+        formatPost("/echo", "x".repeat(100_000)).replaceFirst("\r\n", "\r\nConnection: close\r\n");
+    RawConnection connection = sendText(request + HEALTH_REQUEST.repeat(2000));
+    connection.awaitResponse();
+    // Most of the response is still in the node's socket when the node has finished with it.
+    assertStatus(HEALTH_REQUEST, 200);
+    assertStatus(HEALTH_REQUEST, 200);
+    assertThat(connection.readResponse().body().length()).isEqualTo(100_000);
+    assertThat(connection.readToEnd()).isEmpty();
+  }
+
+  @Test
+  void refusalThatEndsAConnectionArrivesWhileTheClientKeepsSending() throws IOException {
+    String request = formatPost("/absent", "").replaceFirst("\r\n", "\r\nConnection: close\r\n");
+    RawConnection connection = sendText(request);
+    connection.awaitResponse();
+    assertThat(connection.sendText("x".repeat(4 << 20)).readResponse().status()).isEqualTo(404);
+    assertThat(connection.readToEnd()).isEmpty();
+  }
+
+  @Test
   void asksForBodyOnlyIfRequestCanRun() throws IOException {
     String head = "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n";
     assertThat(sendText(head + "\r\n").readResponse().status()).isEqualTo(401);

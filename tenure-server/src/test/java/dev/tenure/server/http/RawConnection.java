@@ -14,10 +14,15 @@ import java.net.Socket;
 final class RawConnection implements AutoCloseable {
   record Response(int status, String body) {}
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final InputStream input;
 
   RawConnection(int port) throws IOException {
+    this(new Socket(), port);
+  }
+
+  RawConnection(Socket unconnectedSocket, int port) throws IOException {
+    socket = unconnectedSocket;
     socket.setReceiveBufferSize(32 << 10);
     socket.setSoTimeout(30_000);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));

@@ -40,11 +40,15 @@ final class FollowUpRefusals {
           "Follow-up {}-{} for the context with id '{}' was refused and will be retried: {} (refusals on this shard since the last warning: {})",
           leader.getShard(),
           HexFormat.of().formatHex(key),
-          FollowUp.decode(followUp).invocation().target().getId().replaceAll("\\p{Cc}", " "),
-          new String(refusal.body(), StandardCharsets.UTF_8),
+          removeControlCharacters(FollowUp.decode(followUp).invocation().target().getId()),
+          removeControlCharacters(new String(refusal.body(), StandardCharsets.UTF_8)),
           unreportedCount);
       nextWarningNs = leader.getNowNs() + WARNING_INTERVAL_NS;
       unreportedCount = 0;
     }
+  }
+
+  private static String removeControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
   }
 }

@@ -242,7 +242,7 @@ public final class RequestAdmission {
 
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
-    if (request.kind() == Request.Kind.LOOK_UP && outcomes.mayHaveDeletedKey(request.id())) {
+    if (outcomes.mayHaveDeletedKey(request.id())) {
       finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
     } else if (request.id().isKeyed() && isRefusedByEpoch(pending)) {
       EventOutcome refusal = EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON);

@@ -1,5 +1,6 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.store.StoreLayout;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -33,7 +34,7 @@ public record ProtocolOptions(
   public static final ProtocolOptions DEFAULT =
       new ProtocolOptions(
           Set.of(),
-          60_000_000_000L,
+          RequestId.MIN_EPOCH_NS,
           32,
           2048,
           1L << 30,

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ClientProtocolTest {
@@ -249,6 +250,59 @@ class ClientProtocolTest {
     assertThat(completions)
         .extracting(completion -> completion.id().epoch())
         .containsExactly(cluster.epoch);
+  }
+
+  @Test
+  void requestThatOutlastedAPauseOfItsProcessIsNotSent() {
+    submitKeyedEvent("key");
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    long receivedNs = cluster.getNowNs() - TimeUnit.MINUTES.toNanos(9);
+    client.submit(
+        new Submission(CONTEXT, new byte[] {1}, false, "key"), receivedNs, completions::add);
+    cluster.runFor(1_000);
+    client.submit(
+        new Submission(CONTEXT, new byte[] {1}, false, "key"), receivedNs, completions::add);
+    cluster.runFor(100);
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(COMMITTED, UNKNOWN, UNKNOWN);
+  }
+
+  @Test
+  void keyedCallDoesNotShareTheExpiryOfAnOlderLookUp() {
+    submitKeyedEvent("key");
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    cluster.epoch += 20;
+    cluster.runFor(1_000);
+    client.lookUpOutcome(cluster.getRequest(0).id(), completions::add);
+    submitKeyedEvent("key");
+    cluster.replyUnlogged(1, Reply.Status.EXPIRED);
+    assertStatuses(COMMITTED, Completion.Status.EXPIRED);
+    cluster.replyLogged(2, Reply.Status.REJECTED);
+    assertStatuses(COMMITTED, Completion.Status.EXPIRED, REJECTED);
+  }
+
+  @Test
+  void repeatedKeyedCallOutlivesTheCallThatItJoined() {
+    submitKeyedEvent("key");
+    cluster.runFor(7_500);
+    submitKeyedEvent("key");
+    submitKeyedEvent("key");
+    cluster.runFor(600);
+    assertStatuses(UNKNOWN);
+    assertThat(cluster.sent.getLast().request().timeoutMs()).isGreaterThan(5_000);
+    cluster.replyLogged(cluster.sent.size() - 1, Reply.Status.COMMITTED);
+    assertStatuses(UNKNOWN, COMMITTED, COMMITTED);
+  }
+
+  @Test
+  void lookUpOfADeliveredResultThatIsNotStoredIsExpired() {
+    submitEvent();
+    cluster.replyUnlogged(0, Reply.Status.COMMITTED);
+    RequestId id = RequestId.parse(completions.getFirst().findLookUpId().toString());
+    client.lookUpOutcome(id, completions::add);
+    cluster.runFor(0);
+    assertStatuses(COMMITTED, Completion.Status.EXPIRED);
+    assertThat(cluster.sent).hasSize(1);
   }
 
   @Test

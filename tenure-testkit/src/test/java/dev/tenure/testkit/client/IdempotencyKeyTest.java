@@ -76,6 +76,34 @@ class IdempotencyKeyTest {
   }
 
   @Test
+  void repeatedCallThatArrivesAfterItsKeyHasExpiredDoesNotRun() {
+    keyed.call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofSeconds(270));
+    PacketFilter delay =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.channel() == Channel.CLIENT && isEventRequest(packet));
+    cluster.await(keyed.submit(till, Till::deposit, 5L));
+    cluster.runFor(Duration.ofSeconds(270));
+    delay.releasePackets();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.call(till, Till::getBalance)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "200, true"})
+  void unsentCallOfAnIdleClientIsResolvedUntilItsKeyMayHaveExpired(
+      int lookUpSeconds, boolean isExpired) {
+    cluster.runFor(Duration.ofMinutes(20));
+    Outcome.Unknown<Long> unsent = submitUnknown(5, _ -> true);
+    cluster.runFor(Duration.ofSeconds(lookUpSeconds));
+
+    Outcome<Long> outcome = cluster.await(client.lookUpOutcome(unsent));
+    assertThat(outcome).isInstanceOf(isExpired ? Outcome.Unknown.class : Outcome.Refused.class);
+  }
+
+  @Test
   void anotherTargetMethodOrArgumentIsAnErrorOnEveryLeader() {
     Ref<Till> other = client.create(Till::new, "other");
     keyed.call(till, Till::deposit, 5L);

@@ -51,6 +51,9 @@ public final class ClientProtocol {
   private final ShardClient[] shards;
   private final PendingTotals totals = new PendingTotals();
 
+  /** Completions that must not run inside the call that caused them. */
+  private final List<Runnable> deferredCompletions = new ArrayList<>();
+
   private boolean isTickScheduled;
   private boolean isClosed;
 
@@ -111,7 +114,7 @@ public final class ClientProtocol {
               + payloadSize
               + " bytes, and the limit is "
               + Request.MAX_PAYLOAD_BYTES;
-      scheduler.execute(() -> callback.accept(Completion.createRefusal(null, reason)));
+      deferCompletion(() -> callback.accept(Completion.createRefusal(null, reason)));
       return;
     }
     String idempotencyKey = submission.idempotencyKey();
@@ -124,13 +127,8 @@ public final class ClientProtocol {
           shard, PendingRequest.createEvent(submission, submittedNs, totals, callback), nowNs);
       return;
     }
-    UUID keyHash = hashIdempotencyKey(idempotencyKey);
-    int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
-    // A request that is never sent keeps this epoch, and a look-up with too old a one is expired.
-    long epoch = shards[shard].getContact().getEpoch();
-    RequestId id =
-        new RequestId(
-            shard, keyHash, 0, epoch, CallFingerprint.computeFingerprint(submission.payload()));
+    RequestId id = createKeyedId(idempotencyKey, submission.payload());
+    int shard = id.shard();
     boolean hasRoom =
         shards[shard].getPendingCount() < MAX_PENDING_COUNT_PER_SHARD
             && totals.requestCount < MAX_PENDING_COUNT
@@ -160,7 +158,11 @@ public final class ClientProtocol {
               + ", and this cluster has "
               + shards.length
               + " shards";
-      scheduler.execute(() -> callback.accept(Completion.createUnknown(id, reason)));
+      deferCompletion(() -> callback.accept(Completion.createUnknown(id, reason)));
+      return;
+    }
+    if (id.epoch() == RequestId.UNSTORED_EPOCH) {
+      deferCompletion(() -> callback.accept(Completion.createExpiry(id)));
       return;
     }
     long nowNs = scheduler.getNowNs();
@@ -173,11 +175,40 @@ public final class ClientProtocol {
     for (ShardClient shard : shards) {
       shard.abandonAllRequests(scheduler.getNowNs(), CLOSED_REASON);
     }
+    runDeferredCompletions();
   }
 
-  private static UUID hashIdempotencyKey(String key) {
+  /**
+   * Returns the outcome of a submission that never reaches {@link #submit}. Any thread may call
+   * this. A keyed one is unknown, since another call with its key may have committed.
+   */
+  public Completion createUnsentCompletion(Submission submission, String reason) {
+    String key = submission.idempotencyKey();
+    return key == null
+        ? Completion.createRefusal(null, reason)
+        : Completion.createUnknown(createKeyedId(key, submission.payload()), reason);
+  }
+
+  private RequestId createKeyedId(String key, byte[] payload) {
     ByteReader digest = new ByteReader(Digests.digestValue(Wtf8.encode(key)));
-    return new UUID(digest.readLong(), digest.readLong());
+    UUID keyHash = new UUID(digest.readLong(), digest.readLong());
+    int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+    // A request that is never sent keeps this epoch, which is a lower bound.
+    long epoch = shards[shard].getContact().getEpoch();
+    return new RequestId(shard, keyHash, 0, epoch, CallFingerprint.computeFingerprint(payload));
+  }
+
+  private void deferCompletion(Runnable completion) {
+    if (deferredCompletions.isEmpty()) {
+      scheduler.execute(this::runDeferredCompletions);
+    }
+    deferredCompletions.add(completion);
+  }
+
+  private void runDeferredCompletions() {
+    List<Runnable> completions = List.copyOf(deferredCompletions);
+    deferredCompletions.clear();
+    completions.forEach(Runnable::run);
   }
 
   private void addRequest(int shard, PendingRequest request, long nowNs) {
@@ -186,7 +217,7 @@ public final class ClientProtocol {
       shards[shard].addRequest(request, nowNs);
       scheduleTick();
     } else {
-      scheduler.execute(() -> request.abandon(reason));
+      deferCompletion(() -> shards[shard].abandonUnsentRequest(request, reason));
     }
   }
 

@@ -39,13 +39,15 @@ public record Completion(
     return new Completion(Status.REFUSED, id, 0, reason.getBytes(StandardCharsets.UTF_8));
   }
 
-  static Completion createUnknown(RequestId id, String reason) {
+  public static Completion createUnknown(RequestId id, String reason) {
     return new Completion(Status.UNKNOWN, id, 0, reason.getBytes(StandardCharsets.UTF_8));
   }
 
   static Completion createExpiry(RequestId id) {
     String reason =
-        "expired: shard " + id.shard() + " does not keep outcomes as old as this request";
+        id.epoch() == RequestId.UNSTORED_EPOCH
+            ? "expired: the request changed nothing, and its outcome was delivered and not stored"
+            : "expired: shard " + id.shard() + " does not keep outcomes as old as this request";
     return new Completion(Status.EXPIRED, id, 0, reason.getBytes(StandardCharsets.UTF_8));
   }
 
@@ -53,6 +55,15 @@ public record Completion(
     String reason =
         "idempotency key mismatch: the key was first used with another context, method or arguments, so this call did not run";
     return new Completion(Status.KEY_MISMATCH, null, 0, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns the id to show to a caller. A look-up of {@link #id} would call a result refused that
+   * the shard has not stored, so the look-up of this one is expired.
+   */
+  public @Nullable RequestId findLookUpId() {
+    boolean hasValue = status == Status.COMMITTED || status == Status.REJECTED;
+    return id != null && hasValue && !isStored ? id.withEpoch(RequestId.UNSTORED_EPOCH) : id;
   }
 
   /** Returns the reason of an outcome that is neither committed nor rejected. */

@@ -33,7 +33,7 @@ final class LeaderContact {
 
   private boolean isConfirmed;
   private long heardNs;
-  private long epoch;
+  private volatile long epoch;
   private long nextProbeNs;
   private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
 
@@ -55,6 +55,7 @@ final class LeaderContact {
     return isConfirmed;
   }
 
+  /** Any thread may call this. */
   long getEpoch() {
     return epoch;
   }

@@ -104,12 +104,19 @@ final class PendingRequest {
     return new PendingRequest(Request.Kind.LOOK_UP, id, null, nowNs, totals, callback);
   }
 
+  /** Raises the epoch of a look-up's id to {@code minEpoch}. */
+  void raiseEpoch(long minEpoch) {
+    if (id != null && id.epoch() < minEpoch) {
+      id = id.withEpoch(minEpoch);
+    }
+  }
+
   /** Fixes the id just before the first copy is sent, when the shard's {@code epoch} is fresh. */
   RequestId assignId(Session currentSession, long epoch) {
     if (id == null) {
       session = currentSession;
       id = currentSession.addRequest(this, epoch);
-    } else if (initialKind != Request.Kind.LOOK_UP) {
+    } else if (!isLookUp()) {
       id = id.withEpoch(epoch);
     }
     return id;
@@ -165,6 +172,15 @@ final class PendingRequest {
 
   boolean hasExternalId() {
     return initialKind != Request.Kind.ONLY_COPY;
+  }
+
+  boolean isLookUp() {
+    return initialKind == Request.Kind.LOOK_UP;
+  }
+
+  /** Returns whether its caller has stopped waiting, so that it must not start any more. */
+  boolean isPastClientTimeout(long nowNs) {
+    return getAgeNs(nowNs) >= CLIENT_TIMEOUT_NS;
   }
 
   boolean isVersionQuery() {
@@ -235,6 +251,13 @@ final class PendingRequest {
       duplicates = new ArrayList<>();
     }
     duplicates.add(duplicate);
+  }
+
+  /** Detaches and returns the duplicates that have not completed. */
+  List<PendingRequest> removeDuplicates() {
+    List<PendingRequest> removed = duplicates == null ? List.of() : duplicates;
+    duplicates = null;
+    return removed.stream().filter(duplicate -> !duplicate.isCompleted).toList();
   }
 
   /** Completes without an answer: refused if no copy can take effect, and otherwise unknown. */

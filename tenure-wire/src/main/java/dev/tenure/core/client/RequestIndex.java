@@ -3,27 +3,30 @@ package dev.tenure.core.client;
 import dev.tenure.core.request.RequestId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives ids to a client's requests to one shard, and finds the pending request of a reply. */
 final class RequestIndex {
-  /** The part of a {@link RequestId} that identifies a request within its shard. */
-  private record RequestKey(UUID session, long sequence, long fingerprint) {
-    RequestKey(RequestId id) {
-      this(id.session(), id.sequence(), id.fingerprint());
-    }
-  }
+  private static final int MAX_UNSENT_COUNT = ClientProtocol.MAX_PENDING_COUNT_PER_SHARD;
 
   private final int shard;
   private final RandomGenerator random;
   private final List<Session> closedSessions = new ArrayList<>();
 
-  /** The requests with an external id, which belong to no session of this client. */
-  private final Map<RequestKey, PendingRequest> externalRequests = new HashMap<>();
+  /**
+   * The requests with an external id, which belong to no session of this client. Ids that differ
+   * only in their epochs are separate, since one may have expired and the other not.
+   */
+  private final Map<RequestId, PendingRequest> externalRequests = new HashMap<>();
+
+  /** When the latest keyed requests that ended unsent were submitted. Their epochs may be stale. */
+  private final SequencedMap<RequestId, Long> unsentSubmittedNs = new LinkedHashMap<>();
 
   private Session session;
 
@@ -34,18 +37,36 @@ final class RequestIndex {
   }
 
   /** Assigns the id of {@code request}. Returns the request that already has that id, if any. */
-  @Nullable PendingRequest addRequest(PendingRequest request, long epoch) {
+  @Nullable PendingRequest addRequest(PendingRequest request, long epoch, long nowNs) {
     if (session.isClosed()) {
       closedSessions.add(session);
       closedSessions.removeIf(closed -> !closed.hasPendingRequests());
       session = new Session(shard, random);
     }
-    RequestId id = request.assignId(session, epoch);
-    if (!request.hasExternalId()) {
-      return null;
+    Long submittedNs = request.isLookUp() ? unsentSubmittedNs.get(request.getId()) : null;
+    if (submittedNs != null) {
+      request.raiseEpoch(epoch - Math.ceilDiv(nowNs - submittedNs, RequestId.MIN_EPOCH_NS));
     }
+    request.assignId(session, epoch);
+    return request.hasExternalId() ? addExternalRequest(request) : null;
+  }
+
+  /** Adds {@code request} unless another has its external id, which is then returned. */
+  @Nullable PendingRequest addExternalRequest(PendingRequest request) {
+    RequestId id = Objects.requireNonNull(request.getId());
     PendingRequest original = findRequest(id);
-    return original != null ? original : externalRequests.put(new RequestKey(id), request);
+    return original != null ? original : externalRequests.put(id, request);
+  }
+
+  /** Records that {@code request} ends without a copy, so that its look-up can be dated. */
+  void recordUnsentRequest(PendingRequest request) {
+    RequestId id = request.getId();
+    if (id != null && !request.isLookUp()) {
+      unsentSubmittedNs.putIfAbsent(id, request.getSubmittedNs());
+      if (unsentSubmittedNs.size() > MAX_UNSENT_COUNT) {
+        unsentSubmittedNs.pollFirstEntry();
+      }
+    }
   }
 
   @Nullable PendingRequest findRequest(RequestId id) {
@@ -53,14 +74,14 @@ final class RequestIndex {
     for (int index = 0; request == null && index < closedSessions.size(); index++) {
       request = closedSessions.get(index).findRequest(id);
     }
-    return request != null ? request : externalRequests.get(new RequestKey(id));
+    return request != null ? request : externalRequests.get(id);
   }
 
   /** Call this before {@code request} completes. A session removes its own requests then. */
   void removeRequest(PendingRequest request) {
     RequestId id = request.getId();
     if (request.hasExternalId() && id != null) {
-      externalRequests.remove(new RequestKey(id), request);
+      externalRequests.remove(id, request);
     }
   }
 }

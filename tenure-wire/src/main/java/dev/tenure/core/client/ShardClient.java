@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's requests to one shard.
@@ -66,7 +67,10 @@ final class ShardClient {
     if (getPendingCount() == 0) {
       contact.startMonitoring(nowNs);
     }
-    if (held.isEmpty() && contact.isFresh(nowNs) && !contact.isBacklogFull()) {
+    if (held.isEmpty()
+        && contact.isFresh(nowNs)
+        && !contact.isBacklogFull()
+        && !request.isPastClientTimeout(nowNs)) {
       sendFirstCopy(request, nowNs);
     } else {
       held.addRequest(request);
@@ -148,12 +152,26 @@ final class ShardClient {
       long nowNs, long heldTimeoutNs, long sentTimeoutNs, Supplier<String> reason) {
     while (!sent.isEmpty() && sent.getOldest().getAgeNs(nowNs) >= sentTimeoutNs) {
       counters.increment("client.abandoned_after_sending");
-      abandonRequest(sent.getOldest(), reason.get());
+      PendingRequest request = sent.getOldest();
+      index.removeRequest(request);
+      // Later calls with its id have their own timeouts, so one of them takes over.
+      for (PendingRequest duplicate : request.removeDuplicates()) {
+        if (duplicate.getAgeNs(nowNs) < sentTimeoutNs) {
+          sendOrJoin(duplicate, index.addExternalRequest(duplicate), nowNs);
+        }
+      }
+      request.abandon(reason.get());
     }
     while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
-      abandonRequest(held.getOldest(), reason.get());
+      abandonUnsentRequest(held.getOldest(), reason.get());
     }
+  }
+
+  /** Completes {@code request}, of which no copy was sent. */
+  void abandonUnsentRequest(PendingRequest request, String reason) {
+    index.recordUnsentRequest(request);
+    request.abandon(reason);
   }
 
   private void abandonRequest(PendingRequest request, String reason) {
@@ -257,7 +275,10 @@ final class ShardClient {
   private void sendHeldRequests(long nowNs) {
     while (!held.isEmpty()) {
       PendingRequest request = held.getOldest();
-      if (!contact.isBacklogFull()) {
+      if (request.isPastClientTimeout(nowNs)) {
+        // After a pause of this process, a fresh epoch would hide that its key may have expired.
+        abandonUnsentRequest(request, "deadline exceeded: the request timed out in the client");
+      } else if (!contact.isBacklogFull()) {
         sendFirstCopy(held.removeOldest(), nowNs);
       } else if (request.getAgeNs(nowNs) < MAX_BACKLOG_WAIT_NS) {
         return;
@@ -273,8 +294,12 @@ final class ShardClient {
   }
 
   private void sendFirstCopy(PendingRequest request, long nowNs) {
-    PendingRequest original = index.addRequest(request, contact.getEpoch());
+    PendingRequest original = index.addRequest(request, contact.getEpoch(), nowNs);
     sent.addRequest(request);
+    sendOrJoin(request, original, nowNs);
+  }
+
+  private void sendOrJoin(PendingRequest request, @Nullable PendingRequest original, long nowNs) {
     if (original == null) {
       contact.sendRequest(request.createCopy(nowNs));
     } else {

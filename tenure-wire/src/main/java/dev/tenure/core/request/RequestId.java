@@ -27,6 +27,12 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
 
   public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
 
+  /** No outcome epoch is shorter than this. */
+  public static final long MIN_EPOCH_NS = 60_000_000_000L;
+
+  /** The epoch in the id of a request whose outcome was delivered and not stored. */
+  public static final long UNSTORED_EPOCH = -1;
+
   public RequestId(int shard, UUID session, long sequence, long epoch) {
     this(shard, session, sequence, epoch, NO_FINGERPRINT);
   }

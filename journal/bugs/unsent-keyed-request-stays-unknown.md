@@ -1,0 +1,12 @@
+# The look-up of an unsent keyed request stays unknown
+
+**Found by** the check of the promises. A client that had been idle for minutes submits a keyed call while the shard is unreachable. Its look-up is `expired`, however soon it follows.
+
+**Cause.** The id has the last epoch that the client heard. The shard cannot tell whether the key's outcome has been deleted since then.
+
+**Fix, in part.** The client remembers when it submitted its last 32,768 unsent keyed calls for each shard. An epoch lasts at least a minute, so the
+call's age and the current epoch give a lower bound of the epoch at the call, and the look-up uses that.
+`IdempotencyKeyTest.unsentCallOfAnIdleClientIsResolvedUntilItsKeyMayHaveExpired` fails without it.
+
+**Still open** for a look-up by another client or HTTP node, which is truthfully `expired`. Only a wall clock could date the id for it, and a wrong clock would
+call a committed key refused. Repeating the call with its key resolves it. Test: `UnsentKeyedCallTest`.

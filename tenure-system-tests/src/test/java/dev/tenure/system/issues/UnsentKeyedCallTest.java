@@ -1,0 +1,50 @@
+package dev.tenure.system.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.simulation.PacketFilter;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The id of a keyed call that an idle client could not send is too old for other clients. */
+@TenureTest(UnsentKeyedCallTest.Counter.class)
+class UnsentKeyedCallTest {
+  @Context
+  public static class Counter {
+    @Id final String id;
+    private long count;
+
+    public Counter(String id) {
+      this.id = id;
+    }
+
+    public long incrementCount() {
+      return ++count;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "does not keep outcomes as old as this request")
+  void anotherClientResolvesTheCall(SimulatedCluster cluster) {
+    TenureClient client = cluster.getClient();
+    Ref<Counter> counter = client.create(Counter::new, "counter");
+    cluster.runFor(Duration.ofMinutes(10));
+    PacketFilter outage =
+        cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.CLIENT);
+    Outcome<Long> outcome =
+        cluster.await(client.withIdempotencyKey("key").submit(counter, Counter::incrementCount));
+    outage.stopCapture();
+
+    String requestId = ((Outcome.Unknown<Long>) outcome).requestId();
+    assertThat(cluster.await(new TenureClient(cluster.addClient()).lookUpOutcome(requestId)))
+        .isInstanceOf(Outcome.Refused.class);
+  }
+}
