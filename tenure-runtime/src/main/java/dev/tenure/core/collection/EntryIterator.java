@@ -1,5 +1,6 @@
 package dev.tenure.core.collection;
 
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ConcurrentModificationException;
@@ -64,7 +65,7 @@ final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
     page = entries;
     pageIndex = 0;
 
-    isLastPage = entries.size() < pageSize;
+    isLastPage = StateView.isLastPage(entries, pageSize);
     if (!isLastPage && isDescending) {
       to = entries.getLast().key();
     } else if (!isLastPage) {

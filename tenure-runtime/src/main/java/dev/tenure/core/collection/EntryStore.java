@@ -258,12 +258,12 @@ final class EntryStore {
   }
 
   /**
-   * Returns the first {@code limit} entries from {@code from} to {@code to}, and has their contexts
-   * prefetched.
+   * Returns a page of at most {@code limit} entries from {@code from} to {@code to}, and has their
+   * contexts prefetched.
    */
   List<Unit> scanEntries(byte[] from, byte[] to, boolean isDescending, int limit) {
     ContextUnits units = getUnits();
-    List<Unit> entries = units.scanUnits(from, to, isDescending, limit);
+    List<Unit> entries = units.scanPage(from, to, isDescending, limit);
     host.countSteps(entries.size());
     if (field.mayHoldContexts()) {
       entries.forEach(entry -> Members.findMembers(entry, units::prefetchContext));

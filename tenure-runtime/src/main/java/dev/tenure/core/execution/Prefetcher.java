@@ -95,7 +95,7 @@ final class Prefetcher {
   private void forEachCachedUnit(ContextKey context, byte[] prefix, Consumer<Unit> action) {
     try {
       for (Unit unit :
-          view.scanUnits(
+          view.scanPage(
               view.locateContext(context),
               context,
               prefix,

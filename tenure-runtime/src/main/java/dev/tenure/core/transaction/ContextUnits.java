@@ -5,6 +5,7 @@ import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.escrow.CounterProfile;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Header;
@@ -214,7 +215,7 @@ public final class ContextUnits extends ContextRow {
     int unit = openUnit(unitKey);
     if (mayAssume(unit, unitKey)) {
       byte[] value = getTransaction().getView().readUnitOrAssume(shard, getKey(), unitKey, assumed);
-      buffer.setStoredValue(unit, value);
+      buffer.setStoredValue(unit, getTransaction().countCopiedValue(value));
     }
     return readValue(unit, unitKey);
   }
@@ -236,7 +237,7 @@ public final class ContextUnits extends ContextRow {
       if (value == ASSUMED_VALUE) {
         buffer.assumePresent(unit);
       } else {
-        buffer.setStoredValue(unit, value);
+        buffer.setStoredValue(unit, getTransaction().countCopiedValue(value));
       }
     }
     return readPresence(unit, unitKey);
@@ -308,15 +309,25 @@ public final class ContextUnits extends ContextRow {
    * Guards the range as far as it was read, which is all of it if fewer units are returned.
    */
   public List<Unit> scanUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanRange(from, to, isDescending, limit, /* isPage= */ false);
+  }
+
+  /** Like {@link #scanUnits}, but bounded in bytes too. See {@link StateView#isLastPage}. */
+  public List<Unit> scanPage(byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanRange(from, to, isDescending, limit, /* isPage= */ true);
+  }
+
+  private List<Unit> scanRange(
+      byte[] from, byte[] to, boolean isDescending, int limit, boolean isPage) {
     if (limit <= 0 || UnitKeys.compare(from, to) >= 0) {
       return List.of();
     }
     RangeScan scan = new RangeScan(this, buffer, from, to, isDescending);
-    List<Unit> result = scan.mergeUnits(rootRecord, limit);
+    List<Unit> result = scan.mergeUnits(rootRecord, limit, isPage);
     if (!isNew) {
       getTransaction().countUnit(from.length);
-      getTransaction().countScannedUnits(result);
-      scan.addClaims(result.size() < limit ? null : result.getLast().key());
+      boolean isComplete = isPage ? StateView.isLastPage(result, limit) : result.size() < limit;
+      scan.addClaims(isComplete ? null : result.getLast().key());
     }
     return result;
   }
@@ -328,10 +339,10 @@ public final class ContextUnits extends ContextRow {
   public void forEachUnit(byte[] from, byte[] to, Consumer<Unit> action) {
     byte[] start = from;
     while (true) {
-      List<Unit> page = scanUnits(start, to, false, SCAN_PAGE_UNITS);
+      List<Unit> page = scanPage(start, to, false, SCAN_PAGE_UNITS);
       getTransaction().countSteps(page.size());
       page.forEach(action);
-      if (page.size() < SCAN_PAGE_UNITS) {
+      if (StateView.isLastPage(page, SCAN_PAGE_UNITS)) {
         return;
       }
       start = UnitKeys.getSuccessor(page.getLast().key());
@@ -340,13 +351,31 @@ public final class ContextUnits extends ContextRow {
 
   /** Returns units in {@code [from, to)} as they were before this run, with no guard. */
   public List<Unit> peekStoredUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
+    return peekRange(from, to, isDescending, limit, /* isPage= */ false);
+  }
+
+  /**
+   * Like {@link #peekStoredUnits}, but returns one {@linkplain StateView#scanPage page}, and
+   * charges the run for it.
+   */
+  List<Unit> peekStoredPage(byte[] from, byte[] to, boolean isDescending, int limit) {
+    List<Unit> page = peekRange(from, to, isDescending, limit, /* isPage= */ true);
+    getTransaction().countScannedUnits(page);
+    return page;
+  }
+
+  private List<Unit> peekRange(
+      byte[] from, byte[] to, boolean isDescending, int limit, boolean isPage) {
     if (isNew) {
       return List.of();
     } else if (isRangeInPage(to)) {
       return listPageUnits(from, to, isDescending, limit);
     }
+    StateView view = getTransaction().getView();
     try {
-      return getTransaction().getView().scanUnits(shard, getKey(), from, to, isDescending, limit);
+      return isPage
+          ? view.scanPage(shard, getKey(), from, to, isDescending, limit)
+          : view.scanUnits(shard, getKey(), from, to, isDescending, limit);
     } catch (CacheMissException e) {
       missedKey = from;
       throw getTransaction().abortOnMiss();
@@ -502,7 +531,8 @@ public final class ContextUnits extends ContextRow {
 
   private byte @Nullable [] readFromView(byte[] unitKey) {
     try {
-      return getTransaction().getView().readUnit(shard, getKey(), unitKey);
+      return getTransaction()
+          .countCopiedValue(getTransaction().getView().readUnit(shard, getKey(), unitKey));
     } catch (CacheMissException e) {
       missedKey = unitKey;
       throw getTransaction().abortOnMiss();

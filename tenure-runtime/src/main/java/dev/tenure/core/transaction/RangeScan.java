@@ -1,12 +1,14 @@
 package dev.tenure.core.transaction;
 
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ClaimCodec;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,17 +40,24 @@ final class RangeScan {
     this.isDescending = isDescending;
   }
 
-  /** Returns at most {@code limit} units. {@code root} is the tree of the context's records. */
-  List<Unit> mergeUnits(int root, int limit) {
+  /**
+   * Returns at most {@code limit} units. {@code root} is the tree of the context's records.
+   *
+   * @param isPage whether to return no more units once they reach {@link StateView#MAX_PAGE_BYTES}
+   */
+  List<Unit> mergeUnits(int root, int limit, boolean isPage) {
     UnitRecords records = buffer.records;
     int changed = findChanged(records.findBound(root, isDescending ? to : from, isDescending));
     if (changed == UnitRecords.NONE && limit <= MAX_PAGE_UNITS) {
       fetchPage(limit);
-      consumedCount = storedUnits.size();
-      return storedUnits;
+      if (isPage || isExhausted || storedUnits.size() == limit) {
+        consumedCount = storedUnits.size();
+        return storedUnits;
+      }
     }
     List<Unit> result = new ArrayList<>();
-    while (result.size() < limit) {
+    long byteCount = 0;
+    while (result.size() < limit && (!isPage || byteCount < StateView.MAX_PAGE_BYTES)) {
       Unit stored = peekStoredUnit(limit);
       if (stored == null && changed == UnitRecords.NONE) {
         break;
@@ -59,10 +68,12 @@ final class RangeScan {
       }
       if (order > 0) {
         result.add(stored);
+        byteCount += Objects.requireNonNull(stored).countBytes();
       } else {
         byte[] value = buffer.readChangedValue(changed);
         if (value != null) {
           result.add(new Unit(records.copyKey(changed), value));
+          byteCount += result.getLast().countBytes();
         }
         changed = findChanged(records.findNext(changed, isDescending));
       }
@@ -120,7 +131,7 @@ final class RangeScan {
     byte[] pageTo = storedUnits.isEmpty() || !isDescending ? to : storedUnits.getLast().key();
     List<Unit> page =
         UnitKeys.compare(pageFrom, pageTo) < 0
-            ? context.peekStoredUnits(pageFrom, pageTo, isDescending, pageSize)
+            ? context.peekStoredPage(pageFrom, pageTo, isDescending, pageSize)
             : List.of();
     if (storedUnits.isEmpty()) {
       storedUnits = page;
@@ -128,7 +139,7 @@ final class RangeScan {
       storedUnits = storedUnits instanceof ArrayList ? storedUnits : new ArrayList<>(storedUnits);
       storedUnits.addAll(page);
     }
-    isExhausted = page.size() < pageSize;
+    isExhausted = StateView.isLastPage(page, pageSize);
   }
 
   /** Compares {@code changed}, which follows every key if there is none, with {@code key}. */

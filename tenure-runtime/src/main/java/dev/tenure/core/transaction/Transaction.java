@@ -45,6 +45,9 @@ public final class Transaction implements AutoCloseable {
 
   private static final int SCANNED_BYTES_PER_STEP = 64;
 
+  /** Lets a short run copy a few values of the largest size. */
+  private static final int COPIED_BYTES_PER_STEP = 8 << 10;
+
   /** A run on a worker keeps only the units that it reads of any further context. */
   private static final int MAX_COPIED_PAGES = 2_048;
 
@@ -272,13 +275,17 @@ public final class Transaction implements AutoCloseable {
 
   /** Counts the copying and digesting of {@code units}, so that large ones are read on a worker. */
   void countScannedUnits(List<Unit> units) {
-    long valueBytes = 0;
-    for (int index = 0; index < units.size(); index++) {
-      valueBytes += units.get(index).value().length;
-    }
     if (!hasMissed() && !isRolledBack) {
-      countSteps((int) (valueBytes / SCANNED_BYTES_PER_STEP));
+      countSteps((int) (Unit.countBytes(units) / SCANNED_BYTES_PER_STEP));
     }
+  }
+
+  /** Charges the run for retaining {@code value}, which it may never decode, and returns it. */
+  byte @Nullable [] countCopiedValue(byte @Nullable [] value) {
+    if (value != null && value.length >= COPIED_BYTES_PER_STEP && !hasMissed() && !isRolledBack) {
+      scope.beginMeteredCall(value.length / COPIED_BYTES_PER_STEP);
+    }
+    return value;
   }
 
   /** Counts {@code addedBytes}, which may be negative, towards {@link #MAX_BYTES}. */

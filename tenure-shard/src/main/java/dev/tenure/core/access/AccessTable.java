@@ -114,6 +114,11 @@ public final class AccessTable {
     removeIfUnused(access);
   }
 
+  /** Grants an idle {@code request} regardless of the other holders. */
+  void grantRequest(ContextRequest request) {
+    applyVerdict(openContext(request.claims.context()), request, Verdict.GRANT, getNowNs());
+  }
+
   /** Releases {@code request} if it is held, or removes it from its queue. */
   void discardRequest(ContextRequest request) {
     ContextAccess access = request.access;

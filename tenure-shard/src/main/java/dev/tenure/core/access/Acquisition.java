@@ -112,6 +112,20 @@ public final class Acquisition {
     table.scheduler.schedule(0, () -> submitSlice(next));
   }
 
+  /**
+   * Holds {@code demand}, which an earlier leader granted, without evaluating it. Compatibility
+   * depends on the order of the requests, and the log does not retain that order.
+   */
+  public void restoreAccess(Demand demand) {
+    table.reportClaims(demand.contexts());
+    for (ContextClaims claims : demand.contexts().reversed()) {
+      ContextRequest request = new ContextRequest(this, demand, claims);
+      request.nextRequest = firstRequest;
+      firstRequest = request;
+      table.grantRequest(request);
+    }
+  }
+
   /** Returns whether slices remain, in which case {@link #getWait} has no meaning. */
   public boolean isSubmitting() {
     return submission != null;

@@ -38,6 +38,11 @@ public record Correction(Kind kind, ContextKey context, byte[] key, byte @Nullab
         Kind.REFUSAL, context, UnitKeys.MIN, reason.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Returns a correction that makes the next run fetch the unit {@code key}. */
+  static Correction createInvalidation(ContextKey context, byte[] key) {
+    return new Correction(Kind.RANGE, context, key, UnitKeys.getSuccessor(key));
+  }
+
   public static Correction readFrom(ByteReader reader) {
     return new Correction(
         reader.readEnum(KINDS),
@@ -49,8 +54,13 @@ public record Correction(Kind kind, ContextKey context, byte[] key, byte @Nullab
   /** Returns this correction or, if its value is large, one that makes the next run fetch it. */
   public Correction omitLargeValue() {
     return kind == Kind.VALUE && value != null && value.length > MAX_RETAINED_VALUE_BYTES
-        ? new Correction(Kind.RANGE, context, key, UnitKeys.getSuccessor(key))
+        ? createInvalidation(context, key)
         : this;
+  }
+
+  /** Returns the encoded size, apart from the kind and the lengths. */
+  public int countBytes() {
+    return context.getByteCount() + key.length + (value == null ? 0 : value.length);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -12,6 +12,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.Effect;
+import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.StandingKeys;
 import dev.tenure.core.unit.SystemContexts;
@@ -29,6 +30,9 @@ public final class GuardValidator {
    * to delete them all, in the same log entry as its own writes.
    */
   static final int MAX_HOLDER_BYTES = 2 << 20;
+
+  /** Correction number n has its value only if that is at most this size divided by n. */
+  private static final int MAX_CORRECTED_VALUE_BYTES = 4 << 20;
 
   private static final int CURSOR_COUNT = 32;
 
@@ -87,13 +91,24 @@ public final class GuardValidator {
                   Correction.Kind.RANGE, context, claim.copyKey(), claim.copyRangeEnd()));
         }
       } else if (!isUnitValid(claims) || isExcessHolder(context)) {
-        byte[] key = claim.copyKey();
-        corrections.add(new Correction(Correction.Kind.VALUE, context, key, row.getValue(key)));
+        corrections.add(createCorrection(context, corrections.size() + 1));
       }
     }
     if (end == claims.getEnd()) {
       findMissingRecalls(claims, corrections);
     }
+  }
+
+  /**
+   * Corrects the current claim. A plan has only digests, so its stale values can exceed the heap.
+   */
+  private Correction createCorrection(ContextKey context, int correctionNumber) {
+    byte[] key = claim.copyKey();
+    int maxValueBytes =
+        Math.max(Guard.MAX_INLINE_BYTES, MAX_CORRECTED_VALUE_BYTES / correctionNumber);
+    return findUnit(claim) && row.getValueLength() > maxValueBytes
+        ? Correction.createInvalidation(context, key)
+        : new Correction(Correction.Kind.VALUE, context, key, row.getValue(key));
   }
 
   /** Adds to {@code corrections} the standing access that {@code claims} fail to recall. */

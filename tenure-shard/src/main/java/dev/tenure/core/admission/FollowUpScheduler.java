@@ -269,7 +269,7 @@ public final class FollowUpScheduler {
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
       readyStreams.add(stream);
-    } else if (refusal != null && refusal.isTooLarge() && !run.isStoringDeadLetter) {
+    } else if (refusal != null && refusal.isPermanentRefusal() && !run.isStoringDeadLetter) {
       storeDeadLetter(run, new String(refusal.body(), StandardCharsets.UTF_8));
     } else {
       if (refusal != null) {

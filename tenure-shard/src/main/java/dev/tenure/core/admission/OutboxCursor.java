@@ -1,11 +1,11 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.store.RowCursor;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class OutboxCursor {
   private static final byte[] TIMER_LOWER_BOUND = OutboxKeys.createTimerLowerBound();
 
-  private final UnitStore store;
+  private final RowCursor row;
   private byte[] immediatePosition = UnitKeys.MIN;
   private byte[] timerPosition = TIMER_LOWER_BOUND;
 
   OutboxCursor(UnitStore store) {
-    this.store = store;
+    this.row = store.openCursor(SystemContexts.OUTBOX);
   }
 
   /** Returns the prefix of the next batch that is due at {@code nowMs}, or null, and passes it. */
@@ -65,7 +65,10 @@ final class OutboxCursor {
   }
 
   private byte @Nullable [] findFirstKey(byte[] from, byte[] to) {
-    List<Unit> units = store.scanUnits(SystemContexts.OUTBOX, from, to, false, 1);
-    return units.isEmpty() ? null : units.getFirst().key();
+    return row.seekUnit(from, 0, from.length)
+            && UnitKeys.compare(row.getData(), row.getKeyOffset(), row.getKeyLength(), to) < 0
+        ? Arrays.copyOfRange(
+            row.getData(), row.getKeyOffset(), row.getKeyOffset() + row.getKeyLength())
+        : null;
   }
 }

@@ -229,7 +229,7 @@ final class OutcomeTable {
   private List<Unit> scanUnits(byte[] from, byte[] to, int limit) {
     return leader
         .getStore()
-        .scanUnitsUpToBytes(SystemContexts.OUTCOMES, from, to, limit, MAX_SCAN_BYTES);
+        .scanUnitsUpToBytes(SystemContexts.OUTCOMES, from, to, false, limit, MAX_SCAN_BYTES);
   }
 
   private void sweepExpired(byte[] from) {

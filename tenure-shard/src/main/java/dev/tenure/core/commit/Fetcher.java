@@ -25,6 +25,7 @@ public final class Fetcher {
   private static final int SMALL_FETCH_BYTES = 16 << 10;
 
   private static final int MAX_READS_PER_FETCH = 2048;
+  private static final int MAX_FETCH_BYTES = 1 << 20;
 
   /** Learns how a fetch ended. */
   public interface Listener {
@@ -188,14 +189,15 @@ public final class Fetcher {
       long receivedBytes,
       boolean canFollowForwards) {
     long nowNs = leader.getNowNs();
-    boolean isSplit = reads.size() > MAX_READS_PER_FETCH;
+    int readCount = 0;
+    for (int byteCount = 0;
+        readCount < Math.min(reads.size(), MAX_READS_PER_FETCH) && byteCount < MAX_FETCH_BYTES;
+        readCount++) {
+      byteCount += reads.get(readCount).countBytes();
+    }
     Fetch fetch =
-        new Fetch(
-            ++lastFetchId,
-            isSplit ? reads.subList(0, MAX_READS_PER_FETCH) : reads,
-            cache.hasRoomForReadAhead());
-    List<RangeRead> unsentReads =
-        isSplit ? reads.subList(MAX_READS_PER_FETCH, reads.size()) : List.of();
+        new Fetch(++lastFetchId, reads.subList(0, readCount), cache.hasRoomForReadAhead());
+    List<RangeRead> unsentReads = reads.subList(readCount, reads.size());
     fetches.put(
         fetch.fetchId(),
         new PendingFetch(

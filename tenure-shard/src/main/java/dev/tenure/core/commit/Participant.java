@@ -187,7 +187,7 @@ public final class Participant {
     grant.isLogged = true;
     grant.answer =
         new Granted(grant.attemptId, grant.sequence, grant.id, fences.isFenced(grant.attemptId));
-    ShardUnits.recoverAccess(grant.acquisition, grant.demand, grant.attemptId);
+    grant.acquisition.restoreAccess(grant.demand);
     leader.incrementCounter("participant.recovered_grants");
     grant.sendInquiry(false);
   }
@@ -198,8 +198,7 @@ public final class Participant {
     for (long bytes = 0;
         count < corrections.size() && bytes < Network.MAX_MESSAGE_BYTES / 4;
         count++) {
-      byte[] value = corrections.get(count).value();
-      bytes += corrections.get(count).key().length + (value == null ? 0 : value.length);
+      bytes += corrections.get(count).countBytes();
     }
     return corrections.subList(0, count);
   }

@@ -1,6 +1,5 @@
 package dev.tenure.core.commit;
 
-import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.GuardValidator;
@@ -81,15 +80,6 @@ final class ShardUnits {
         found.isEmpty() ? WriteLimits.findRefusalReason(leader, contexts, isCoordinatedHere) : null;
     if (refusalReason != null) {
       found.add(Correction.createRefusal(contexts.getFirst().context(), refusalReason));
-    }
-  }
-
-  /** Takes again the access that {@code attempt} held when its record was logged. */
-  static void recoverAccess(Acquisition acquisition, Demand demand, AttemptId attempt) {
-    acquisition.requestAccess(demand);
-    if (acquisition.getWait() != null || acquisition.isTurnedBack()) {
-      throw new IllegalStateException(
-          "the logged access of " + attempt + " conflicts with another");
     }
   }
 

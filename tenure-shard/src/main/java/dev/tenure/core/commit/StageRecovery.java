@@ -35,7 +35,7 @@ final class StageRecovery implements AttemptAccess {
     this.startNs = leader.getNowNs();
     this.retryTimer = new RetryTimer(startNs);
     this.acquisition = new Acquisition(leader.getAccessTable(), this);
-    ShardUnits.recoverAccess(acquisition, plan.ownDemand(), attempt);
+    acquisition.restoreAccess(plan.ownDemand());
     unanswered.forEach(this::sendPin);
     leader.requestTick();
   }

@@ -514,6 +514,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   private byte[] stageOutcome() {
     mayBeStaged = true;
+    planner.advanceSeed();
     return getEncodedOutcome();
   }
 

@@ -18,6 +18,8 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   public static final String OUTCOMES_FULL_REASON =
       "storage full: the shard has no room for this outcome until older ones expire";
 
+  static final String INTERNAL_ERROR_PREFIX = "internal error: ";
+
   public EventOutcome(Reply.Status status, int shardCount, byte[] body) {
     this(status, shardCount, body, RequestId.NO_FINGERPRINT);
   }
@@ -38,9 +40,12 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
         reader.hasRemaining() ? reader.readLong() : RequestId.NO_FINGERPRINT);
   }
 
-  /** Returns whether this refusal is for the size of the event's plan. */
-  public boolean isTooLarge() {
-    return new String(body, StandardCharsets.UTF_8).startsWith("too large");
+  /**
+   * Returns whether this refusal is for the size of the event's plan, or a defect of the runtime.
+   */
+  public boolean isPermanentRefusal() {
+    String reason = new String(body, StandardCharsets.UTF_8);
+    return reason.startsWith("too large") || reason.startsWith(INTERNAL_ERROR_PREFIX);
   }
 
   public EventOutcome withFingerprint(long newFingerprint) {

@@ -7,6 +7,7 @@ import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.environment.Workers;
+import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
@@ -22,6 +23,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one event's code until a run completes, holding no access.
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * LargeRunQueue}, with the same few steps.
  */
 final class Planner implements Fetcher.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
   private static final long EVENT_LOOP_STEPS = 2_000;
 
   /**
@@ -52,7 +56,7 @@ final class Planner implements Fetcher.Listener {
   private final Event listener;
   private final UnitCache.Pins pins;
   private final Set<Integer> silentShards;
-  private final long randomSeed;
+  private long randomSeed;
   private long timeUs;
   private long stepBudget = EVENT_LOOP_STEPS;
   private boolean readsLargeValue;
@@ -87,7 +91,7 @@ final class Planner implements Fetcher.Listener {
     events.runCounter.increment();
     if (input.isOnEventLoop()) {
       runView.missLargeValues();
-      handleResult(events.runner.runEvent(input, runView), runView, onResult);
+      handleResult(runEvent(input, runView), runView, onResult);
     } else if (input.isShort()) {
       events.leader.incrementCounter("event.large_value_runs");
       events.largeRuns.submitRun(
@@ -155,6 +159,15 @@ final class Planner implements Fetcher.Listener {
     timeUs = Math.max(Math.max(timeUs, nowUs), boundUs + 1);
   }
 
+  /**
+   * Gives later runs another seed, and so other incarnations for the contexts that they create.
+   * Only the incarnation guards a final field, and a later leader may commit a staged plan in place
+   * of a later plan whose state other nodes have cached.
+   */
+  void advanceSeed() {
+    randomSeed++;
+  }
+
   /** Returns the time since the run that a worker is executing was submitted, or 0 if none is. */
   long getWorkerTimeNs() {
     return isOnWorker ? events.leader.getNowNs() - workerStartNs : 0;
@@ -204,10 +217,23 @@ final class Planner implements Fetcher.Listener {
     return stepBudget == EVENT_LOOP_STEPS && !readsLargeValue;
   }
 
+  /**
+   * A follow-up is in the log, so an exception that stopped this node would stop each next leader.
+   */
+  private RunResult runEvent(EventInput input, PlanningView runView) {
+    try {
+      return events.runner.runEvent(input, runView);
+    } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
+      LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);
+      return new RunResult.LimitExceeded(
+          new Footprint(new ArrayList<>()), EventOutcome.INTERNAL_ERROR_PREFIX + e, false);
+    }
+  }
+
   private RunResult runOnWorker(EventInput input, PlanningView runView) {
     return runView.isAbandoned()
         ? RunResult.Incomplete.CACHE_MISS
-        : prepareResult(events.runner.runEvent(input, runView), runView);
+        : prepareResult(runEvent(input, runView), runView);
   }
 
   /** Spares the event loop the sorting of a large plan, and the grouping of many misses. */

@@ -54,6 +54,22 @@ class GuardValidatorTest {
     assertThat(validateHolderClaim(holderCount, new Effect.Put(new byte[0]))).isEmpty();
   }
 
+  @Test
+  void onlyTheFirstCorrectionsCopyLargeValues() {
+    List<Claim> claims =
+        new ArrayList<>(List.of(new Claim(UnitKeys.HEADER, Guard.ofValue(HEADER), Effect.NONE)));
+    for (int field = 0; field < 100; field++) {
+      store.putValue(CONTEXT, UnitKeys.createFieldKey(field), LARGE_VALUE);
+      claims.add(new Claim(UnitKeys.createFieldKey(field), Guard.ABSENT, Effect.NONE));
+    }
+    List<Correction> corrections = new ArrayList<>();
+
+    validator.validateClaims(new ContextClaims(0, CONTEXT, 1, claims), corrections);
+
+    assertThat(corrections).hasSize(100);
+    assertThat(corrections.stream().mapToLong(Correction::countBytes).sum()).isLessThan(5 << 20);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void guardOfALargeValueHoldsOnlyForEqualBytes(boolean isSourceCollected) {

@@ -9,6 +9,7 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,6 +33,31 @@ final class ScriptedRun {
 
   ScriptedRun(StateView view) {
     this.view = view;
+  }
+
+  StateView getView() {
+    return view;
+  }
+
+  /** Reads the fields below {@code endField} as one range, and returns how many are stored. */
+  long countFields(ContextKey context, int endField) {
+    Touched touched = touchContext(context);
+    byte[] end = UnitKeys.createFieldKey(endField);
+    List<Unit> units =
+        view.scanUnits(touched.shard(), context, UnitKeys.FIELDS, end, false, endField);
+    touched
+        .claims()
+        .put(UnitKeys.FIELDS, new Claim(UnitKeys.FIELDS, Guard.ofRange(end, units), Effect.NONE));
+    return units.size();
+  }
+
+  /** Returns the size of the field, and assumes that it is absent unless it is cached. */
+  long measureCachedField(ContextKey context, int field) {
+    Touched touched = touchContext(context);
+    byte[] key = UnitKeys.createFieldKey(field);
+    byte[] value = view.readUnitOrAssume(touched.shard(), context, key, null);
+    touched.claims().put(key, new Claim(key, Guard.ofValue(value), Effect.NONE));
+    return value == null ? 0 : value.length;
   }
 
   long readField(ContextKey context, int field) {

@@ -177,15 +177,32 @@ public final class PlanningView implements StateView {
   @Override
   public List<Unit> scanUnits(
       int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanRange(shard, context, from, to, isDescending, limit, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<Unit> scanPage(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanRange(shard, context, from, to, isDescending, limit, MAX_PAGE_BYTES);
+  }
+
+  private List<Unit> scanRange(
+      int shard,
+      ContextKey context,
+      byte[] from,
+      byte[] to,
+      boolean isDescending,
+      int limit,
+      long maxBytes) {
     if (limit == 0 || UnitKeys.compare(from, to) >= 0) {
       return List.of();
     }
     UnitStore store = state.getLedStore(shard);
     if (store != null) {
-      return findRow(store, context).scanUnits(from, to, isDescending, limit);
+      return findRow(store, context).scanUnits(from, to, isDescending, limit, maxBytes);
     }
     CopyCursor copy = findCopy(shard, context);
-    List<Unit> units = copy.scanKnownUnits(from, to, isDescending, limit);
+    List<Unit> units = copy.scanKnownUnits(from, to, isDescending, limit, maxBytes);
     if (units != null) {
       scannedUnitCount += units.size();
       return units;

@@ -23,6 +23,11 @@ public record RangeRead(
         reader.readVarInt());
   }
 
+  /** Returns the encoded size of the context and the bounds. */
+  public int countBytes() {
+    return context.getByteCount() + from.length + to.length;
+  }
+
   public void writeTo(ByteWriter writer) {
     context.writeTo(writer);
     writer.writeBytes(from).writeBytes(to).writeBoolean(isDescending).writeVarInt(limit);

@@ -103,15 +103,14 @@ public final class SliceReader {
 
   private Slice addSlice(RangeRead read) {
     int limit = Math.clamp(read.limit(), 1, MAX_ANSWER_UNITS);
-    List<Unit> units =
-        store.scanUnits(read.context(), read.from(), read.to(), read.isDescending(), limit);
-    int count = 0;
-    while (count < units.size() && (count == 0 || byteCount < MAX_REPLY_BYTES)) {
-      Unit unit = units.get(count++);
-      byteCount += unit.key().length + unit.value().length;
-    }
-    boolean isComplete = count == units.size() && count < limit;
-    List<Unit> sent = units.subList(0, count);
+    long maxBytes = Math.max(1, MAX_REPLY_BYTES - byteCount);
+    List<Unit> sent =
+        store.scanUnitsUpToBytes(
+            read.context(), read.from(), read.to(), read.isDescending(), limit, maxBytes);
+    int count = sent.size();
+    long sentBytes = Unit.countBytes(sent);
+    byteCount += read.countBytes() + sentBytes;
+    boolean isComplete = count < limit && sentBytes < maxBytes;
     Slice slice =
         read.isDescending()
             ? new Slice(

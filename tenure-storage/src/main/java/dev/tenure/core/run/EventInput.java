@@ -9,7 +9,7 @@ import java.time.temporal.ChronoUnit;
  * @param payload the encoded invocation or, for a follow-up, the key of its outbox unit on the
  *     coordinator's shard
  * @param timeUs the wall-clock time that the application sees
- * @param randomSeed the same for every run of an attempt
+ * @param randomSeed the same for every run of an event, until a plan is staged
  * @param stepBudget how many steps the run may take
  * @param isShort whether the run must end before any call of unbounded duration
  * @param isOnEventLoop whether the view cannot change during the run, which is then also short

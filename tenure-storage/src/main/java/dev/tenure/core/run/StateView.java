@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * have them fetched together.
  */
 public interface StateView {
+  /** The size of keys and values at which a {@linkplain #scanPage page} may end. */
+  int MAX_PAGE_BYTES = 1 << 20;
+
+  /** Returns whether {@code page}, which was scanned with {@code limit}, ends its range. */
+  static boolean isLastPage(List<Unit> page, int limit) {
+    return page.size() < limit && Unit.countBytes(page) < MAX_PAGE_BYTES;
+  }
+
   int getShardCount();
 
   /** Returns the shard that coordinates this run. Reads of it never miss. */
@@ -50,6 +58,14 @@ public interface StateView {
    */
   List<Unit> scanUnits(
       int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit);
+
+  /**
+   * Like {@link #scanUnits}, but may return fewer units once they reach {@link #MAX_PAGE_BYTES}.
+   */
+  default List<Unit> scanPage(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return scanUnits(shard, context, from, to, isDescending, limit);
+  }
 
   /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
   void prefetchContext(ContextKey context);

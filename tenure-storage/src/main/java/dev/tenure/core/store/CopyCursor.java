@@ -56,7 +56,13 @@ public final class CopyCursor extends TableCursor {
   /** Returns the result of a scan, or null if the known keys do not determine it. */
   public @Nullable List<Unit> scanKnownUnits(
       byte[] from, byte[] to, boolean isDescending, int limit) {
-    RangeScan scan = new RangeScan(from, to, isDescending, limit, Long.MAX_VALUE);
+    return scanKnownUnits(from, to, isDescending, limit, Long.MAX_VALUE);
+  }
+
+  /** Returns no more units once their keys and values reach {@code maxBytes}. */
+  public @Nullable List<Unit> scanKnownUnits(
+      byte[] from, byte[] to, boolean isDescending, int limit, long maxBytes) {
+    RangeScan scan = new RangeScan(from, to, isDescending, limit, maxBytes);
     while (true) {
       byte[] bound = table.read(context, this, this::scanKnownPage, scan);
       if (bound == UNKNOWN) {

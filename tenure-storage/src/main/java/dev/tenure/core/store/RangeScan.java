@@ -10,15 +10,15 @@ final class RangeScan extends PageScan {
   final List<Unit> units = new ArrayList<>();
 
   private final int limit;
-  private final long maxValueBytes;
+  private final long maxBytes;
   private int acceptedCount;
-  private long acceptedValueBytes;
-  private long valueBytes;
+  private long acceptedBytes;
+  private long byteCount;
 
-  RangeScan(byte[] from, byte[] to, boolean isDescending, int limit, long maxValueBytes) {
+  RangeScan(byte[] from, byte[] to, boolean isDescending, int limit, long maxBytes) {
     super(from, to, isDescending);
     this.limit = limit;
-    this.maxValueBytes = maxValueBytes;
+    this.maxBytes = maxBytes;
   }
 
   /** Discards what an earlier attempt at the same step collected. */
@@ -27,7 +27,7 @@ final class RangeScan extends PageScan {
     while (units.size() > acceptedCount) {
       units.removeLast();
     }
-    valueBytes = acceptedValueBytes;
+    byteCount = acceptedBytes;
   }
 
   @Override
@@ -35,14 +35,14 @@ final class RangeScan extends PageScan {
     int start = SlottedPage.findCeiling(data, page, from);
     int end = SlottedPage.findCeiling(data, page, to);
     int count = Math.min(end - start, limit - units.size());
-    valueBytes +=
+    byteCount +=
         SlottedPage.readUnits(
             data,
             page,
             isDescending ? end - 1 : start,
             isDescending ? -1 : 1,
             count,
-            maxValueBytes - valueBytes,
+            maxBytes - byteCount,
             units);
     return !isFull() && (isDescending ? start == 0 : end == SlottedPage.getCount(data, page));
   }
@@ -50,11 +50,11 @@ final class RangeScan extends PageScan {
   @Override
   boolean finishStep(byte @Nullable [] boundKey) {
     acceptedCount = units.size();
-    acceptedValueBytes = valueBytes;
+    acceptedBytes = byteCount;
     return super.finishStep(boundKey);
   }
 
   boolean isFull() {
-    return units.size() >= limit || valueBytes >= maxValueBytes;
+    return units.size() >= limit || byteCount >= maxBytes;
   }
 }

@@ -89,7 +89,13 @@ public final class RowCursor extends TableCursor {
 
   /** See {@link UnitStore#scanUnits}. */
   public List<Unit> scanUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
-    return store.scanUnits(context, this, from, to, isDescending, limit, Long.MAX_VALUE);
+    return scanUnits(from, to, isDescending, limit, Long.MAX_VALUE);
+  }
+
+  /** See {@link UnitStore#scanUnitsUpToBytes}. */
+  public List<Unit> scanUnits(
+      byte[] from, byte[] to, boolean isDescending, int limit, long maxBytes) {
+    return store.scanUnits(context, this, from, to, isDescending, limit, maxBytes);
   }
 
   @Override

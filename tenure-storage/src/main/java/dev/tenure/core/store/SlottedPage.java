@@ -135,26 +135,26 @@ public final class SlottedPage {
 
   /**
    * Adds the units with indexes from {@code first} in steps of {@code step} to {@code units}:
-   * {@code count} of them, or fewer once their values reach {@code maxValueBytes}. Returns that
+   * {@code count} of them, or fewer once their keys and values reach {@code maxBytes}. Returns that
    * size.
    */
   public static long readUnits(
-      byte[] data, int page, int first, int step, int count, long maxValueBytes, List<Unit> units) {
+      byte[] data, int page, int first, int step, int count, long maxBytes, List<Unit> units) {
     int entries = page + HEADER_BYTES;
     int slots = entries + Words.getInt(data, page);
     int lastSlot = slots + SLOT_BYTES * (getCount(data, page) - 1);
     int slot = slots + SLOT_BYTES * first;
-    long valueBytes = 0;
-    for (; count > 0 && valueBytes < maxValueBytes; count--, slot += SLOT_BYTES * step) {
+    long byteCount = 0;
+    for (; count > 0 && byteCount < maxBytes; count--, slot += SLOT_BYTES * step) {
       int entry = entries + Words.getUnsignedShort(data, slot);
       int end =
           slot == lastSlot ? slots : entries + Words.getUnsignedShort(data, slot + SLOT_BYTES);
       int length = getKeyLength(data, entry);
       int keyEnd = entry + getPrefixBytes(length) + length;
       units.add(new Unit(copyBytes(data, keyEnd - length, keyEnd), copyBytes(data, keyEnd, end)));
-      valueBytes += end - keyEnd;
+      byteCount += length + end - keyEnd;
     }
-    return valueBytes;
+    return byteCount;
   }
 
   /**

@@ -77,12 +77,12 @@ public final class UnitStore {
   }
 
   /**
-   * Returns the first units in {@code [from, to)}: at most {@code limit}, and no more once the
-   * values that it has copied reach {@code maxBytes}.
+   * Like {@link #scanUnits}, but returns no more units once their keys and values reach {@code
+   * maxBytes}.
    */
   public List<Unit> scanUnitsUpToBytes(
-      ContextKey context, byte[] from, byte[] to, int limit, int maxBytes) {
-    return scanUnits(context, null, from, to, false, limit, maxBytes);
+      ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit, long maxBytes) {
+    return scanUnits(context, null, from, to, isDescending, limit, maxBytes);
   }
 
   List<Unit> scanUnits(

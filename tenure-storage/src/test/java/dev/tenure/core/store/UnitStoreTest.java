@@ -176,7 +176,7 @@ class UnitStoreTest {
     }
     assertThat(
             store.scanUnitsUpToBytes(
-                SystemContexts.OUTCOMES, UnitKeys.MIN, UnitKeys.MAX, 50, 1_050))
+                SystemContexts.OUTCOMES, UnitKeys.MIN, UnitKeys.MAX, false, 50, 1_100))
         .hasSize(11);
   }
 
