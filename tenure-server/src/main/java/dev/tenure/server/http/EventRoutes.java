@@ -5,6 +5,7 @@ import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -88,25 +90,41 @@ public final class EventRoutes {
     JsonOutcomes outcomes = new JsonOutcomes(request);
     String idempotencyKey = findIdempotencyKey(request);
     PinnedSchema schema = schemas.getSchema();
-    while (true) {
-      Call call;
-      try {
-        call = convertRequest(request, schema, converter, idempotencyKey);
-      } catch (IllegalArgumentException | HttpException e) {
-        PinnedSchema current = confirmSchema(request, 0);
-        if (current.pin().equals(schema.pin())) {
-          throw e;
+    // Set once a copy may have committed before a deployment. No answer may then say otherwise.
+    Supplier<RouteResponse> unknownResponse = null;
+    try {
+      while (true) {
+        Call call;
+        try {
+          call = convertRequest(request, schema, converter, idempotencyKey);
+        } catch (IllegalArgumentException | HttpException e) {
+          PinnedSchema current = confirmSchema(request, 0);
+          if (current.pin().equals(schema.pin())) {
+            throw e;
+          }
+          schema = current;
+          continue;
         }
-        schema = current;
-        continue;
+        request.reserveRequestBytes(call.submission().payload().length);
+        Completion completion = submitEvent(request, call.submission(), outcomes::admitCompletion);
+        Schema callSchema = schema.schema();
+        Supplier<RouteResponse> response =
+            () -> outcomes.createResponse(callSchema, call.resultId(), completion);
+        if (unknownResponse != null && completion.id() == null) {
+          return unknownResponse.get();
+        } else if (completion.status() == Completion.Status.UNKNOWN) {
+          unknownResponse = response;
+        }
+        schema = refreshIfStale(request, completion);
+        if (schema == null) {
+          return response.get();
+        }
       }
-      request.reserveRequestBytes(call.submission().payload().length);
-      Completion completion = submitEvent(request, call.submission(), outcomes::admitCompletion);
-      PinnedSchema refreshed = refreshIfStale(request, completion);
-      if (refreshed == null) {
-        return outcomes.createResponse(schema.schema(), call.resultId(), completion);
+    } catch (IllegalArgumentException | HttpException e) {
+      if (unknownResponse == null) {
+        throw e;
       }
-      schema = refreshed;
+      return unknownResponse.get();
     }
   }
 
@@ -119,7 +137,11 @@ public final class EventRoutes {
         JsonArguments.convertBody(
             request.getBody(),
             arguments -> converter.apply(new JsonInvocations(schema.schema()), arguments));
-    byte[] payload = schema.pin().pinPayload(invocation.encode());
+    byte[] payload =
+        schema
+            .pin()
+            .pinPayload(
+                invocation.encode(), idempotencyKey == null ? 0 : request.computeSourceHash());
     return new Call(
         new Submission(invocation.findRoutingContext(), payload, false, idempotencyKey),
         invocation.computeResultId());
@@ -181,12 +203,10 @@ public final class EventRoutes {
     return future.join();
   }
 
-  /** Returns null unless {@code completion} is the refusal of a stale pin. */
+  /** Returns null unless {@code completion} was ended by the refusal of a stale pin. */
   private @Nullable PinnedSchema refreshIfStale(RouteRequest request, Completion completion) {
     VersionPin current =
-        completion.status() == Completion.Status.REFUSED
-            ? VersionPin.findInRefusal(completion.getReason())
-            : null;
+        JsonOutcomes.hasValue(completion) ? null : VersionPin.findInRefusal(completion.getReason());
     if (current == null) {
       return null;
     }

@@ -141,7 +141,7 @@ final class JsonOutcomes {
       return;
     }
     ValueType resultType = schema.findResultType(resultId);
-    if (resultType == null) {
+    if (resultType == null || completion.body().length == 0) {
       throw new MalformedDataException(
           "the request id names no method of the application, or one whose result type has changed");
     }

@@ -1,7 +1,11 @@
 package dev.tenure.server.http;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.Digests;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,16 @@ public final class RouteRequest {
 
   byte[] getBody() {
     return body;
+  }
+
+  /** Returns a hash of the path and the body, which no version of the application changes. */
+  int computeSourceHash() {
+    MessageDigest digest = Digests.createDigest();
+    digest.update(
+        new ByteWriter()
+            .writeList(target.segments(), (segment, output) -> output.writeString(segment))
+            .toByteArray());
+    return new ByteReader(digest.digest(body)).readInt();
   }
 
   /** Returns when the last byte of the request arrived. */

@@ -312,6 +312,22 @@ class EventRoutesTest {
     void resetState() {}
   }
 
+  /** A later version of the application. */
+  static final class Widened {
+    @Context
+    public static class Echo {
+      @Id final String id;
+
+      public Echo(String id) {
+        this.id = id;
+      }
+
+      public long subtract(long minuend, long subtrahend) {
+        return minuend - subtrahend;
+      }
+    }
+  }
+
   private final class DirectConnection implements Connection, ContextResolver {
     @Override
     public void submit(Submission submission, Consumer<Completion> callback) {
@@ -323,6 +339,12 @@ class EventRoutesTest {
         return;
       }
       submissions.add(submission);
+      if (deployedSchema != null) {
+        schema = deployedSchema;
+        byte[] reason = schema.pin().describeRefusal().getBytes(UTF_8);
+        callback.accept(new Completion(forcedStatus, REQUEST_ID, 0, reason));
+        return;
+      }
       lastCompletion = runInvocation(Invocation.decode(submission.payload()));
       callback.accept(
           forcedStatus == null
@@ -386,6 +408,11 @@ class EventRoutesTest {
   @AutoClose private final HttpClient client = HttpClient.newHttpClient();
   @AutoClose private HttpEndpoint endpoint;
   @TempDir Path credentials;
+  private volatile PinnedSchema schema = new PinnedSchema(new VersionPin(1), SCHEMA);
+
+  /** If set, it is deployed while the next event is in flight. */
+  private volatile PinnedSchema deployedSchema;
+
   private volatile Completion lastCompletion;
   private volatile Completion.Status forcedStatus;
   private volatile boolean isClusterReachable = true;
@@ -398,10 +425,7 @@ class EventRoutesTest {
     CredentialsGenerator.createCredentials(credentials, List.of());
     endpoint =
         new HttpEndpoint(new Address("127.0.0.1", 0), Credentials.load(credentials, Role.NODE));
-    EventRoutes.addRoutes(
-        endpoint,
-        new SchemaCache(() -> new PinnedSchema(new VersionPin(1), SCHEMA), null),
-        this::openConnection);
+    EventRoutes.addRoutes(endpoint, new SchemaCache(() -> schema, null), this::openConnection);
     endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
     endpoint.addRoute(
         "GET", "/metrics", Access.METRICS, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
@@ -575,6 +599,33 @@ class EventRoutesTest {
   }
 
   @Test
+  void identicalRequestIsTheSameCallInEveryVersion() throws Exception {
+    postKeyed("Echo/e1/subtract", "[9, 2]");
+    schema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
+    forcedStatus = Completion.Status.REFUSED;
+    postKeyed("Echo/e1/subtract", "[9, 2]");
+    postKeyed("Echo/e1/subtract", "[9, 3]");
+    List<Long> fingerprints =
+        submissions.stream()
+            .map(sent -> CallFingerprint.computeFingerprint(sent.payload()))
+            .toList();
+    RequestId first = new RequestId(0, new UUID(1, 2), 0, 1, fingerprints.getFirst());
+
+    assertThat(first.matchesFingerprint(fingerprints.get(1))).isTrue();
+    assertThat(first.matchesResultType(fingerprints.get(1))).isFalse();
+    assertThat(first.matchesFingerprint(fingerprints.get(2))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN, 504, request_id", "REFUSED, 404, has no public method"})
+  void errorAfterADeploymentIsUnknownIfACopyMayHaveCommitted(
+      Completion.Status status, int expectedStatus, String expectedText) throws Exception {
+    deployedSchema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
+    forcedStatus = status;
+    assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
+  }
+
+  @Test
   void refusesTwoIdempotencyKeys() throws Exception {
     HttpRequest.Builder request =
         startClientRequest("/v1/contexts/Echo/e1/getId")
@@ -744,6 +795,13 @@ class EventRoutesTest {
   private HttpResponse<String> postJson(String path, String body) throws Exception {
     return sendRequest(
         startClientRequest("/v1/contexts/" + path).POST(BodyPublishers.ofString(body)));
+  }
+
+  private HttpResponse<String> postKeyed(String path, String body) throws Exception {
+    return sendRequest(
+        startClientRequest("/v1/contexts/" + path)
+            .header("Idempotency-Key", "key")
+            .POST(BodyPublishers.ofString(body)));
   }
 
   private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {

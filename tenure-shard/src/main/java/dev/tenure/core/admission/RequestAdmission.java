@@ -488,6 +488,10 @@ public final class RequestAdmission {
       }
       PendingRequest.Copy copy = pending.copies.get(index);
       boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
+      // No encoded result is empty, so a caller that expects another type cannot misread it.
+      boolean isReadable =
+          outcome.status() != Reply.Status.COMMITTED
+              || copy.id().matchesResultType(outcome.fingerprint());
       Reply reply =
           new Reply(
               isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH,
@@ -498,7 +502,7 @@ public final class RequestAdmission {
               outcomes.getEpoch(),
               outcome.shardCount(),
               homeShard,
-              isSameCall ? outcome.body() : new byte[0]);
+              isSameCall && isReadable ? outcome.body() : new byte[0]);
       leader.getEnvironment().network().send(copy.client(), Channel.CLIENT, reply);
     }
   }

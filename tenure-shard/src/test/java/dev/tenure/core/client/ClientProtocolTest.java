@@ -12,6 +12,7 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.Request.Kind;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -295,6 +296,28 @@ class ClientProtocolTest {
   }
 
   @Test
+  void lookUpDoesNotShareTheRefusalOfAStalePin() {
+    submitPinnedEvent();
+    client.lookUpOutcome(cluster.getRequest(0).id(), completions::add);
+    cluster.refuseStalePin(0, new VersionPin(2));
+    assertStatuses(REFUSED);
+    assertThat(cluster.getRequest(1).kind()).isEqualTo(Kind.LOOK_UP);
+    cluster.refuseStalePin(0, new VersionPin(2));
+    cluster.replyLogged(1, Reply.Status.COMMITTED);
+    assertStatuses(REFUSED, COMMITTED);
+  }
+
+  @Test
+  void stalePinOfAResentCopyLeavesTheOutcomeUnknown() {
+    submitPinnedEvent();
+    cluster.runFor(600);
+    cluster.refuseStalePin(1, new VersionPin(2));
+    assertStatuses(UNKNOWN);
+    assertThat(VersionPin.findInRefusal(completions.getFirst().getReason()))
+        .isEqualTo(new VersionPin(2));
+  }
+
+  @Test
   void lookUpOfADeliveredResultThatIsNotStoredIsExpired() {
     submitEvent();
     cluster.replyUnlogged(0, Reply.Status.COMMITTED);
@@ -471,6 +494,12 @@ class ClientProtocolTest {
     cluster.replyLogged(0, Reply.Status.REJECTED);
     cluster.replyLogged(survivorIndex, Reply.Status.COMMITTED);
     assertStatuses(UNKNOWN, COMMITTED, COMMITTED);
+  }
+
+  private void submitPinnedEvent() {
+    byte[] payload = new VersionPin(1).pinPayload(new byte[] {1});
+    client.submit(new Submission(CONTEXT, payload, false, "key"), completions::add);
+    cluster.runFor(0);
   }
 
   private void submitEvent() {

@@ -10,6 +10,7 @@ import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.schema.VersionPin;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,11 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
   void refuseRequest(int index, String reason) {
     deliverReply(
         sent.get(index), Reply.Status.REFUSED, false, -1, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void refuseStalePin(int index, VersionPin current) {
+    byte[] reason = current.describeRefusal().getBytes(StandardCharsets.UTF_8);
+    deliverReply(sent.get(index), Reply.Status.REFUSED, true, -1, reason);
   }
 
   void deliverReply(Sent copy, Reply.Status status, boolean isLogged, int homeShard) {

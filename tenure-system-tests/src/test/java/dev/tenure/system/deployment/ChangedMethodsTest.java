@@ -3,7 +3,6 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.client.IdempotencyKeyException;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.UnreadableResultException;
 import dev.tenure.core.execution.DeadLetter;
@@ -180,7 +179,7 @@ class ChangedMethodsTest {
 
     assertThat(first.evaluate(cluster, call)).isEqualTo(12L);
     assertThatThrownBy(() -> second.evaluate(cluster, call))
-        .isInstanceOf(IdempotencyKeyException.class);
+        .isInstanceOf(UnreadableResultException.class);
   }
 
   @Test

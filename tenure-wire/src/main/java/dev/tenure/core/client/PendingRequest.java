@@ -183,6 +183,16 @@ final class PendingRequest {
     return getAgeNs(nowNs) >= CLIENT_TIMEOUT_NS;
   }
 
+  /** Returns whether its payload is pinned to another application than {@code current}. */
+  boolean hasStalePin(VersionPin current) {
+    VersionPin pin = submission == null ? null : VersionPin.findInPayload(submission.payload());
+    return pin != null && !pin.equals(current);
+  }
+
+  boolean hasSeveralCopies() {
+    return copyCount > 1;
+  }
+
   boolean isVersionQuery() {
     return submission != null && VersionPin.isQuery(submission.payload());
   }

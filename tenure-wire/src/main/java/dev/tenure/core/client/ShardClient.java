@@ -5,7 +5,9 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.request.ResendBudget;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -153,18 +155,22 @@ final class ShardClient {
     while (!sent.isEmpty() && sent.getOldest().getAgeNs(nowNs) >= sentTimeoutNs) {
       counters.increment("client.abandoned_after_sending");
       PendingRequest request = sent.getOldest();
-      index.removeRequest(request);
-      // Later calls with its id have their own timeouts, so one of them takes over.
-      for (PendingRequest duplicate : request.removeDuplicates()) {
-        if (duplicate.getAgeNs(nowNs) < sentTimeoutNs) {
-          sendOrJoin(duplicate, index.addExternalRequest(duplicate), nowNs);
-        }
-      }
+      replaceWithDuplicate(request, nowNs, sentTimeoutNs);
       request.abandon(reason.get());
     }
     while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
       abandonUnsentRequest(held.getOldest(), reason.get());
+    }
+  }
+
+  /** Lets a duplicate younger than {@code timeoutNs} take over from {@code request}. */
+  private void replaceWithDuplicate(PendingRequest request, long nowNs, long timeoutNs) {
+    index.removeRequest(request);
+    for (PendingRequest duplicate : request.removeDuplicates()) {
+      if (duplicate.getAgeNs(nowNs) < timeoutNs) {
+        sendOrJoin(duplicate, index.addExternalRequest(duplicate), nowNs);
+      }
     }
   }
 
@@ -223,6 +229,14 @@ final class ShardClient {
     if (request == null) {
       return;
     }
+    if (reply.id().isKeyed() && status == Completion.Status.REFUSED) {
+      VersionPin current =
+          VersionPin.findInRefusal(new String(reply.body(), StandardCharsets.UTF_8));
+      if (current != null) {
+        handleVersionRefusal(request, current, reply, nowNs);
+        return;
+      }
+    }
     if (!reply.isLogged()) {
       request.endCopy(reply.copy(), true);
       if (request.hasLiveCopy()) {
@@ -240,6 +254,20 @@ final class ShardClient {
     boolean isStored = reply.isLogged() && !reply.isDiscarded();
     request.complete(
         new Completion(status, reply.id(), reply.shardCount(), reply.body(), isStored));
+  }
+
+  /**
+   * The refusal of a stale pin ends one copy, and is not the key's outcome. So it says nothing
+   * about another copy, a look-up, or another call with the key.
+   */
+  private void handleVersionRefusal(
+      PendingRequest request, VersionPin current, Reply reply, long nowNs) {
+    if (request.hasStalePin(current)) {
+      replaceWithDuplicate(request, nowNs, PendingRequest.CLIENT_TIMEOUT_NS);
+      Completion.Status status =
+          request.hasSeveralCopies() ? Completion.Status.UNKNOWN : Completion.Status.REFUSED;
+      request.complete(new Completion(status, reply.id(), 0, reply.body()));
+    }
   }
 
   private void sendDueRequests(long nowNs) {

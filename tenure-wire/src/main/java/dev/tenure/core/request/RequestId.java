@@ -17,8 +17,8 @@ import java.util.UUID;
  * @param epoch the shard's outcome epoch, as the client learned it at most {@link
  *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
  *     does not identify it
- * @param fingerprint for an idempotency key, a hash of the call that the key is used with; else
- *     {@link #NO_FINGERPRINT}
+ * @param fingerprint for an idempotency key, the {@linkplain KeyFingerprints hashes} of the call
+ *     that the key is used with; else {@link #NO_FINGERPRINT}
  */
 public record RequestId(int shard, UUID session, long sequence, long epoch, long fingerprint)
     implements Message {
@@ -58,9 +58,18 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
 
   /** Returns whether an outcome with {@code outcomeFingerprint} belongs to this id's call. */
   public boolean matchesFingerprint(long outcomeFingerprint) {
-    return fingerprint == outcomeFingerprint
-        || fingerprint == NO_FINGERPRINT
-        || outcomeFingerprint == NO_FINGERPRINT;
+    return lacksFingerprint(outcomeFingerprint)
+        || KeyFingerprints.isSameCall(fingerprint, outcomeFingerprint);
+  }
+
+  /** Returns whether this id's caller expects the type of result that such an outcome has. */
+  public boolean matchesResultType(long outcomeFingerprint) {
+    return lacksFingerprint(outcomeFingerprint)
+        || KeyFingerprints.haveSameResultType(fingerprint, outcomeFingerprint);
+  }
+
+  private boolean lacksFingerprint(long outcomeFingerprint) {
+    return fingerprint == NO_FINGERPRINT || outcomeFingerprint == NO_FINGERPRINT;
   }
 
   public RequestId withEpoch(long newEpoch) {

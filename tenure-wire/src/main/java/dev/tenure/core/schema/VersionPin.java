@@ -19,7 +19,7 @@ public record VersionPin(long digestPrefix) {
   /** No invocation starts with this byte, since that is its format version. */
   private static final byte MARKER = (byte) 0x80;
 
-  private static final int LENGTH = 1 + Long.BYTES;
+  private static final int LENGTH = 1 + Long.BYTES + Integer.BYTES;
 
   /** Returns the pin of the application with the hexadecimal {@code digest}. */
   public static VersionPin ofDigest(String digest) {
@@ -46,6 +46,13 @@ public record VersionPin(long digestPrefix) {
         : new VersionPin(new ByteReader(payload, 1, Long.BYTES).readLong());
   }
 
+  /** Returns the hash that {@link #pinPayload(byte[], int)} was given, or 0 without a pin. */
+  static int readSourceHash(byte[] payload) {
+    return getLength(payload) == 0
+        ? 0
+        : new ByteReader(payload, 1 + Long.BYTES, Integer.BYTES).readInt();
+  }
+
   /** Returns the pin of the current application if {@code reason} is a stale pin's refusal. */
   public static @Nullable VersionPin findInRefusal(String reason) {
     return reason.startsWith(REFUSAL_PREFIX)
@@ -59,9 +66,15 @@ public record VersionPin(long digestPrefix) {
   }
 
   public byte[] pinPayload(byte[] invocation) {
+    return pinPayload(invocation, /* sourceHash= */ 0);
+  }
+
+  /** {@code sourceHash} identifies the text that was converted to {@code invocation}, or is 0. */
+  public byte[] pinPayload(byte[] invocation, int sourceHash) {
     return new ByteWriter(LENGTH + invocation.length)
         .writeByte(MARKER)
         .writeLong(digestPrefix)
+        .writeInt(sourceHash)
         .writeRaw(invocation)
         .toByteArray();
   }
