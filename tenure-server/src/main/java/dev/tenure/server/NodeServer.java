@@ -44,6 +44,8 @@ import org.slf4j.LoggerFactory;
  * so it has no shutdown protocol.
  */
 public final class NodeServer implements Closeable {
+  public static final String PROCESS_ID_GAUGE = "process.id";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDOVER_TIMEOUT_SECONDS = 3;
 
@@ -69,6 +71,7 @@ public final class NodeServer implements Closeable {
     runner = new VersionedRunner(bundle, ApplicationLoader::loadClassFiles);
     List<LoopStorage> storages = openStorages(settings, failureHandler);
     MetricRoutes.registerHeapGauges(storages.getFirst().counters());
+    storages.getFirst().counters().registerGauge(PROCESS_ID_GAUGE, ProcessHandle.current()::pid);
     workers =
         new WorkerPool(storages.getFirst().loop(), Runtime.getRuntime().availableProcessors());
     LoopServer.SharedParts shared =

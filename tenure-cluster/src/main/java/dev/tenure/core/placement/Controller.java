@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long BALANCER_PAUSE_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int IDLE_POLLS_PER_TICK = 3;
   private static final int BUSY_POLLS_PER_TICK = 20;
 
@@ -54,6 +55,9 @@ public final class Controller {
    * Counts ticks instead of reading the clock, so that a pause of this node is nobody's silence.
    */
   private long uptimeNs;
+
+  /** Until this uptime, the balancer must not undo an operator's move that is taking effect. */
+  private long balancerResumeNs;
 
   private boolean isBusy;
   private boolean isStopped;
@@ -74,6 +78,9 @@ public final class Controller {
   public void editMap(UnaryOperator<ClusterMap> edit, Consumer<OptionalLong> callback) {
     ClusterMap editedMap = edit.apply(map);
     requireStorage(editedMap);
+    if (!editedMap.assignments().equals(map.assignments())) {
+      balancerResumeNs = uptimeNs + BALANCER_PAUSE_NS;
+    }
     commitMap(editedMap);
     OptionalLong version = OptionalLong.of(map.version());
     commitCallbacks.add(callback);
@@ -188,7 +195,14 @@ public final class Controller {
 
   private void finishSweep() {
     MapDraft draft = createDraft();
-    SweepPlanner.planSweep(draft, options, maps::sendMessage);
+    if (uptimeNs >= balancerResumeNs) {
+      SweepPlanner.planSweep(draft, options, maps::sendMessage);
+    } else {
+      RepairPlanner.planRepairs(draft);
+      if (draft.hasMoves()) {
+        balancerResumeNs = uptimeNs + BALANCER_PAUSE_NS;
+      }
+    }
     isBusy = draft.hasMoves();
     commitMap(draft.getMap());
   }

@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.server.local.LocalCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,7 +29,13 @@ final class ClusterGrowCommand implements Callable<Integer> {
     if (addedCount < 1) {
       throw new IllegalArgumentException("--add must be positive, got " + addedCount);
     }
-    LocalCluster cluster = directory.openRunningCluster();
+    try (Closeable _ = directory.lockExistingCluster()) {
+      addNodes(directory.openRunningCluster());
+    }
+    return ExitCode.OK;
+  }
+
+  private void addNodes(LocalCluster cluster) throws IOException {
     int batchSize =
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_NODE);
     for (int remainingCount = addedCount; remainingCount > 0; remainingCount -= batchSize) {
@@ -36,6 +43,5 @@ final class ClusterGrowCommand implements Callable<Integer> {
           .addNodes(Math.min(batchSize, remainingCount))
           .forEach(node -> System.out.println("Added " + node + "."));
     }
-    return ExitCode.OK;
   }
 }

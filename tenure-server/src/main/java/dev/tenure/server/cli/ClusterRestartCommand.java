@@ -4,6 +4,7 @@ import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,13 @@ final class ClusterRestartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LocalCluster cluster = directory.openRunningCluster();
+    try (Closeable _ = directory.lockExistingCluster()) {
+      restartNodes(directory.openRunningCluster());
+    }
+    return ExitCode.OK;
+  }
+
+  private void restartNodes(LocalCluster cluster) throws IOException {
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
       ClusterOperator operator = new ClusterOperator(session);
       for (LocalNode node : cluster.getNodes()) {
@@ -35,6 +42,5 @@ final class ClusterRestartCommand implements Callable<Integer> {
         }
       }
     }
-    return ExitCode.OK;
   }
 }

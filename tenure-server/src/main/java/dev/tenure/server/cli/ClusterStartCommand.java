@@ -9,10 +9,10 @@ import dev.tenure.server.LoopCount;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
-import dev.tenure.server.storage.FileLocks;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,11 +75,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Path directory = data.directory;
     Files.createDirectories(directory);
-    try (Closeable _ =
-        FileLocks.openLocked(directory.resolve("launch.lock"), "the cluster in " + directory)) {
+    try (Closeable _ = data.lockDirectory()) {
       Optional<LaunchSettings> saved = LocalCluster.readSettings(directory);
       LaunchSettings settings = applyGivenOptions(saved.orElse(initialSettings));
-      LocalCluster cluster = LocalCluster.open(directory, settings);
+      LocalCluster cluster = data.openCluster(settings);
       // A count that the nodes would refuse must not be saved for later calls.
       for (LocalNode node : cluster.getNodes()) {
         LoopCount.requireStoredLoops(
@@ -87,7 +86,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       }
       Path digestFile = directory.resolve("application.sha256");
       if (saved.isEmpty()) {
-        Files.writeString(digestFile, bundle.getDigest());
+        PrivateFiles.replaceFile(digestFile, bundle.getDigest());
       }
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {
@@ -138,13 +137,14 @@ final class ClusterStartCommand implements Callable<Integer> {
    */
   private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, Path digestFile)
       throws IOException {
-    if (Files.exists(digestFile) && Files.readString(digestFile).equals(bundle.getDigest())) {
+    if (PrivateFiles.isPresent(digestFile)
+        && Files.readString(digestFile).equals(bundle.getDigest())) {
       return;
     }
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
       DeployCommand.deployBundle(session, bundle, List.of());
     }
-    Files.writeString(digestFile, bundle.getDigest());
+    PrivateFiles.replaceFile(digestFile, bundle.getDigest());
   }
 
   /** Returns the founding options and the defaults of a new cluster. */

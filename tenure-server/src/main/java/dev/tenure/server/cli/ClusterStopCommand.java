@@ -2,6 +2,7 @@ package dev.tenure.server.cli;
 
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,10 +16,12 @@ final class ClusterStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LocalCluster cluster = directory.openCluster();
-    long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
-    cluster.killAllNodes();
-    System.out.printf("Stopped %d of %d nodes.%n", runningCount, cluster.getNodes().size());
+    try (Closeable _ = directory.lockExistingCluster()) {
+      LocalCluster cluster = directory.openCluster();
+      long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
+      cluster.killAllNodes();
+      System.out.printf("Stopped %d of %d nodes.%n", runningCount, cluster.getNodes().size());
+    }
     return ExitCode.OK;
   }
 }

@@ -14,7 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -39,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final LaunchSettings settings;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+  private final Lock launchLock = new ReentrantLock();
   private volatile long clusterId = ClusterMap.NO_CLUSTER;
 
   private LocalCluster(Path directory, LaunchSettings settings) {
@@ -56,7 +61,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens or creates the cluster in {@code directory}, and starts no process. */
   public static LocalCluster open(Path directory, LaunchSettings settings) throws IOException {
     LocalCluster cluster = new LocalCluster(directory, settings);
-    if (Files.exists(cluster.getDescriptorFile())) {
+    if (PrivateFiles.isPresent(cluster.getDescriptorFile())) {
       ClusterDescriptor descriptor = ClusterDescriptor.read(cluster.getDescriptorFile());
       cluster.clusterId = descriptor.clusterId();
       for (NodeEntry entry : descriptor.nodes()) {
@@ -64,6 +69,11 @@ public final class LocalCluster implements AutoCloseable {
       }
     } else {
       Files.createDirectories(directory);
+      if (cluster.findUnusedId() > 0) {
+        throw new IOException(
+            "%s has the files of nodes, but no %s; put it back, or use another directory"
+                .formatted(directory, ClusterDescriptor.FILE_NAME));
+      }
       CredentialsGenerator.createCredentials(
           cluster.getCredentialsDirectory(),
           settings.usesTls() ? List.of(PortReservations.HOST, "localhost") : List.of());
@@ -74,16 +84,19 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Opens the cluster in {@code directory} with the settings that it last used. */
   public static LocalCluster openExisting(Path directory) throws IOException {
-    return open(
-        directory,
-        readSettings(directory)
-            .orElseThrow(() -> new IOException(directory + " is not the directory of a cluster")));
+    return open(directory, requireSettings(directory));
+  }
+
+  /** Returns the settings that the cluster in {@code directory} last used. */
+  public static LaunchSettings requireSettings(Path directory) throws IOException {
+    return readSettings(directory)
+        .orElseThrow(() -> new IOException(directory + " is not the directory of a cluster"));
   }
 
   /** Returns the settings that the cluster in {@code directory} last used, if there is one. */
-  public static Optional<LaunchSettings> readSettings(Path directory) {
+  public static Optional<LaunchSettings> readSettings(Path directory) throws IOException {
     Path file = directory.resolve(SETTINGS_FILE);
-    return Files.exists(file)
+    return PrivateFiles.isPresent(file)
         ? Optional.of(JsonMapper.shared().readValue(file, LaunchSettings.class))
         : Optional.empty();
   }
@@ -101,13 +114,16 @@ public final class LocalCluster implements AutoCloseable {
         nodes.stream().map(LocalNode::toEntry).toList(), getCredentialsDirectory(), clusterId);
   }
 
-  /** Returns every node, running or not. A node's id is its index. */
+  /** Returns every node, running or not, in ascending order of their ids. */
   public List<LocalNode> getNodes() {
     return List.copyOf(nodes);
   }
 
   public LocalNode getNode(int id) {
-    return nodes.get(id);
+    return nodes.stream()
+        .filter(node -> node.getId() == id)
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("no node has the id " + id));
   }
 
   public LocalNode getNode(Address address) {
@@ -119,11 +135,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Assigns ids and addresses to {@code count} further nodes, without starting them. */
   public List<LocalNode> defineNodes(int count) throws IOException {
+    int firstId = findUnusedId();
     for (int index = 0; index < count; index++) {
       Address address = PortReservations.reserveAddress(directory);
       Address httpAddress = PortReservations.reserveAddress(directory);
       nodes.add(
-          new LocalNode(directory, new NodeEntry(nodes.size(), address, httpAddress, 0, null)));
+          new LocalNode(directory, new NodeEntry(firstId + index, address, httpAddress, 0, null)));
     }
     saveConfiguration();
     return getNodes().subList(nodes.size() - count, nodes.size());
@@ -156,6 +173,23 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts stopped nodes without waiting, for when they may be unable to serve yet. */
   public void launchNodes(List<LocalNode> stoppedNodes) throws IOException {
     JvmSizing sizing = JvmSizing.chooseForThisMachine(nodes.size());
+    launchLock.lock();
+    try {
+      startProcesses(stoppedNodes, sizing);
+    } finally {
+      launchLock.unlock();
+    }
+  }
+
+  /**
+   * Waits until the descriptor names every launched process, and blocks further launches for good.
+   * A process that is exiting calls it, so that it leaves no unrecorded node behind.
+   */
+  public void blockLaunches() {
+    launchLock.lock();
+  }
+
+  private void startProcesses(List<LocalNode> stoppedNodes, JvmSizing sizing) throws IOException {
     try {
       for (LocalNode node : stoppedNodes) {
         if (node.isRunning()) {
@@ -189,9 +223,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startNodes(List<LocalNode> stoppedNodes) throws IOException {
     boolean isWholeCluster = nodes.stream().noneMatch(LocalNode::isRunning);
-    if (isWholeCluster
-        && clusterId != ClusterMap.NO_CLUSTER
-        && nodes.stream().noneMatch(LocalNode::hasClusterMap)) {
+    if (isWholeCluster && clusterId != ClusterMap.NO_CLUSTER && !hasAnyClusterMap()) {
       throw new IOException(
           "no data directory in %s holds cluster %s; put them back, or delete %s to start an empty cluster"
               .formatted(directory, ClusterMap.formatClusterId(clusterId), directory));
@@ -211,21 +243,50 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private boolean hasAnyClusterMap() throws IOException {
+    for (LocalNode node : nodes) {
+      if (node.hasClusterMap()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static void killNodes(List<LocalNode> targets) {
     targets.forEach(LocalNode::requestKill);
     targets.forEach(LocalNode::kill);
   }
 
-  private List<String> createClusterArguments(LocalNode node) {
+  /** A node that has been taken out of the descriptor keeps its id through its files. */
+  private int findUnusedId() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return 1
+          + IntStream.concat(
+                  nodes.stream().mapToInt(LocalNode::getId),
+                  files.flatMapToInt(file -> LocalNode.parseId(file).stream()))
+              .max()
+              .orElse(-1);
+    }
+  }
+
+  private List<String> createClusterArguments(LocalNode node) throws IOException {
     List<String> arguments = new ArrayList<>();
     arguments.add("--credentials=" + getCredentialsDirectory());
-    boolean isInitial = node.getId() < settings.initialNodeCount();
+    boolean isJoining = clusterId != ClusterMap.NO_CLUSTER && !node.hasClusterMap();
+    boolean isInitial = !isJoining && node.getId() < settings.initialNodeCount();
     if (isInitial) {
       arguments.add("--initial-nodes=" + settings.initialNodeCount());
     }
-    // A later node lists all earlier ones, because the first seeds may have left the cluster.
-    int seedCount =
-        isInitial ? Math.min(MAX_SEED_COUNT, settings.initialNodeCount()) : node.getId();
+    // The first seeds may have left the cluster, so a later node lists all earlier ones, and an
+    // empty node of a founded cluster lists all.
+    int seedCount;
+    if (isJoining) {
+      seedCount = nodes.size();
+    } else if (isInitial) {
+      seedCount = Math.min(MAX_SEED_COUNT, settings.initialNodeCount());
+    } else {
+      seedCount = Math.max(1, nodes.indexOf(node));
+    }
     arguments.add(
         nodes.stream()
             .limit(seedCount)

@@ -6,6 +6,7 @@ import dev.tenure.server.storage.BootMarker;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
+import dev.tenure.transport.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,7 @@ public final class LocalNode {
 
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Pattern FILE_NAME_PATTERN = Pattern.compile("node-(\\d{1,9})(\\.log)?");
   private static final int MAX_LOG_EXCERPT_BYTES = 8 << 10;
 
   private final Path clusterDirectory;
@@ -41,12 +46,20 @@ public final class LocalNode {
   /** The node's process if this object started it. */
   private volatile @Nullable Process child;
 
-  LocalNode(Path clusterDirectory, NodeEntry entry) {
+  LocalNode(Path clusterDirectory, NodeEntry entry) throws IOException {
     this.clusterDirectory = clusterDirectory;
     this.id = entry.id();
     this.address = entry.address();
     this.httpAddress = Objects.requireNonNull(entry.httpAddress(), "http_address");
-    this.pid = entry.pid();
+    this.pid = isRecordedIn(entry, clusterDirectory) ? entry.pid() : 0;
+  }
+
+  /** Returns the id of the node whose data directory or log file {@code file} is, if any. */
+  static OptionalInt parseId(Path file) {
+    Matcher matcher = FILE_NAME_PATTERN.matcher(String.valueOf(file.getFileName()));
+    return matcher.matches()
+        ? OptionalInt.of(Integer.parseInt(matcher.group(1)))
+        : OptionalInt.empty();
   }
 
   public int getId() {
@@ -120,7 +133,7 @@ public final class LocalNode {
     return "node " + id + " (" + address + ")";
   }
 
-  boolean hasClusterMap() {
+  boolean hasClusterMap() throws IOException {
     return LoopDirectories.hasMap(getDataDirectory());
   }
 
@@ -177,6 +190,17 @@ public final class LocalNode {
       log.skipNBytes(Math.max(logStartOffset, Files.size(getLogFile()) - MAX_LOG_EXCERPT_BYTES));
       return new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
     }
+  }
+
+  /** The descriptor in a copy of a cluster's directory names the processes of the original. */
+  private static boolean isRecordedIn(NodeEntry entry, Path clusterDirectory) throws IOException {
+    Path dataDirectory = entry.dataDirectory();
+    if (dataDirectory == null) {
+      return true;
+    }
+    Path recordedDirectory = Objects.requireNonNull(dataDirectory.toAbsolutePath().getParent());
+    return PrivateFiles.isPresent(recordedDirectory)
+        && Files.isSameFile(recordedDirectory, clusterDirectory);
   }
 
   /** A recorded pid may have been reused, so the process must also have this node's address. */

@@ -6,6 +6,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.server.NodeServer;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterFounding;
 import dev.tenure.server.warmup.WarmUp;
@@ -129,7 +130,9 @@ final class ReadinessProbe {
         continue;
       }
       NodeStatus status = NodeStatus.readFrom(new ByteReader(result.body()));
-      if (!status.isReady() && !status.isDrained()) {
+      if (status.gauges().getOrDefault(NodeServer.PROCESS_ID_GAUGE, 0L) != node.getPid()) {
+        problems.put(node, "another process answers at its address");
+      } else if (!status.isReady() && !status.isDrained()) {
         problems.put(node, status.problem());
       }
     }

@@ -1,5 +1,6 @@
 package dev.tenure.server.storage;
 
+import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -33,7 +34,7 @@ public final class DataDirectory implements Closeable {
   /** Opens or creates the directory. */
   DataDirectory(Path path) throws IOException {
     this.path = path.toAbsolutePath();
-    createDurably(this.path);
+    PrivateFiles.createDirectoriesDurably(this.path);
     for (String name : listFiles()) {
       if (FORMAT_FILE_PATTERN.matcher(name).matches()) {
         throw new IOException(
@@ -41,10 +42,10 @@ public final class DataDirectory implements Closeable {
                 .formatted(path, name, PREVIOUS_FORMAT_FILE, FORMAT_FILE));
       }
     }
-    if (Files.exists(resolveFile(PREVIOUS_FORMAT_FILE))) {
+    if (PrivateFiles.isPresent(resolveFile(PREVIOUS_FORMAT_FILE))) {
       lockFile(PREVIOUS_FORMAT_FILE, path);
     }
-    if (locks.isEmpty() || Files.exists(resolveFile(FORMAT_FILE))) {
+    if (locks.isEmpty() || PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
       lockFile(FORMAT_FILE, path);
     }
     syncEntries();
@@ -54,7 +55,7 @@ public final class DataDirectory implements Closeable {
   /** Closes the directory to earlier versions. It must precede the first write. */
   public void upgradeFormat() throws IOException {
     Path previousFile = resolveFile(PREVIOUS_FORMAT_FILE);
-    if (Files.exists(resolveFile(FORMAT_FILE))) {
+    if (PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
       Files.deleteIfExists(previousFile);
     } else {
       // A rename keeps the lock.
@@ -75,11 +76,14 @@ public final class DataDirectory implements Closeable {
     return path.resolve(name);
   }
 
-  /** Returns the names of all files except the format and heartbeat files. */
+  /**
+   * Returns the names of all files except the format and heartbeat files. An entry whose attributes
+   * cannot be read is included, so that it never passes for an absent file.
+   */
   List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
-          .filter(Files::isRegularFile)
+          .filter(file -> !Files.isDirectory(file))
           .map(file -> file.getFileName().toString())
           .filter(name -> !INTERNAL_FILES.contains(name))
           .sorted()
@@ -88,13 +92,7 @@ public final class DataDirectory implements Closeable {
   }
 
   void syncEntries() throws IOException {
-    syncPath(path);
-  }
-
-  static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    PrivateFiles.syncPath(path);
   }
 
   @Override
@@ -107,14 +105,5 @@ public final class DataDirectory implements Closeable {
 
   private void lockFile(String name, Path givenPath) throws IOException {
     locks.add(FileLocks.openLocked(resolveFile(name), "the data directory " + givenPath));
-  }
-
-  private static void createDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(directory);
-      syncPath(parent);
-    }
   }
 }

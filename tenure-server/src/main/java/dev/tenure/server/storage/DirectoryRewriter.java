@@ -15,6 +15,7 @@ import dev.tenure.core.placement.DirectoryIdentity;
 import dev.tenure.core.replication.ReplicaCopier;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
     if (!Files.isDirectory(sourcePath)) {
       throw new IOException(sourcePath + " is not a directory");
     }
-    if (Files.exists(outputPath)) {
+    if (PrivateFiles.isPresent(outputPath)) {
       throw new IOException(outputPath + " already exists");
     }
     Path parent = Objects.requireNonNull(outputPath.toAbsolutePath().getParent());
@@ -86,14 +87,14 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
       for (int index = 1; index < loopCount; index++) {
         Address loopAddress = address.withLoop(index);
         Path loopPath = LoopDirectories.resolveDirectory(sourcePath, index);
-        if (Files.isDirectory(loopPath)) {
+        if (PrivateFiles.isPresent(loopPath)) {
           try (FileDisk loopSource = new FileDisk(loopPath, loopAddress, loop, new Counters())) {
             copyLoop(loop, loopSource, loopAddress, partialPath, change, loopCount);
           }
         }
       }
       Files.move(partialPath, outputPath);
-      DataDirectory.syncPath(parent);
+      PrivateFiles.syncPath(parent);
       return change;
     }
   }
@@ -143,7 +144,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
       new SnapshotReader(source, snapshot, this::offerMap).readBlocking();
     }
     Path copy = output.resolveFile(snapshot.name());
-    DataDirectory.syncPath(Files.copy(source.getDirectory().resolveFile(snapshot.name()), copy));
+    PrivateFiles.syncPath(Files.copy(source.getDirectory().resolveFile(snapshot.name()), copy));
   }
 
   @Override

@@ -124,7 +124,7 @@ public final class FileDisk implements Disk, Closeable {
         file,
         completion::onComplete,
         () -> {
-          DataDirectory.syncPath(directory.resolveFile(file));
+          PrivateFiles.syncPath(directory.resolveFile(file));
           directory.syncEntries();
           return () -> completion.onComplete(null);
         });

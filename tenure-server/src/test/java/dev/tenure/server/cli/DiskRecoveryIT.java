@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Power loss, damaged files and {@code tenure recover}, on real processes. */
 class DiskRecoveryIT {
   private static final String DAMAGED_ID = "the-account-in-the-damaged-frame";
+  private static final String DAMAGED_ZONE = "the-zone-in-the-damaged-map";
 
   @TempDir Path directory;
 
@@ -58,13 +59,13 @@ class DiskRecoveryIT {
       createAccount(cluster, "before");
       createAccount(cluster, DAMAGED_ID);
       cluster.runCommand(0, "status --check");
-      losePower(cluster);
+      summarizeLogAndLosePower(cluster, options);
       for (Path file : listFiles(data)) {
         if (!file.equals(userFile)) {
           assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
               .as("mode of %s", file)
               .isEqualTo("rw-------");
-          flipBitInId(file);
+          flipBitInText(file, DAMAGED_ID);
         }
       }
       cluster.startNode(0, options);
@@ -77,6 +78,44 @@ class DiskRecoveryIT {
       assertThat(readBalance(cluster, "before")).isEqualTo(5);
       assertThat(userFile).hasContent("the user's");
     }
+  }
+
+  @Test
+  void soleNodeKeepsItsDataWhenTheMetadataGroupIsDamaged() throws Exception {
+    try (ManualCluster cluster = new ManualCluster(directory, 1)) {
+      Map<String, String> options = Map.of("--shards", "1", "--zone", DAMAGED_ZONE);
+      cluster.writeDescriptor(cluster.addresses);
+      cluster.startNode(0, options);
+      cluster.runCommand(0, "found");
+      // The founding map is not in the log.
+      cluster.awaitStatus("the second map", status -> status.map().version() > 1);
+      createAccount(cluster, "a");
+      summarizeLogAndLosePower(cluster, options);
+      for (Path file : listFiles(directory.resolve("node-0"))) {
+        if (file.getFileName().toString().startsWith("log-")) {
+          flipBitInText(file, DAMAGED_ZONE);
+        }
+      }
+      cluster.startNode(0, options);
+      awaitProblem(cluster, "no intact copy", 1);
+
+      cluster.runCommand(0, "recover --shard metadata --accept-data-loss");
+
+      cluster.awaitHealth();
+      assertThat(readBalance(cluster, "a")).isEqualTo(5);
+    }
+  }
+
+  /**
+   * Damage that no summary follows may hide entries of any group, and so stops all. A running node
+   * writes a summary only on a timer, but a rebooted one does before it is healthy.
+   */
+  private static void summarizeLogAndLosePower(ManualCluster cluster, Map<String, String> options)
+      throws IOException {
+    losePower(cluster);
+    cluster.startNode(0, options);
+    cluster.awaitHealth();
+    losePower(cluster);
   }
 
   private static void createAccount(ManualCluster cluster, String id) throws IOException {
@@ -118,9 +157,9 @@ class DiskRecoveryIT {
     }
   }
 
-  private static void flipBitInId(Path file) throws IOException {
+  private static void flipBitInText(Path file, String text) throws IOException {
     byte[] contents = Files.readAllBytes(file);
-    int offset = new String(contents, StandardCharsets.ISO_8859_1).indexOf(DAMAGED_ID);
+    int offset = new String(contents, StandardCharsets.ISO_8859_1).indexOf(text);
     if (offset >= 0) {
       contents[offset] ^= 1;
       Files.write(file, contents);

@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
@@ -9,8 +10,13 @@ import dev.tenure.server.TestApplication;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -80,6 +86,49 @@ class TenureCommandIT {
   }
 
   @Test
+  void restartExcludesOtherCommandsUntilItIsInterrupted() throws Exception {
+    runCommand(0, START);
+    // With a node down, the restart waits without end, and changes nothing.
+    openCluster().getNode(2).kill();
+    Process restart =
+        Launcher.startCommand(
+            workingDirectory,
+            "cluster restart --data data --timeout 600",
+            workingDirectory.resolve("restart.txt"));
+    try (FileChannel lockFile =
+        FileChannel.open(workingDirectory.resolve("data/launch.lock"), StandardOpenOption.WRITE)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> isLocked(lockFile));
+      for (String command : List.of("grow --add 1", "stop")) {
+        assertThat(runCommand(1, "cluster " + command + " --data data"))
+            .contains("is in use by another process");
+      }
+
+      restart.destroy();
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> !isLocked(lockFile));
+    } finally {
+      restart.destroyForcibly();
+    }
+    assertThat(runCommand(0, "cluster stop --data data")).contains("Stopped 2 of 3 nodes");
+  }
+
+  @Test
+  void warningsOfTheJvmGoToStandardError() throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("tenure.home"), "bin/tenure").toString(), "--help");
+    builder
+        .environment()
+        .put(
+            "TENURE_JAVA_OPTIONS",
+            "-XX:AOTCache=" + workingDirectory.getParent().resolve("absent.aot"));
+    Process process = builder.start();
+
+    assertThat(process.getInputStream()).asString(StandardCharsets.UTF_8).startsWith("Usage");
+    assertThat(process.getErrorStream()).asString(StandardCharsets.UTF_8).contains("[aot");
+  }
+
+  @Test
   void listsRetriesAndDiscardsDeadLetters() throws Exception {
     runCommand(0, START);
     try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
@@ -135,6 +184,12 @@ class TenureCommandIT {
     }
     assertThat(rows).hasSize(expectedCount);
     return rows;
+  }
+
+  private static boolean isLocked(FileChannel file) throws IOException {
+    try (FileLock lock = file.tryLock()) {
+      return lock == null;
+    }
   }
 
   private Path getDescriptorFile() {

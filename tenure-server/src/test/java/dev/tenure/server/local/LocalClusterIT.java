@@ -7,13 +7,18 @@ import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.Account;
 import dev.tenure.server.TestApplication;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +64,61 @@ class LocalClusterIT {
           .isThrownBy(() -> LocalCluster.start(directory, settings))
           .withMessageContaining(
               "holds cluster " + ClusterMap.formatClusterId(cluster.getDescriptor().clusterId()));
+    }
+  }
+
+  @Test
+  void emptyFounderJoinsTheClusterThatDrainedIt() throws IOException {
+    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings);
+        AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      LocalNode founder = cluster.getNode(0);
+      try (TenureClient client = TenureClient.connect(cluster.getDescriptorFile())) {
+        client.call(client.create(Account::new, "a"), Account::deposit, 5L);
+      }
+      cluster.addNodes(3);
+      ClusterOperator operator = new ClusterOperator(session);
+      operator.editMap(new MapEditRequest.SetDraining(List.of(founder.getAddress()), true));
+      operator.awaitStatus(
+          "the drain",
+          Duration.ofMinutes(2),
+          status -> status.map().findMember(founder.getAddress()) == null);
+      founder.wipeData();
+
+      cluster.startStoppedNodes();
+
+      try (TenureClient client = TenureClient.connect(cluster.getDescriptorFile())) {
+        assertThat(client.call(Ref.of(Account.class, "a"), Account::deposit, 0L)).isEqualTo(5);
+      }
+    }
+  }
+
+  @Test
+  void copyOfARunningClusterNeitherUsesNorStopsTheOriginal(@TempDir Path copyDirectory)
+      throws IOException {
+    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
+    try (LocalCluster original = LocalCluster.start(directory, settings)) {
+      original.killAllNodes();
+      assertThat(
+              new ProcessBuilder("cp", "-a", directory + "/.", copyDirectory.toString())
+                  .start()
+                  .onExit()
+                  .join()
+                  .exitValue())
+          .isZero();
+      original.startStoppedNodes();
+      Files.copy(
+          original.getDescriptorFile(),
+          copyDirectory.resolve("cluster.json"),
+          StandardCopyOption.REPLACE_EXISTING);
+
+      try (LocalCluster copy = LocalCluster.openExisting(copyDirectory)) {
+        assertThatIOException()
+            .isThrownBy(copy::startStoppedNodes)
+            .withMessageContainingAll("node 0", "exited");
+      }
+
+      assertThat(original.getNode(0).isRunning()).isTrue();
     }
   }
 

@@ -73,6 +73,20 @@ class DataDirectoryTest {
     }
   }
 
+  @Test
+  void fileWhoseAttributesCannotBeReadIsNotAbsent() throws IOException {
+    // A link to itself makes stat fail with ELOOP.
+    Files.createSymbolicLink(parent.resolve("log-1"), parent.resolve("log-1"));
+    Files.createSymbolicLink(parent.resolve("loop-1"), parent.resolve("loop-1"));
+
+    try (DataDirectory directory = new DataDirectory(parent)) {
+      assertThat(directory.listFiles()).contains("log-1");
+    }
+    assertThatThrownBy(() -> LoopDirectories.countDirectories(parent))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("loop-1");
+  }
+
   private static void copyFiles(Path source, Path destination) throws IOException {
     Files.createDirectories(destination);
     for (String name : source.toFile().list()) {

@@ -181,6 +181,19 @@ class ElasticityTest {
   }
 
   @Test
+  void balancerUndoesAnUnevenMoveOnlyAfterItHasTakenEffect() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    SimulatedNode destination = Clusters.getFollowers(cluster, 0).getFirst();
+
+    Clusters.editMap(cluster, new MapEditRequest.MoveLeader(0, destination.getAddress()));
+    cluster.runFor(Duration.ofSeconds(9));
+
+    assertThat(Clusters.getLedShards(destination)).hasSize(3).contains(0);
+    Clusters.waitUntil(
+        cluster, "the move is undone", () -> Clusters.isBalanced(cluster.getNodes(), 6));
+  }
+
+  @Test
   void returnsAHotShardToItsPreferredLeaderWithoutTheBalancer() {
     SimulatedCluster cluster =
         Clusters.createBuilder(3)
