@@ -29,10 +29,9 @@ final class JsonInvocations {
   Invocation createCall(String className, String id, String methodName, JsonArguments arguments) {
     ClassModel model = findClass(className);
     List<MethodModel> overloads =
-        model.getMethods().stream().filter(method -> hasName(method, methodName)).toList();
+        listMethods(model).filter(method -> hasName(method, methodName)).toList();
     if (overloads.isEmpty()) {
-      List<String> signatures =
-          model.getMethods().stream().map(JsonInvocations::formatSignature).toList();
+      List<String> signatures = listMethods(model).map(JsonInvocations::formatSignature).toList();
       throw new HttpException(
           HttpStatus.NOT_FOUND,
           model + " has no public method '" + methodName + "'; it has " + signatures);
@@ -63,9 +62,12 @@ final class JsonInvocations {
   Map<String, List<String>> describeClasses() {
     Map<String, List<String>> declarations = new LinkedHashMap<>();
     for (ClassModel model : schema.getClasses()) {
+      if (isPrivate(model.getType())) {
+        continue;
+      }
       declarations.put(
           model.getType().getName(),
-          Stream.concat(model.getConstructors().stream(), model.getMethods().stream())
+          Stream.concat(model.getConstructors().stream(), listMethods(model))
               .map(method -> formatDeclaration(model, method))
               .toList());
     }
@@ -73,11 +75,25 @@ final class JsonInvocations {
   }
 
   private ClassModel findClass(String name) {
+    ClassModel model;
     try {
-      return schema.getClassModel(name);
+      model = schema.getClassModel(name);
     } catch (IllegalArgumentException e) {
       throw new HttpException(HttpStatus.NOT_FOUND, String.valueOf(e.getMessage()));
     }
+    if (isPrivate(model.getType())) {
+      throw new HttpException(HttpStatus.NOT_FOUND, "the class " + model + " is private");
+    }
+    return model;
+  }
+
+  private static boolean isPrivate(Class<?> type) {
+    Class<?> outer = type.getEnclosingClass();
+    return Modifier.isPrivate(type.getModifiers()) || (outer != null && isPrivate(outer));
+  }
+
+  private static Stream<MethodModel> listMethods(ClassModel model) {
+    return model.getMethods().stream().filter(method -> !method.isInternal());
   }
 
   private EncodedCall selectOverload(

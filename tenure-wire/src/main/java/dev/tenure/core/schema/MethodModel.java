@@ -1,5 +1,6 @@
 package dev.tenure.core.schema;
 
+import dev.tenure.Internal;
 import dev.tenure.Ref;
 import dev.tenure.core.value.ArgumentsCodec;
 import dev.tenure.core.value.ContextResolver;
@@ -31,6 +32,7 @@ public final class MethodModel {
   private final Executable executable;
   private final int id;
   private final long fingerprint;
+  private final boolean isInternal;
   private final List<ValueType> parameterTypes;
   private final ArgumentsCodec argumentsCodec;
   private final ValueCodec resultCodec;
@@ -47,6 +49,7 @@ public final class MethodModel {
         StoredNames.computeId(
             StoredNames.getStoredName(executable.getDeclaringClass()) + "." + getStoredSignature());
     this.fingerprint = Fingerprints.computeFingerprint(computeShape(), listParameterNames());
+    this.isInternal = executable.isAnnotationPresent(Internal.class);
     this.parameterTypes =
         Arrays.stream(executable.getGenericParameterTypes()).map(ValueType::of).toList();
     List<ValueCodec> parameterCodecs = parameterTypes.stream().map(codecs::getCodec).toList();
@@ -112,6 +115,11 @@ public final class MethodModel {
 
   public boolean isConstructor() {
     return executable instanceof Constructor;
+  }
+
+  /** Returns whether only a follow-up may start at this method. */
+  public boolean isInternal() {
+    return isInternal;
   }
 
   /** Returns the declaring type: a context class, or one of its superclasses or interfaces. */

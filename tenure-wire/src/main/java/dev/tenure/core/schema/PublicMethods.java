@@ -5,7 +5,9 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +38,16 @@ final class PublicMethods {
    * twice.
    */
   static List<Method> listVisibleMethods(Class<?> type) {
-    Map<Signature, Method> methods = new LinkedHashMap<>();
-    resolveSignatures(type).forEach((method, signature) -> methods.putIfAbsent(signature, method));
-    return List.copyOf(methods.values());
+    return groupOverrides(type).stream().map(List::getFirst).toList();
+  }
+
+  /** Returns, for each method of {@code type}, all of its declarations, nearest class first. */
+  static Collection<List<Method>> groupOverrides(Class<?> type) {
+    Map<Signature, List<Method>> groups = new LinkedHashMap<>();
+    resolveSignatures(type)
+        .forEach((method, signature) ->
+            groups.computeIfAbsent(signature, _ -> new ArrayList<>()).add(method));
+    return groups.values();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tenure.core.schema;
 
 import dev.tenure.Context;
+import dev.tenure.Internal;
 import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.StoredNames;
@@ -8,6 +9,7 @@ import dev.tenure.core.value.ValueCodecs;
 import dev.tenure.core.value.ValueType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +79,7 @@ final class SchemaBuilder {
       problems.add(idField + ": an @Id field must be a final String");
     }
     buildMethods(PublicMethods.listDeclarations(type));
+    PublicMethods.groupOverrides(type).forEach(this::checkInternalOverrides);
     List<Constructor<?>> constructors =
         Modifier.isAbstract(type.getModifiers())
             ? List.of()
@@ -92,6 +95,20 @@ final class SchemaBuilder {
             fields,
             buildMethods(PublicMethods.listVisibleMethods(type)),
             buildMethods(constructors)));
+  }
+
+  /** Invocation is virtual, so one declaration without the annotation would expose them all. */
+  private void checkInternalOverrides(List<Method> declarations) {
+    List<String> exposed =
+        declarations.stream()
+            .filter(method -> !method.isAnnotationPresent(Internal.class))
+            .map(MethodModel::describeExecutable)
+            .toList();
+    if (!exposed.isEmpty() && exposed.size() < declarations.size()) {
+      problems.add(
+          String.join(", ", exposed)
+              + ": add @Internal, since another declaration of the method has it");
+    }
   }
 
   private List<FieldModel> buildFields(Class<?> type) {
