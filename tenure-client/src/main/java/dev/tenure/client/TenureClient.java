@@ -60,6 +60,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    *     within 10 seconds
    */
   public static TenureClient connect(Path descriptorFile) throws IOException {
+    NettyVersion.requireSupportedVersion(TenureClient.class.getClassLoader());
     return new TenureClient(SocketConnection.open(descriptorFile));
   }
 
