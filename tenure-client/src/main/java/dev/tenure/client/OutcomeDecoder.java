@@ -58,8 +58,7 @@ final class OutcomeDecoder<R extends @Nullable Object> {
     Class<?> member = executable.getDeclaringClass();
     MethodModel method =
         MethodReferences.createModel(
-            executable,
-            ClassCatalog.ofCodeSource(member, name -> RenamedClasses.findClass(member, name)));
+            executable, ClassCatalog.ofCodeSource(member, RenamedClasses::findClass));
     return new OutcomeDecoder<>(
         body -> method.decodeResult(body, Placeholders.RESOLVER),
         body -> method.decodeException(body, Placeholders.RESOLVER));

@@ -110,6 +110,11 @@ final class Placeholders implements ContextResolver {
     return StoredNames.getContextKey(getRef(context));
   }
 
+  @Override
+  public boolean hasContextState() {
+    return false;
+  }
+
   private static boolean isContext(Object object) {
     return StoredNames.isContextClass(object.getClass());
   }

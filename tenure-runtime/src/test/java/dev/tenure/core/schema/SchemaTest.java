@@ -9,14 +9,21 @@ import dev.tenure.MethodReference;
 import dev.tenure.OwnershipException;
 import dev.tenure.Ref;
 import dev.tenure.StoredAs;
+import dev.tenure.core.value.ExceptionCodec;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Item;
 import dev.tenure.core.value.ItemResolver;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.core.value.ValueType;
+import java.net.URISyntaxException;
+import java.security.GeneralSecurityException;
+import java.text.ParseException;
+import java.util.IllegalFormatConversionException;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.regex.PatternSyntaxException;
 import org.junit.jupiter.api.Test;
 
 class SchemaTest {
@@ -223,10 +230,35 @@ class SchemaTest {
           .hasSameClassAs(exception)
           .hasMessage(exception.getMessage());
     }
-    Throwable withHiddenState = new java.util.IllegalFormatConversionException('d', String.class);
+    Throwable withHiddenState = new IllegalFormatConversionException('d', Paper.class);
     assertThat(method.decodeException(schema.encodeException(withHiddenState, resolver), resolver))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessage(withHiddenState.getMessage());
+  }
+
+  @Test
+  void exceptionOfTheJdkKeepsItsClassAndMessage() {
+    MethodModel method =
+        MethodReferences.resolve((MethodReference.Constructor1<Crate, String>) Crate::new);
+    for (Throwable exception :
+        List.of(
+            new TimeoutException("late"),
+            new GeneralSecurityException("forged"),
+            new URISyntaxException("a b", "space", 1),
+            new PatternSyntaxException("unclosed", "(a", 2),
+            new IllegalFormatConversionException('d', String.class))) {
+      byte[] bytes = schema.encodeException(exception, resolver);
+      assertThat(ExceptionCodec.readSummary(bytes).classNames())
+          .startsWith(exception.getClass().getName());
+      assertThat(method.decodeException(bytes, resolver))
+          .hasSameClassAs(exception)
+          .hasMessage(exception.getMessage());
+    }
+    assertThat(
+            method.decodeException(
+                schema.encodeException(new ParseException("x", 7), resolver), resolver))
+        .isInstanceOfSatisfying(
+            ParseException.class, e -> assertThat(e.getErrorOffset()).isEqualTo(7));
   }
 
   @Test

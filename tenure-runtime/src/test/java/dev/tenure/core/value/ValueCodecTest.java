@@ -294,6 +294,20 @@ class ValueCodecTest {
   }
 
   @Test
+  void eachListIsOneLevelAndItsInnermostElementIsNone() {
+    Object lists = "innermost";
+    for (int depth = 0; depth < ValueCodec.MAX_DEPTH; depth++) {
+      lists = List.of(lists);
+    }
+    byte[] bytes = encode(Object.class, lists);
+    Members.findMembers(bytes, _ -> {});
+    assertThat(decode(Object.class, bytes)).isEqualTo(lists);
+    List<Object> deeperLists = List.of(lists);
+    assertThatThrownBy(() -> encode(Object.class, deeperLists))
+        .hasMessageContaining("nested deeper");
+  }
+
+  @Test
   void corruptInputFailsOnlyWithADocumentedException() {
     byte[] valid = encode(Sample.class, createSample());
     Random random = new Random(1);

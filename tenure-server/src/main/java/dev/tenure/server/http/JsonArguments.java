@@ -45,12 +45,29 @@ final class JsonArguments {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
+              StreamReadConstraints.builder()
+                  .maxTokenCount(MAX_TOKEN_COUNT)
+                  .maxNumberLength(JsonScalars.MAX_NUMBER_LENGTH)
+                  .build())
+          .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           // The table of names would keep clients' input after their requests.
           .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .recyclerPool(JsonRecyclerPools.newBoundedPool(16))
           .build();
+
+  /** A {@code double} needs its sign, and a {@link BigDecimal} its scale. */
+  private record NegativeZero(String text) implements TreeEncoder.NumberLiteral {
+    @Override
+    public Number getDefaultValue() {
+      return -0.0;
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   private final @Nullable Object tree;
 
@@ -151,19 +168,17 @@ final class JsonArguments {
         yield members;
       }
       case VALUE_STRING -> parser.getString();
-      case VALUE_NUMBER_INT -> parser.getNumberValue();
-      case VALUE_NUMBER_FLOAT -> readFraction(parser);
+      case VALUE_NUMBER_INT -> retainSign(parser, parser.getNumberValue());
+      case VALUE_NUMBER_FLOAT -> retainSign(parser, parser.getDecimalValue());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       default -> null;
     };
   }
 
-  /** Keeps every digit, and the sign of a zero, which a {@link BigDecimal} cannot have. */
-  private static Number readFraction(JsonParser parser) {
-    BigDecimal value = parser.getDecimalValue();
-    if (value.signum() == 0 && parser.getString().startsWith("-")) {
-      return -0.0;
-    }
-    return value;
+  private static Object retainSign(JsonParser parser, Number value) {
+    boolean isZero = value instanceof BigDecimal decimal ? decimal.signum() == 0 : value.equals(0);
+    return isZero && parser.getString().startsWith("-")
+        ? new NegativeZero(parser.getString())
+        : value;
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.server.http;
 
 import static java.util.Map.entry;
 
+import dev.tenure.core.value.TreeEncoder;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -30,14 +31,15 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
 
 /**
  * Converts JSON scalars to the JDK's classes. Each class has one syntax, and a conversion that
  * would guess, drop a part or overflow fails.
  */
 final class JsonScalars {
-  /** Jackson's limit for a number that is not in a string. Parsing takes quadratic time. */
-  private static final int MAX_NUMBER_LENGTH = 1000;
+  /** About as many digits as an event accepts in an argument from any client. */
+  static final int MAX_NUMBER_LENGTH = 100_000;
 
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
@@ -49,8 +51,8 @@ final class JsonScalars {
           Short.class, Short::valueOf,
           Integer.class, Integer::valueOf,
           Long.class, Long::valueOf,
-          BigInteger.class, BigInteger::new,
-          BigDecimal.class, BigDecimal::new,
+          BigInteger.class, text -> NumberInput.parseBigInteger(text, /* useFastParser= */ true),
+          BigDecimal.class, JsonScalars::parseDecimal,
           Float.class, text -> requireInRange(text, Float.valueOf(text)),
           Double.class, text -> requireInRange(text, Double.valueOf(text)));
 
@@ -84,7 +86,9 @@ final class JsonScalars {
         type.isPrimitive() ? MethodType.methodType(type).wrap().returnType() : type;
     try {
       if (NUMBER_PARSERS.containsKey(boxedType)) {
-        return (scalar instanceof Number || (scalar instanceof String text && isNumber(text)))
+        return (scalar instanceof Number
+                || scalar instanceof TreeEncoder.NumberLiteral
+                || (scalar instanceof String text && isNumber(text)))
             ? NUMBER_PARSERS.get(boxedType).apply(scalar.toString())
             : null;
       }
@@ -96,6 +100,11 @@ final class JsonScalars {
     }
   }
 
+  /** The JDK's parser takes quadratic time. */
+  private static BigDecimal parseDecimal(String text) {
+    return NumberInput.parseBigDecimal(text, /* useFastParser= */ true);
+  }
+
   private static boolean isNumber(String text) {
     return text.length() <= MAX_NUMBER_LENGTH
         && (NUMBER.matcher(text).matches() || NON_FINITE_NUMBERS.contains(text));
@@ -105,7 +114,7 @@ final class JsonScalars {
   private static @Nullable Object requireInRange(String text, Number value) {
     double rounded = value.doubleValue();
     boolean hasOverflowed = Double.isInfinite(rounded) && !NON_FINITE_NUMBERS.contains(text);
-    boolean hasUnderflowed = rounded == 0 && new BigDecimal(text).signum() != 0;
+    boolean hasUnderflowed = rounded == 0 && parseDecimal(text).signum() != 0;
     return (hasOverflowed || hasUnderflowed) ? null : value;
   }
 

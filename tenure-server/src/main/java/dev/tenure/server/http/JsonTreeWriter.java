@@ -5,7 +5,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -26,6 +30,10 @@ final class JsonTreeWriter implements TreeWriter {
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .build();
+
+  /** Unlike {@link YearMonth#toString}, it writes the sign that ISO 8601 requires after 9999. */
+  private static final DateTimeFormatter YEAR_MONTH =
+      DateTimeFormatter.ofPattern("uuuu-MM", Locale.ROOT);
 
   private final JsonGenerator generator;
   private final boolean quotesLongs;
@@ -71,6 +79,8 @@ final class JsonTreeWriter implements TreeWriter {
       case Integer number -> generator.writeNumber(number);
       case Long number -> generator.writeNumber(number);
       case Double number -> generator.writeNumber(number);
+      case Year year -> generator.writeString(year.toString());
+      case YearMonth month -> generator.writeString(YEAR_MONTH.format(month));
       case byte[] bytes -> generator.writeBinary(bytes);
       default -> generator.writePOJO(scalar);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Internal;
 import dev.tenure.Ref;
 import dev.tenure.client.Connection;
 import dev.tenure.core.client.Completion;
@@ -20,6 +21,7 @@ import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.ValueCodec;
 import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.Credentials;
@@ -38,6 +40,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.Year;
+import java.time.YearMonth;
 import java.time.ZonedDateTime;
 import java.util.Base64;
 import java.util.List;
@@ -68,6 +72,7 @@ class EventRoutesTest {
               Color.class,
               Sample.class,
               Times.class,
+              Periods.class,
               Repository.class,
               Option.class,
               Some.class,
@@ -77,6 +82,11 @@ class EventRoutesTest {
               Profile.class,
               Token.class,
               Name.class,
+              Payment.Created.class,
+              Refund.Created.class,
+              Party.class,
+              Vendor.class,
+              Secret.class,
               LimitException.class));
 
   interface Shape {}
@@ -87,6 +97,45 @@ class EventRoutesTest {
     RED,
     GREEN
   }
+
+  static final class Payment {
+    record Created(long cents) implements Shape {}
+  }
+
+  static final class Refund {
+    record Created(long cents) implements Shape {}
+  }
+
+  @Context
+  public static class Party {
+    @Id final String id;
+
+    public Party(String id) {
+      this.id = id;
+    }
+  }
+
+  public static class Vendor extends Party implements Shape {
+    public Vendor(String id) {
+      super(id);
+    }
+  }
+
+  @Context
+  @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"})
+  private static class Secret {
+    @Id final String id;
+
+    public Secret(String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+  }
+
+  record Periods(Year year, YearMonth month) {}
 
   record Sample(
       long count,
@@ -309,6 +358,17 @@ class EventRoutesTest {
       throw new LimitException(30);
     }
 
+    public Periods echoPeriods(Periods value) {
+      return value;
+    }
+
+    public BigDecimal echoDecimal(BigDecimal value) {
+      return value;
+    }
+
+    @Internal
+    public void expireState() {}
+
     void resetState() {}
   }
 
@@ -382,12 +442,16 @@ class EventRoutesTest {
 
     @Override
     public Object resolveContext(ContextKey key, Class<?> declaredType) {
-      return new Echo(key.getId());
+      boolean isParty = key.getClassId() == StoredNames.getClassId(Party.class);
+      return isParty ? new Vendor(key.getId()) : new Echo(key.getId());
     }
 
     @Override
     public ContextKey getContextKey(Object context) {
-      return StoredNames.getContextKey(Ref.of(Echo.class, ((Echo) context).id));
+      return StoredNames.getContextKey(
+          context instanceof Party party
+              ? Ref.of(Party.class, party.id)
+              : Ref.of(Echo.class, ((Echo) context).id));
     }
 
     @Override
@@ -449,6 +513,11 @@ class EventRoutesTest {
           echoProfile | {"age":30,"name":"Ada"}
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"RED"},{"@type":"Echo","@value":"e2"},null]
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"GREEN"},{"@type":"Circle","radius":3}]
+          echoShapes  | [{"@type":"dev.tenure.server.http.EventRoutesTest$Payment$Created","cents":5},{"@type":"dev.tenure.server.http.EventRoutesTest$Refund$Created","cents":5}]
+          echoShapes  | [{"@type":"Party","@value":"v"}]
+          echoPeriods | {"year":"2027","month":"2027-01"}
+          echoPeriods | {"year":"-5","month":"+10000-01"}
+          echoObject  | -0.0
           echoMap     | {"7":["RED","GREEN"]}
           echoPairs   | [[{"radius":1},"e2"]]
           echoContext | "e2"
@@ -470,6 +539,9 @@ class EventRoutesTest {
           Echo                 | {"id": "e3"}                    | "e3"
           Echo/e1/subtract     | {"subtrahend": 2, "minuend": 9} | 7
           Echo/a%2Fb+%C3%A9/getId | ''                           | "a/b+é"
+          Echo/e1/echoDouble   | [-0]                            | -0.0
+          Echo/e1/subtract     | [1, -0]                         | 1
+          Echo/e1/echoDecimal  | [-0.00]                         | 0.00
           Echo/e1/getKind      | [5000000000]                    | "long"
           Echo/e1/getKind(int) | [5]                             | "int"
           Echo/e1/echoMoney    | [[{"cents": 0}]]                | [{"cents":0,"isZero":true}]
@@ -521,6 +593,9 @@ class EventRoutesTest {
           Echo/e1/echoShapes | [[{"@type": "Circle", "radios": 1}]]   | 400 | only the members [radius]
           Echo/e1/echoObject | [{"@type": "java.lang.StringBuilder"}] | 400 | expected @type to name one of
           Echo/e1/resetState | []                                     | 404 | has no public method
+          Echo/e1/expireState | []                                    | 404 | has no public method
+          Secret/s/getId     | []                                     | 404 | is private
+          Secret             | ["s"]                                  | 404 | is private
           Echo/e1/notify     | []                                     | 404 | has no public method
           java.lang.Thread   | []                                     | 404 | names 0 context classes
           Echo/e1            | []                                     | 404 | unknown path
@@ -563,6 +638,17 @@ class EventRoutesTest {
   void rejectsObjectThatItsClassWouldNotBuild(String method, String json, String message)
       throws Exception {
     assertResponse(postJson("Echo/e1/" + method, "[" + json + "]"), 409, message);
+  }
+
+  @Test
+  void acceptsNumbersAndNestingUpToTheirLimits() throws Exception {
+    String digits = "7".repeat(JsonScalars.MAX_NUMBER_LENGTH);
+    assertResponse(postJson("Echo/e1/echoDecimal", "[" + digits + "]"), 200, digits);
+    assertResponse(postJson("Echo/e1/echoDecimal", "[\"" + digits + "\"]"), 200, digits);
+    assertResponse(postJson("Echo/e1/echoDecimal", "[7" + digits + "]"), 400, "exceeds");
+    String lists = "[".repeat(ValueCodec.MAX_DEPTH) + 7 + "]".repeat(ValueCodec.MAX_DEPTH);
+    assertResponse(postJson("Echo/e1/echoObject", "[" + lists + "]"), 200, lists);
+    assertResponse(postJson("Echo/e1/echoObject", "[[" + lists + "]]"), 400, "nested deeper");
   }
 
   @Test

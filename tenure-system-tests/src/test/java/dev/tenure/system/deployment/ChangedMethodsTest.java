@@ -7,6 +7,7 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.UnreadableResultException;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -165,6 +166,25 @@ class ChangedMethodsTest {
 
     first.deploy(cluster);
     assertThat(first.submit(cluster, call)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void clientFindsClassesInAnotherClassPathEntry() throws IOException {
+    CompiledVersion version =
+        compile(
+            "public Receipt pay(int kind) { if (kind == 0) throw new Overdraft(); return kind == 1 ? new Paid() : new Owed(); }",
+            """
+            interface Receipt {}
+            record Paid() implements Receipt {}
+            @StoredAs("app.Due") record Owed() implements Receipt {}
+            class Overdraft extends RuntimeException {}
+            """);
+    version.moveToSecondClassPathEntry("Receipt", "Paid", "Owed", "Overdraft");
+    SimulatedCluster cluster = version.startCluster(1);
+
+    assertThat(version.call(cluster, "pay, 1")).hasToString("Paid[]");
+    assertThat(version.call(cluster, "pay, 2")).hasToString("Owed[]");
+    assertThatThrownBy(() -> version.call(cluster, "pay, 0")).hasToString("app.Overdraft");
   }
 
   @Test

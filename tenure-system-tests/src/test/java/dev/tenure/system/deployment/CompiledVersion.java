@@ -31,6 +31,8 @@ final class CompiledVersion {
   private static final String PREAMBLE =
       "package app; import dev.tenure.*; import dev.tenure.client.*; import java.time.*; import java.util.*; ";
 
+  private static final String SECOND_ENTRY = "second";
+
   private final Path directory;
   private final String namesOption;
   private final ClassLoader classLoader;
@@ -76,9 +78,22 @@ final class CompiledVersion {
       }
       bundle = CodeBundle.of(classFiles);
       classLoader =
-          new URLClassLoader(new URL[] {directory.toUri().toURL()}, getClass().getClassLoader());
+          new URLClassLoader(
+              new URL[] {
+                directory.toUri().toURL(),
+                Files.createDirectory(directory.resolve(SECOND_ENTRY)).toUri().toURL()
+              },
+              getClass().getClassLoader());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives the client the classes {@code names}, which it has not loaded, in another directory. */
+  void moveToSecondClassPathEntry(String... names) throws IOException {
+    Path destination = Files.createDirectory(directory.resolve(SECOND_ENTRY).resolve("app"));
+    for (String name : names) {
+      Files.move(directory.resolve("app/" + name + ".class"), destination.resolve(name + ".class"));
     }
   }
 
@@ -159,7 +174,9 @@ final class CompiledVersion {
     String classPath =
         Stream.of(Ref.class, TenureClient.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation().getPath())
-            .collect(Collectors.joining(":", directory + ":", ""));
+            .collect(
+                Collectors.joining(
+                    ":", directory + ":" + directory.resolve(SECOND_ENTRY) + ":", ""));
     ByteArrayOutputStream messages = new ByteArrayOutputStream();
     int exitStatus =
         ToolProvider.getSystemJavaCompiler()

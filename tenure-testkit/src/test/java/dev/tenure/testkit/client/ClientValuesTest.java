@@ -10,15 +10,21 @@ import dev.tenure.Context;
 import dev.tenure.ContextNotFoundException;
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.Tenure;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +50,9 @@ class ClientValuesTest {
     }
   }
 
+  public record Ranking(
+      Collection<Wallet> wallets, SortedSet<Wallet> sorted, SortedMap<Wallet, Long> balances) {}
+
   public record Holding(Wallet wallet) {}
 
   @Context
@@ -62,10 +71,11 @@ class ClientValuesTest {
   }
 
   @Context
-  public static class Wallet {
+  public static class Wallet implements Comparable<Wallet> {
     @Id final String id;
     private final Map<String, String> labels = new HashMap<>();
     private final List<Coin> coins = new ArrayList<>();
+    private Wallet subwallet;
     private long balance;
 
     public Wallet(String id) {
@@ -85,6 +95,17 @@ class ClientValuesTest {
       return balance;
     }
 
+    @Override
+    public int compareTo(Wallet other) {
+      return Long.compare(balance, other.balance);
+    }
+
+    public Ranking rankWallets(List<Wallet> wallets) {
+      SortedMap<Wallet, Long> balances = new TreeMap<>();
+      wallets.forEach(wallet -> balances.put(wallet, wallet.getBalance()));
+      return new Ranking(new TreeSet<>(wallets), new TreeSet<>(wallets), balances);
+    }
+
     public Holding getHolding() {
       return new Holding(this);
     }
@@ -100,6 +121,11 @@ class ClientValuesTest {
     public Map<String, String> putLabel(String label) {
       labels.put(label, label);
       return labels;
+    }
+
+    public Ref<Wallet> openWallet(String walletId) {
+      subwallet = new Wallet(walletId);
+      return Tenure.getRef(subwallet);
     }
 
     public List<Coin> mintCoin() {
@@ -159,6 +185,19 @@ class ClientValuesTest {
         .isNotEqualTo(asContext(Ref.of(Wallet.class, "other")))
         .hasToString("Wallet/a?");
     assertThat(client.call(wallet, Wallet::readBalance, placeholder)).isEqualTo(7);
+  }
+
+  @Test
+  void sortedContextsInResultKeepTheirOrder() {
+    Ref<Wallet> empty = client.call(wallet, Wallet::openWallet, "empty");
+    client.call(wallet, Wallet::deposit, new Money(7));
+    List<Wallet> expected = List.of(asContext(empty), asContext(wallet));
+    Ranking ranking = client.call(wallet, Wallet::rankWallets, expected.reversed());
+
+    assertThat(List.copyOf(ranking.wallets())).isEqualTo(expected);
+    assertThat(List.copyOf(ranking.sorted())).isEqualTo(expected);
+    assertThat(ranking.balances().get(asContext(wallet))).isEqualTo(7);
+    assertThat(List.copyOf(ranking.balances().values())).containsExactly(0L, 7L);
   }
 
   @Test

@@ -5,8 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +21,20 @@ public sealed interface ClassCatalog {
   }
 
   /**
-   * Returns the catalog of a client, which finds the classes in the jar of {@code contextClass} by
-   * name.
+   * Returns the catalog of a client, which finds classes by name in the loader of {@code
+   * contextClass}.
    *
-   * @param renamedClasses returns the class in that jar with a {@code @StoredAs} name, or null
+   * @param renamedClasses returns the class with a {@code @StoredAs} name in the jar of the given
+   *     class, or null
    */
   static ClassCatalog ofCodeSource(
-      Class<?> contextClass, Function<String, @Nullable Class<?>> renamedClasses) {
-    return new SameCodeSource(contextClass, renamedClasses);
+      Class<?> contextClass, BiFunction<Class<?>, String, @Nullable Class<?>> renamedClasses) {
+    return new ClassPath(contextClass, renamedClasses);
   }
 
   /** Returns the catalog of a caller that only encodes. */
   static ClassCatalog ofCodeSource(Class<?> contextClass) {
-    return ofCodeSource(contextClass, _ -> null);
+    return ofCodeSource(contextClass, (_, _) -> null);
   }
 
   public static boolean isJdkClass(Class<?> type) {
@@ -44,7 +44,8 @@ public sealed interface ClassCatalog {
 
   @Nullable Class<?> findClass(int id);
 
-  @Nullable Class<?> findClass(String name);
+  /** Returns the class with the stored {@code name}, which should be a {@code declaredClass}. */
+  @Nullable Class<?> findClass(String name, Class<?> declaredClass);
 
   /** Returns false if a value of {@code type} could not be decoded by the application's nodes. */
   boolean allowsClass(Class<?> type);
@@ -60,7 +61,7 @@ public sealed interface ClassCatalog {
     }
 
     @Override
-    public @Nullable Class<?> findClass(String name) {
+    public @Nullable Class<?> findClass(String name, Class<?> declaredClass) {
       return null;
     }
 
@@ -76,7 +77,8 @@ public sealed interface ClassCatalog {
   }
 
   /** See {@link #ofCodeSource}. */
-  record SameCodeSource(Class<?> contextClass, Function<String, @Nullable Class<?>> renamedClasses)
+  record ClassPath(
+      Class<?> contextClass, BiFunction<Class<?>, String, @Nullable Class<?>> renamedClasses)
       implements ClassCatalog {
     @Override
     public @Nullable Class<?> findClass(int id) {
@@ -84,25 +86,25 @@ public sealed interface ClassCatalog {
     }
 
     @Override
-    public @Nullable Class<?> findClass(String name) {
+    public @Nullable Class<?> findClass(String name, Class<?> declaredClass) {
       try {
         Class<?> type = Class.forName(name, false, contextClass.getClassLoader());
-        boolean isSameSource =
-            Objects.equals(
-                type.getProtectionDomain().getCodeSource(),
-                contextClass.getProtectionDomain().getCodeSource());
-        boolean isNamed = isSameSource && allowsClass(type);
+        boolean isNamed = allowsClass(type);
         // A class that is stored under another name may have taken the name of a renamed one.
         return isNamed && type.getAnnotation(StoredAs.class) == null
             ? type
-            : findRenamedClass(name, isNamed ? type : null);
+            : findRenamedClass(name, declaredClass, isNamed ? type : null);
       } catch (ClassNotFoundException e) {
-        return renamedClasses.apply(name);
+        return findRenamedClass(name, declaredClass, null);
       }
     }
 
-    private @Nullable Class<?> findRenamedClass(String storedName, @Nullable Class<?> fallback) {
-      Class<?> renamed = renamedClasses.apply(storedName);
+    private @Nullable Class<?> findRenamedClass(
+        String storedName, Class<?> declaredClass, @Nullable Class<?> fallback) {
+      Class<?> renamed = renamedClasses.apply(contextClass, storedName);
+      if (renamed == null && allowsClass(declaredClass)) {
+        renamed = renamedClasses.apply(declaredClass, storedName);
+      }
       return renamed != null ? renamed : fallback;
     }
 

@@ -10,6 +10,11 @@ public interface ContextResolver {
   /** Returns the key of {@code context}, an instance of a context class. */
   ContextKey getContextKey(Object context);
 
+  /** Returns false if this resolver's objects are placeholders, which have only an id. */
+  default boolean hasContextState() {
+    return true;
+  }
+
   /** Returns false if the arguments that are decoded with this resolver were encoded by a run. */
   default boolean isClientInput() {
     return true;

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The encoding has the names of the exception's class and superclasses, its message, and the
  * fields that the application declares with value types. If the application overrides {@code
- * getMessage}, the message that the override started from follows. The client instantiates the
- * first of those classes that is in the application, in Tenure's API or in a core package of the
- * JDK. Causes and stack traces stay on the node.
+ * getMessage}, the message that the override started from follows, and then any {@link
+ * JdkExceptionFields}. The client instantiates the first of those classes that it has. Causes and
+ * stack traces stay on the node.
  */
 public final class ExceptionCodec {
   private static final int MAX_MESSAGE_LENGTH = 16_384;
-  private static final Set<String> SHARED_PACKAGES =
-      Set.of("java.lang", "java.util", "java.io", "java.time", "java.time.format", "dev.tenure");
 
   /**
    * The part of an encoded exception that can be read without the application's classes.
@@ -55,7 +53,7 @@ public final class ExceptionCodec {
 
   /** What every encoding of one exception class has in common. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record ThrownClass(byte[] encodedNames, boolean overridesMessage) {}
+  private record ThrownClass(byte[] encodedNames, boolean overridesMessage, boolean hasJdkFields) {}
 
   private final ValueCodecs codecs;
   private final Map<Class<?>, StructMembers> membersByClass = new ConcurrentHashMap<>();
@@ -96,14 +94,22 @@ public final class ExceptionCodec {
       writer.output.truncate(summarySize);
       writer.output.writeByte(Tag.NULL);
     }
-    if (thrown.overridesMessage()) {
-      writeMessage(getInheritedMessage(exception), writer.output);
+    if (thrown.overridesMessage() || thrown.hasJdkFields()) {
+      writeMessage(
+          thrown.overridesMessage() ? getInheritedMessage(exception) : exception.getMessage(),
+          writer.output);
+    }
+    if (thrown.hasJdkFields()) {
+      JdkExceptionFields.writeFields(exception, writer.output);
     }
     return writer.toByteArray();
   }
 
   private ThrownClass describeClass(Class<?> type) {
-    return new ThrownClass(encodeNames(listClassNames(type)), overridesMessage(type));
+    return new ThrownClass(
+        encodeNames(listClassNames(type)),
+        overridesMessage(type),
+        JdkExceptionFields.hasFields(type));
   }
 
   private static byte[] encodeNames(List<String> classNames) {
@@ -112,14 +118,14 @@ public final class ExceptionCodec {
         .toByteArray();
   }
 
-  private static void writeMessage(@Nullable String message, ByteWriter writer) {
+  static void writeMessage(@Nullable String message, ByteWriter writer) {
     writer.writeNullableBytes(
         message == null
             ? null
             : Text.encode(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
   }
 
-  private static @Nullable String readMessage(ByteReader reader) {
+  static @Nullable String readMessage(ByteReader reader) {
     byte[] message = reader.readNullableBytes();
     return message == null ? null : Text.decode(message, 0, message.length);
   }
@@ -153,25 +159,26 @@ public final class ExceptionCodec {
   private List<String> listClassNames(Class<?> exceptionClass) {
     List<String> classNames = new ArrayList<>();
     for (Class<?> type = exceptionClass; type != Object.class; type = type.getSuperclass()) {
-      boolean isShared = SHARED_PACKAGES.contains(type.getPackageName()) && !computesMessage(type);
+      boolean isShared =
+          ClassCatalog.isJdkClass(type) || type.getPackageName().equals(Ref.class.getPackageName());
       if (isShared || codecs.getCatalog().allowsClass(type)) {
         classNames.add(type.getName());
         if (!StoredNames.getStoredName(type).equals(type.getName())) {
           classNames.add(StoredNames.getStoredName(type));
         }
       }
-      if (isShared && !Modifier.isAbstract(type.getModifiers())) {
+      // Every client can instantiate such a class.
+      if (type.getPackageName().equals("java.lang")
+          && !Modifier.isAbstract(type.getModifiers())
+          && !computesMessage(type)) {
         break;
       }
     }
     return classNames;
   }
 
-  /**
-   * Returns whether {@code type} derives its message from fields, which the JDK's classes do not
-   * expose.
-   */
-  private static boolean computesMessage(Class<?> type) {
+  /** Returns whether {@code type} derives its message from fields. */
+  static boolean computesMessage(Class<?> type) {
     try {
       return type.getMethod("getMessage").getDeclaringClass() != Throwable.class
           && type != NullPointerException.class;
@@ -181,29 +188,51 @@ public final class ExceptionCodec {
   }
 
   public Throwable decode(byte[] bytes, ContextResolver resolver) {
-    ValueReader reader = new ValueReader(bytes, 0, resolver);
-    Summary summary = Summary.readFrom(reader.input);
+    ByteReader input = new ByteReader(bytes);
+    Summary summary = Summary.readFrom(input);
     for (String className : summary.classNames()) {
       Class<?> type = classesByName.computeIfAbsent(className, this::findExceptionClass);
       if (type != null) {
-        boolean hasFields = reader.input.hasRemaining() && reader.input.readByte() == Tag.STRUCT;
-        List<Throwable> failures = new ArrayList<>();
-        @Nullable Object @Nullable [] values =
-            hasFields
-                ? getMembers(type).readMembers(reader, codec -> readField(codec, reader, failures))
-                : null;
-        boolean hasInheritedMessage = reader.input.hasRemaining() && overridesMessage(type);
         Throwable exception =
-            Instances.allocateException(
-                type, hasInheritedMessage ? readMessage(reader.input) : summary.message());
-        if (values != null) {
-          getMembers(type).setValues(exception, values);
+            createException(type, summary, new ValueReader(bytes, input.getPosition(), resolver));
+        if (!ClassCatalog.isJdkClass(type) || hasMessage(exception, summary.message())) {
+          return exception;
         }
-        failures.forEach(exception::addSuppressed);
-        return exception;
       }
     }
     throw new MalformedDataException("no known exception class among " + summary.classNames());
+  }
+
+  private Throwable createException(Class<?> type, Summary summary, ValueReader reader) {
+    boolean hasFields = reader.input.hasRemaining() && reader.input.readByte() == Tag.STRUCT;
+    List<Throwable> failures = new ArrayList<>();
+    @Nullable Object @Nullable [] values =
+        hasFields
+            ? getMembers(type).readMembers(reader, codec -> readField(codec, reader, failures))
+            : null;
+    String inheritedMessage =
+        reader.input.hasRemaining() ? readMessage(reader.input) : summary.message();
+    Throwable exception =
+        Instances.allocateException(
+            type, overridesMessage(type) ? inheritedMessage : summary.message());
+    if (reader.input.hasRemaining()) {
+      JdkExceptionFields.readFields(exception, reader.input);
+    }
+    if (values != null) {
+      getMembers(type).setValues(exception, values);
+    }
+    failures.forEach(exception::addSuppressed);
+    return exception;
+  }
+
+  /** Returns false if the class computes its message from a field that did not arrive. */
+  private static boolean hasMessage(Throwable exception, @Nullable String expectedMessage) {
+    try {
+      return !computesMessage(exception.getClass())
+          || Objects.equals(exception.getMessage(), expectedMessage);
+    } catch (RuntimeException _) {
+      return false;
+    }
   }
 
   /** A value that the client's classes cannot decode must not cost it the exception's class. */
@@ -219,21 +248,15 @@ public final class ExceptionCodec {
   }
 
   private @Nullable Class<?> findExceptionClass(String name) {
-    try {
-      boolean isShared =
-          SHARED_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
-      Class<?> type =
-          isShared
-              ? Class.forName(name, false, Ref.class.getClassLoader())
-              : codecs.getCatalog().findClass(name);
-      return type != null
-              && Throwable.class.isAssignableFrom(type)
-              && !Modifier.isAbstract(type.getModifiers())
-          ? type
-          : null;
-    } catch (ClassNotFoundException e) {
-      return null;
+    Class<?> type = JdkExceptionFields.findJdkClass(name);
+    if (type == null) {
+      type = codecs.getCatalog().findClass(name, Throwable.class);
     }
+    return type != null
+            && Throwable.class.isAssignableFrom(type)
+            && !Modifier.isAbstract(type.getModifiers())
+        ? type
+        : null;
   }
 
   StructMembers getMembers(Class<?> exceptionClass) {

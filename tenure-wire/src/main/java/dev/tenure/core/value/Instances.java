@@ -82,7 +82,7 @@ public final class Instances {
   }
 
   /** Reflection refuses to assign the fields of a record, and this lookup does not. */
-  private static MethodHandles.Lookup createTrustedLookup() {
+  static MethodHandles.Lookup createTrustedLookup() {
     int trustedMode = -1;
     return (MethodHandles.Lookup)
         invokeConstructor(Lookups.CONSTRUCTOR, Object.class, null, trustedMode);

@@ -50,7 +50,7 @@ final class PolymorphicCodec extends ValueCodec {
     } else {
       writer.output.writeByte(Tag.CLASS_ID).writeInt(StoredNames.getClassId(storedClass));
     }
-    writer.writeValue(codec, value);
+    writer.writeSelectedValue(codec, value);
   }
 
   @Override
@@ -64,7 +64,7 @@ final class PolymorphicCodec extends ValueCodec {
     Class<?> storedClass =
         selector instanceof Integer id
             ? codecs.findClass(id)
-            : codecs.getCatalog().findClass((String) selector);
+            : codecs.getCatalog().findClass((String) selector, getType().rawClass());
     if (storedClass == null || !getType().rawClass().isAssignableFrom(storedClass)) {
       throw new MalformedDataException(
           "class " + selector + " is not a subtype of " + getType() + " in the application");

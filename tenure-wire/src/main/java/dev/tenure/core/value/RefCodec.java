@@ -35,7 +35,8 @@ final class RefCodec extends ValueCodec {
   @Override
   Object readValue(int tag, ValueReader reader) {
     boolean isNamed = tag == Tag.CLASS_NAME;
-    Class<?> contextClass = isNamed ? catalog.findClass(reader.readText()) : declaredClass;
+    Class<?> contextClass =
+        isNamed ? catalog.findClass(reader.readText(), declaredClass) : declaredClass;
     requireTag(isNamed ? reader.input.readByte() : tag, Tag.REF);
     ContextKey key = ContextKey.readFrom(reader.input);
     if (rootClassId == 0 && !isNamed) {

@@ -4,7 +4,9 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,9 @@ public final class TreeDecoder {
   private final ValueCodecs codecs;
   private final byte[] bytes;
   private final TreeWriter output;
+
+  /** The results of {@link #selectName} by its arguments, since it visits every class. */
+  private final Map<List<Class<?>>, String> typeNames = new HashMap<>();
 
   private TreeDecoder(ValueCodecs codecs, byte[] bytes, TreeWriter output) {
     this.codecs = codecs;
@@ -190,7 +195,7 @@ public final class TreeDecoder {
       output.writeScalar(key.getId());
       return;
     }
-    beginTypedMap(requireClass(codecs.findClass(key.getClassId())));
+    beginTypedMap(declaredClass, requireClass(codecs.findClass(key.getClassId())));
     output.writeName(Trees.VALUE_MEMBER);
     output.writeScalar(key.getId());
     output.endMap();
@@ -214,7 +219,7 @@ public final class TreeDecoder {
       copyTree(codec, reader);
       return;
     }
-    beginTypedMap(subtype);
+    beginTypedMap(type.rawClass(), subtype);
     if (codec instanceof StructCodec struct) {
       struct.requireTag(reader.input.readByte(), Tag.STRUCT);
       copyMembers(struct.getMembers(), reader);
@@ -225,10 +230,19 @@ public final class TreeDecoder {
     output.endMap();
   }
 
-  private void beginTypedMap(Class<?> type) {
+  private void beginTypedMap(Class<?> declaredClass, Class<?> type) {
     output.beginMap();
     output.writeName(Trees.TYPE_MEMBER);
-    output.writeScalar(type.getSimpleName());
+    output.writeScalar(
+        typeNames.computeIfAbsent(
+            List.of(declaredClass, type), _ -> selectName(declaredClass, type)));
+  }
+
+  /** Returns the shortest name that selects {@code type} in an argument of the same type. */
+  private String selectName(Class<?> declaredClass, Class<?> type) {
+    List<Class<?>> classes = Trees.listNamedClasses(codecs, declaredClass);
+    boolean isUnique = Trees.selectByName(classes, type.getSimpleName()).equals(List.of(type));
+    return isUnique ? type.getSimpleName() : type.getName();
   }
 
   private @Nullable Class<?> findClass(String name) {

@@ -39,6 +39,12 @@ public final class TreeEncoder {
     @Nullable Object parseScalar(Object scalar, Class<?> type);
   }
 
+  /** A number that no single class holds exactly. Its {@code toString} is its text. */
+  public interface NumberLiteral {
+    /** Returns the value for a declared type that leaves the class open. */
+    Number getDefaultValue();
+  }
+
   /** A member of a struct type, with its resolved {@code type} and its encoded default value. */
   private record InputMember(
       StructMembers.Member member, ValueType type, boolean isDerived, byte[] defaultValue) {}
@@ -82,7 +88,7 @@ public final class TreeEncoder {
   private void writeChild(
       Object pathStep, ValueCodec codec, ValueType type, @Nullable Object tree) {
     path.addLast(pathStep);
-    if (path.size() > ValueCodec.MAX_DEPTH) {
+    if (path.size() > ValueCodec.MAX_DEPTH && (tree instanceof List || tree instanceof Map)) {
       throw createException("nested deeper than the limit of " + ValueCodec.MAX_DEPTH);
     }
     writeTree(codec, type, tree);
@@ -311,6 +317,8 @@ public final class TreeEncoder {
     } else if (codecs.findStructProblem(rawClass) == null
         || !(codecs.getCodec(type) instanceof PolymorphicCodec)) {
       writeWithClassId(type, tree);
+    } else if (tree instanceof NumberLiteral literal) {
+      writeSubtype(declaredType, type, literal.getDefaultValue());
     } else if (tree != null && rawClass.isAssignableFrom(BuiltInClasses.getStoredClass(tree))) {
       writeWithClassId(ValueType.of(BuiltInClasses.getStoredClass(tree)), tree);
     } else {
@@ -361,12 +369,8 @@ public final class TreeEncoder {
 
   /** Selects among the application's own classes. The name never reaches a class loader. */
   private Class<?> searchSubtype(Class<?> declaredClass, @Nullable Object name) {
-    List<Class<?>> subtypes =
-        codecs.getCatalog().listClasses().stream().filter(declaredClass::isAssignableFrom).toList();
-    List<Class<?>> matches =
-        subtypes.stream()
-            .filter(type -> type.getName().equals(name) || type.getSimpleName().equals(name))
-            .toList();
+    List<Class<?>> subtypes = Trees.listNamedClasses(codecs, declaredClass);
+    List<Class<?>> matches = Trees.selectByName(subtypes, name);
     if (matches.size() != 1) {
       List<String> names = subtypes.stream().map(Class::getName).toList();
       throw createMismatch(Trees.TYPE_MEMBER + " to name one of " + names, name);

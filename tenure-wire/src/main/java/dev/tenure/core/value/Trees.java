@@ -1,6 +1,11 @@
 package dev.tenure.core.value;
 
 import dev.tenure.core.unit.ContextKey;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conventions that {@link TreeEncoder} and {@link TreeDecoder} share.
@@ -39,6 +44,33 @@ final class Trees {
         || keyCodec instanceof ContextCodec
         || (keyCodec instanceof RefCodec
             && StoredNames.isContextClass(getReferencedClass(keyCodec.getType())));
+  }
+
+  /**
+   * Returns the classes that {@link #TYPE_MEMBER} can name for a {@code declaredClass}. A key names
+   * the topmost class of its context, which need not be a subtype itself.
+   */
+  static List<Class<?>> listNamedClasses(ValueCodecs codecs, Class<?> declaredClass) {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    for (Class<?> type : codecs.getCatalog().listClasses()) {
+      if (declaredClass.isAssignableFrom(type)) {
+        classes.add(type);
+        if (StoredNames.isContextClass(type)) {
+          classes.add(Objects.requireNonNull(codecs.findClass(StoredNames.getRootClassId(type))));
+        }
+      }
+    }
+    return List.copyOf(classes);
+  }
+
+  /**
+   * Returns those of {@code classes} that have the binary {@code name}, or else that simple name.
+   */
+  static List<Class<?>> selectByName(List<Class<?>> classes, @Nullable Object name) {
+    List<Class<?>> matches = classes.stream().filter(type -> type.getName().equals(name)).toList();
+    return matches.isEmpty()
+        ? classes.stream().filter(type -> type.getSimpleName().equals(name)).toList()
+        : matches;
   }
 
   static Class<?> getReferencedClass(ValueType refType) {

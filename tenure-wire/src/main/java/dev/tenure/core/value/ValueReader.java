@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The input and the state of one decoding. */
 final class ValueReader {
+  /** Each level of a value can have a class id and a shape before it, and so can a leaf. */
+  private static final int MAX_ENCODED_DEPTH = 3 * (ValueCodec.MAX_DEPTH + 1);
+
   final ByteReader input;
   final ContextResolver resolver;
   private final byte[] bytes;
@@ -41,7 +44,11 @@ final class ValueReader {
     checkDepth(++depth);
     List<UnknownMember> outerMembers = unknownMembers;
     unknownMembers = null;
-    Object value = codec.readValue(tag, this);
+    Object value =
+        codec instanceof ContainerCodec container
+                && SortedResults.needsNodeOrder(container, tag, this)
+            ? SortedResults.readContainer(container, tag, this)
+            : codec.readValue(tag, this);
     if (unknownMembers != null && resolver instanceof ObjectIdentities.Provider stored) {
       stored.retainUnknownMembers(value, unknownMembers);
     }
@@ -72,6 +79,11 @@ final class ValueReader {
     return value;
   }
 
+  /** Returns the count that the input has next, without consuming it. */
+  int peekCount() {
+    return new ByteReader(bytes, input.getPosition(), input.getRemaining()).readCount();
+  }
+
   String readText() {
     int length = input.readVarInt();
     return Text.decode(bytes, input.skipBytes(length), length);
@@ -84,7 +96,7 @@ final class ValueReader {
   }
 
   static void checkDepth(int depth) {
-    if (depth > ValueCodec.MAX_DEPTH) {
+    if (depth > MAX_ENCODED_DEPTH) {
       throw new MalformedDataException(
           "a value is nested deeper than the limit of " + ValueCodec.MAX_DEPTH);
     }

@@ -80,7 +80,7 @@ final class ValueWriter {
               + ", got "
               + (value == null ? "null" : value.getClass().getName()));
     }
-    if (++depth > ValueCodec.MAX_DEPTH) {
+    if (depth++ > ValueCodec.MAX_DEPTH) {
       throw new InvalidValueException(
           "a value of "
               + codec.getType()
@@ -97,6 +97,13 @@ final class ValueWriter {
               + " bytes; send it in several events, and store it in a field declared Map, Set or List");
     }
     return this;
+  }
+
+  /** Writes {@code value} after the selector of its class, which is not a level of nesting. */
+  void writeSelectedValue(ValueCodec codec, Object value) {
+    depth--;
+    writeValue(codec, value);
+    depth++;
   }
 
   /** Returns the retained members of {@code struct} that belong in the output. */
