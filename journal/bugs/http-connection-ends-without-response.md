@@ -5,8 +5,8 @@ from one refusal to 96. A developer who had not written that change reviewed it,
 
 **Causes.**
 - The test sends 100 bodies that each lack their last byte. Up to four fit into the node's 16 MiB, and since sockets are read in any order,
-  they need not be the first four: in 31 of 40 runs they were not, and the latest was the 42nd. The node closed those after 30 s with no response.
-  The CI log is gone, so that this was its failure is inferred.
+  they need not be the first four: in 31 of 40 runs they were not. On an interpreted node [one was the last](../deterministic-tests.md), the only
+  connection that the test read. The node closed it after 30 s with no response. The CI log is gone, so that this was its failure is inferred.
 - The node closed a socket as soon as the kernel had taken the last response. With unread input, or more arriving, that resets the connection and
   discards what is unsent. It hit `Connection: close`, and a stopping node's answers to clients that pipeline. A committed write could lose its answer.
 
@@ -21,3 +21,5 @@ and `refusalThatEndsAConnectionArrivesWhileTheClientKeepsSending`. Without the f
 
 **Wrong guess:** that any large response shows the reset. With 3 MB and a client that read at once, the old code passed.
 The response has to wait in the node's socket.
+
+`HttpOverloadIT` then passed 20 runs in a row, on three shared cores.

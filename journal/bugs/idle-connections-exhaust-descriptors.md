@@ -7,6 +7,8 @@ whatever the process may open, on the HTTP port and for unauthenticated connecti
 
 **Fix.** Each port keeps at most a quarter of the descriptor limit, which leaves half to the log, the peers and authenticated Java clients.
 
+With `ulimit -n 300` and 350 idle connections to each port, writes and `/health` now succeed.
+
 **Cost.** Below `ulimit -n 4096`, a node runs fewer HTTP requests at once.
 
 **Tests.** `ConnectionLimitTest`, `HttpEndpointTest.answersHealthCheckWhileAllRequestsAndConnectionsAreInUse`.

@@ -8,6 +8,8 @@
 | A committed write got 502, which means that nothing was sent | Its first copy committed, and its second was refused for its pin. Loading the new version then timed out | After more than one copy the refusal counts as unknown. If the request cannot be converted and sent again, the answer is 504 with its id | `ClientProtocolTest.stalePinOfAResentCopyLeavesTheOutcomeUnknown`, `EventRoutesTest.errorAfterADeploymentIsUnknownIfACopyMayHaveCommitted` |
 | An identical repetition got 422 after a compatible change | The key's fingerprint covered the call as the current version encodes it, and its result type | It also has a hash of the HTTP path and body, and either part may match. The result type is a third part: if it differs, the outcome comes without its result | `EventRoutesTest.identicalRequestIsTheSameCallInEveryVersion`, `ChangedMethodsTest.storedOutcomeIsNotReadAsAnotherResultType` |
 
+The tester's three scripts pass.
+
 **Cost.** The three parts share the fingerprint's 64 bits, so a key that is reused for another call goes unnoticed once in 2^23 such mistakes.
 A pinned payload has four more bytes.
 

@@ -11,7 +11,7 @@
 | In a paused client, which gave it a fresh epoch and 1 ms to commit | A request past its 8 s is never sent | `ClientProtocolTest.requestThatOutlastedAPauseOfItsProcessIsNotSent` |
 | On the way to the shard, as a repetition whose epoch is younger than the outcome's | The shard calls it expired if the key's outcome may be gone, as it did only for look-ups | `IdempotencyKeyTest.repeatedCallThatArrivesAfterItsKeyHasExpiredDoesNotRun` |
 
-The last two were found by reading, and each test failed before its fix.
+The last two were found by reading, and each test failed before its fix. The tester's script now gives 0 of 6.
 
 **Cost.** For about 0.4 s after such a pause, new connections get 502 too. The endpoint's thread wakes once a second.
 

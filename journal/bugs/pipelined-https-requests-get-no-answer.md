@@ -7,4 +7,4 @@ only what it decrypts, so a request that was already decrypted waited for more i
 
 **Fix.** The buffer is sent from behind the TLS handler.
 
-**Test.** `HttpsEndpointTest.answersPipelinedRequestsInOrder`. All earlier tests of pipelining used plain HTTP.
+**Test.** `HttpsEndpointTest.answersPipelinedRequestsInOrder`. All earlier tests of pipelining used plain HTTP. The script passes.

@@ -83,7 +83,7 @@ class HttpOverloadIT {
 
   /**
    * The node reads the sockets in any order, so any 4 of the bodies may be the ones that fit into
-   * its 16 MiB. Those get no response.
+   * its 16 MiB. Those get a 408 only after 30 s.
    */
   @Test
   void unfinishedBodies() throws Exception {
