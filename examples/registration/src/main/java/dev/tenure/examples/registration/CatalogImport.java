@@ -15,6 +15,13 @@ public class CatalogImport {
     this.catalogDigest = catalogDigest;
   }
 
+  /** Rejects a request to a context that an import is still filling. */
+  static void requireComplete(boolean isImporting) {
+    if (isImporting) {
+      throw new RegistrationException(Reason.IMPORT_INCOMPLETE);
+    }
+  }
+
   public String getUniversityId() {
     return universityId;
   }

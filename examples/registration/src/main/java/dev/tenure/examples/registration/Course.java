@@ -23,7 +23,11 @@ public class Course {
 
   private int heldSeatCount;
 
-  Course(String departmentId, Definition course, List<Section.Definition> sectionDefinitions) {
+  Course(
+      String departmentId,
+      Definition course,
+      List<Section.Definition> sectionDefinitions,
+      boolean isImporting) {
     this.id = course.id();
     this.title = course.title();
     this.capacity = Limits.requireNonNegative("capacity", course.capacity());
@@ -31,7 +35,7 @@ public class Course {
     for (Section.Definition section : sectionDefinitions) {
       section.meeting().requireValid();
       Listing listing = new Listing(section.id(), id, departmentId, credits, section.meeting());
-      sections.put(section.id(), new Section(listing, section.capacity()));
+      sections.put(section.id(), new Section(listing, section.capacity(), isImporting));
     }
   }
 
@@ -71,6 +75,10 @@ public class Course {
 
   Section getSection(String sectionId) {
     return Objects.requireNonNull(sections.get(sectionId), sectionId);
+  }
+
+  void completeImport() {
+    sections.values().forEach(Section::completeImport);
   }
 
   int sumRosterSizes() {

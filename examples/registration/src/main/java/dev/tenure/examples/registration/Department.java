@@ -34,7 +34,15 @@ public class Department {
    */
   private final List<Listing> blockedSections = new ArrayList<>();
 
+  private boolean isImporting;
+
   public Department(String id, String name, int quotaLimit) {
+    this(id, name, quotaLimit, false);
+  }
+
+  /** With {@code isImporting}, it and its sections serve requests only after they are opened. */
+  public Department(String id, String name, int quotaLimit, boolean isImporting) {
+    this.isImporting = isImporting;
     this.id = id;
     this.name = name;
     this.quota = new Quota(id, quotaLimit);
@@ -70,19 +78,32 @@ public class Department {
 
   /** Creates a course with its sections, unless the department has it already. */
   public void addCourse(Course.Definition course, List<Section.Definition> sections) {
-    if (!courses.containsKey(course.id())) {
-      courses.put(course.id(), new Course(id, course, sections));
-    }
+    CatalogImport.requireComplete(isImporting);
+    addCourses(List.of(new Offering(course, sections)));
   }
 
   /** Adds many courses in one event. Idempotent. */
   public void addCourses(List<Offering> offerings) {
     for (Offering offering : offerings) {
-      addCourse(offering.course(), offering.sections());
+      Course.Definition course = offering.course();
+      if (!courses.containsKey(course.id())) {
+        courses.put(course.id(), new Course(id, course, offering.sections(), isImporting));
+      }
     }
   }
 
+  /** Opens the sections of imported courses, once they have all their enrollments. Idempotent. */
+  public void openCourses(List<String> courseIds) {
+    courseIds.forEach(courseId -> getCourse(courseId).completeImport());
+  }
+
+  /** Opens an imported department, after its courses. Idempotent. */
+  public void completeImport() {
+    isImporting = false;
+  }
+
   public Audit auditEnrollments() {
+    CatalogImport.requireComplete(isImporting);
     int courseTotal = 0;
     int sectionTotal = 0;
     for (Course course : courses.values()) {
@@ -134,6 +155,10 @@ public class Department {
   void drop(Course course, Section section, String studentId) {
     course.drop(section, studentId);
     quota.removeEnrollment();
+  }
+
+  boolean isImporting() {
+    return isImporting;
   }
 
   void addStudent(Student student) {

@@ -47,7 +47,10 @@ public class Section {
   /** The seats that the course and the quota hold for this section's offers. */
   private int heldSeatCount;
 
-  Section(Listing listing, int capacity) {
+  private boolean isImporting;
+
+  Section(Listing listing, int capacity, boolean isImporting) {
+    this.isImporting = isImporting;
     this.id = listing.sectionId();
     this.listing = listing;
     this.unreservedCapacity = Limits.requireNonNegative("capacity", capacity);
@@ -62,10 +65,12 @@ public class Section {
   }
 
   public Seats getSeats() {
+    CatalogImport.requireComplete(isImporting);
     return new Seats(roster.size(), unreservedCapacity + offers.size());
   }
 
   public List<String> getRoster() {
+    CatalogImport.requireComplete(isImporting);
     return Ids.sortIds(roster);
   }
 
@@ -77,6 +82,7 @@ public class Section {
    * Sets the capacity. If that removes reserved seats, the newest offers return to the waitlist.
    */
   public void setCapacity(int capacity) {
+    CatalogImport.requireComplete(isImporting);
     if (roster.size() > Limits.requireNonNegative("capacity", capacity)) {
       throw new RegistrationException(Reason.BELOW_ENROLLMENT);
     }
@@ -104,6 +110,10 @@ public class Section {
     }
     withdrawOffer(studentId);
     passOnFreeSeats();
+  }
+
+  void completeImport() {
+    isImporting = false;
   }
 
   int getRosterSize() {

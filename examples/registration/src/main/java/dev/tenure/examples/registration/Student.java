@@ -17,6 +17,9 @@ public class Student {
   /** The state of a student. Both lists are sorted. */
   public record Schedule(int version, List<String> sectionIds, List<String> departmentIds) {}
 
+  /** The version until an import has given the student every enrollment. */
+  private static final int IMPORTING_VERSION = -1;
+
   @Id private final String id;
   private final int maxCredits;
   private final Set<String> departmentIds = new HashSet<>();
@@ -30,7 +33,14 @@ public class Student {
   private final Set<String> waitlistedSectionIds = new HashSet<>();
 
   public Student(String id, int maxCredits) {
+    this(id, maxCredits, false);
+  }
+
+  Student(String id, int maxCredits, boolean isImporting) {
     this.id = id;
+    if (isImporting) {
+      version = IMPORTING_VERSION;
+    }
     this.maxCredits = Limits.requireNonNegative("maxCredits", maxCredits);
   }
 
@@ -39,6 +49,7 @@ public class Student {
   }
 
   public Schedule getSchedule() {
+    CatalogImport.requireComplete(version == IMPORTING_VERSION);
     return new Schedule(version, Ids.sortIds(listingsBySectionId.keySet()), getDepartmentIds());
   }
 
@@ -52,6 +63,28 @@ public class Student {
 
   boolean isMemberOf(String departmentId) {
     return departmentIds.contains(departmentId);
+  }
+
+  /** Makes a student who existed before the import match one that it has created. */
+  void prepareAdmission(int catalogMaxCredits, boolean isImportRunning) {
+    if (isImportRunning && departmentIds.isEmpty()) {
+      version = IMPORTING_VERSION;
+    }
+    if (maxCredits != catalogMaxCredits) {
+      throw new IllegalStateException(
+          "student '"
+              + id
+              + "' exists with max_credits "
+              + maxCredits
+              + ", not "
+              + catalogMaxCredits);
+    }
+  }
+
+  void completeImport() {
+    if (version == IMPORTING_VERSION) {
+      version = 0;
+    }
   }
 
   int incrementVersion() {

@@ -15,14 +15,20 @@ import java.util.Map;
  */
 @Context
 public class University {
-  /** A new student, and the departments that admit the student. */
-  public record Admission(Student student, List<Department> departments) {}
+  /** A new student, the departments that admit the student, and the catalog's credit limit. */
+  public record Admission(Student student, List<Department> departments, int maxCredits) {}
 
   /** An enrollment that predates registration. */
   public record Enrollment(Student student, Section section) {}
 
   @Id private final String id;
   private final Map<String, Department> departments = new HashMap<>();
+
+  /** While an import runs, only its batches change a student. */
+  private boolean isImporting;
+
+  /** Once an import is complete, a delayed batch could undo a later request. */
+  private boolean isImported;
 
   public University(String id) {
     this.id = id;
@@ -37,17 +43,20 @@ public class University {
   }
 
   public int enroll(Student student, Section section) {
+    CatalogImport.requireComplete(isImporting);
     addEnrollment(student, section);
     return student.incrementVersion();
   }
 
   public int drop(Student student, Section section) {
+    CatalogImport.requireComplete(isImporting);
     removeEnrollment(student, section);
     offerFreedSeat(section);
     return student.incrementVersion();
   }
 
   public int swap(Student student, Section from, Section to) {
+    CatalogImport.requireComplete(isImporting);
     removeEnrollment(student, from);
     addEnrollment(student, to);
     offerFreedSeat(from);
@@ -56,10 +65,11 @@ public class University {
 
   /** Enrolls in every section of {@code cart}, such as a lecture and its lab, or in none. */
   public int enrollCart(Student student, List<Section> cart) {
+    CatalogImport.requireComplete(isImporting);
     for (Section section : cart) {
       addEnrollment(student, section);
     }
-    return student.incrementVersion();
+    return cart.isEmpty() ? student.getSchedule().version() : student.incrementVersion();
   }
 
   /**
@@ -67,6 +77,7 @@ public class University {
    * student's schedule apply when the offer is accepted.
    */
   public void joinWaitlist(Student student, Section section) {
+    CatalogImport.requireComplete(isImporting);
     Listing listing = section.getListing();
     requireMembership(student, listing);
     findDepartment(listing.departmentId())
@@ -79,6 +90,7 @@ public class University {
    * If that is rejected, the offer stays open.
    */
   public int acceptOffer(Student student, Section section) {
+    CatalogImport.requireComplete(isImporting);
     if (!section.hasOffer(student.getId())) {
       throw new RegistrationException(Reason.NO_OFFER);
     }
@@ -94,6 +106,7 @@ public class University {
   }
 
   public int joinDepartment(Student student, Department department) {
+    CatalogImport.requireComplete(isImporting);
     if (student.isMemberOf(department.getId())) {
       throw new RegistrationException(Reason.ALREADY_A_MEMBER);
     }
@@ -102,11 +115,15 @@ public class University {
   }
 
   public int leaveDepartment(Student student, Department department) {
+    CatalogImport.requireComplete(isImporting);
     if (!student.isMemberOf(department.getId())) {
       throw new RegistrationException(Reason.NOT_A_MEMBER);
     }
     for (Listing listing : student.getListings()) {
-      if (department.listsSection(listing)) {
+      boolean isOwnCourse = listing.departmentId().equals(department.getId());
+      if (isOwnCourse
+          || (department.listsSection(listing)
+              && !isListedByAnother(student, listing, department.getId()))) {
         throw new RegistrationException(Reason.STILL_ENROLLED);
       }
     }
@@ -120,25 +137,63 @@ public class University {
    * section's own course and quota.
    */
   public void crossListSection(Section section, Department department) {
+    CatalogImport.requireComplete(isImporting);
     department.crossListSection(section);
   }
 
   /** Takes ownership of a department. Idempotent. */
   public void addDepartment(Department department) {
+    CatalogImport.requireComplete(isImporting);
     departments.put(department.getId(), department);
+  }
+
+  /**
+   * Closes registration until {@link #completeImport}. Returns false if the import is complete.
+   *
+   * @param isResumed whether an earlier attempt may have added the departments that exist
+   */
+  public boolean beginImport(boolean isResumed) {
+    if (isImported) {
+      return false;
+    }
+    if (!isImporting && !isResumed && !departments.isEmpty()) {
+      throw new IllegalStateException("the university has departments that no import added");
+    }
+    isImporting = true;
+    return true;
+  }
+
+  public void completeImport() {
+    isImporting = false;
+    isImported = true;
+  }
+
+  public boolean isImported() {
+    return isImported;
+  }
+
+  /** Takes ownership of a department that the import has created. Idempotent. */
+  public void importDepartment(Department department) {
+    requireImportIncomplete();
+    if (departments.put(department.getId(), department) == null && !department.isImporting()) {
+      throw new IllegalStateException(
+          "department '" + department.getId() + "' existed before the import");
+    }
   }
 
   /** Creates the students that do not exist yet. They have no owner until they are admitted. */
   public void createStudents(List<Student.Definition> students) {
+    requireImportIncomplete();
     for (Student.Definition student : students) {
       if (Tenure.findContext(Student.class, student.id()).isEmpty()) {
-        var _ = new Student(student.id(), student.maxCredits());
+        var _ = new Student(student.id(), student.maxCredits(), isImporting);
       }
     }
   }
 
   /** Makes a new student a member of departments, without changing the version. Idempotent. */
   public void admitStudent(Student student, List<Department> studentDepartments) {
+    CatalogImport.requireComplete(isImporting);
     for (Department department : studentDepartments) {
       addMembership(student, department);
     }
@@ -146,17 +201,33 @@ public class University {
 
   /** Admits many students in one event. Idempotent. */
   public void admitStudents(List<Admission> admissions) {
+    requireImportIncomplete();
     for (Admission admission : admissions) {
-      admitStudent(admission.student(), admission.departments());
+      Student student = admission.student();
+      admission.departments().forEach(department -> department.addStudent(student));
+      student.prepareAdmission(admission.maxCredits(), isImporting);
+      admission.departments().forEach(department -> student.addDepartment(department.getId()));
     }
   }
 
   /** Records enrollments without changing the students' versions. Idempotent. */
   public void importEnrollments(List<Enrollment> enrollments) {
+    requireImportIncomplete();
     for (Enrollment enrollment : enrollments) {
       if (!enrollment.student().getListings().contains(enrollment.section().getListing())) {
         addEnrollment(enrollment.student(), enrollment.section());
       }
+    }
+  }
+
+  /** Lets imported students be read, once they have all their enrollments. Idempotent. */
+  public void openStudents(List<Student> students) {
+    students.forEach(Student::completeImport);
+  }
+
+  private void requireImportIncomplete() {
+    if (isImported) {
+      throw new IllegalStateException("the import is complete");
     }
   }
 
@@ -191,15 +262,20 @@ public class University {
   }
 
   private void requireMembership(Student student, Listing listing) {
-    if (student.isMemberOf(listing.departmentId())) {
-      return;
+    if (!student.isMemberOf(listing.departmentId())
+        && !isListedByAnother(student, listing, listing.departmentId())) {
+      throw new RegistrationException(Reason.NOT_A_MEMBER);
     }
+  }
+
+  /** Returns whether a department of {@code student} other than {@code excludedId} lists it. */
+  private static boolean isListedByAnother(Student student, Listing listing, String excludedId) {
     for (String departmentId : student.getDepartmentIds()) {
-      if (findDepartment(departmentId).listsSection(listing)) {
-        return;
+      if (!departmentId.equals(excludedId) && findDepartment(departmentId).listsSection(listing)) {
+        return true;
       }
     }
-    throw new RegistrationException(Reason.NOT_A_MEMBER);
+    return false;
   }
 
   private static Department findDepartment(String departmentId) {

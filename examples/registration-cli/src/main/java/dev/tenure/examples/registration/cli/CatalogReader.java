@@ -163,6 +163,16 @@ public final class CatalogReader {
               + " is not after start_time "
               + row.getText("start_time"));
     }
+    if (row.isTwelveHourTime("end_time")
+        && !row.isTwelveHourTime("start_time")
+        && startMinute + 12 * 60 < endMinute) {
+      throw new InputException(
+          "start_time "
+              + row.getText("start_time")
+              + " is ambiguous before end_time "
+              + row.getText("end_time")
+              + "; add AM or PM");
+    }
     return new Meeting(days.toUpperCase(Locale.ROOT), startMinute, endMinute);
   }
 
@@ -176,7 +186,7 @@ public final class CatalogReader {
   }
 
   private static String readUniqueId(CsvRow row, String column, Map<String, ?> earlierRows) {
-    String id = row.getRequiredText(column);
+    String id = row.getId(column);
     if (CsvTable.isFormula(id)) {
       throw new InputException(
           "%s '%s' starts with '%c', which a spreadsheet reads as a formula; rename it"

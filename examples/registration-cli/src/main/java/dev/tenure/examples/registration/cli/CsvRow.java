@@ -18,6 +18,15 @@ final class CsvRow {
           "(?<digits>-?(?:[1-9]\\d{0,2}(?<grouping>[.,'’\\h])\\d{3}(?:\\k<grouping>\\d{3})*|\\d+))(?:[.,]0+)?");
 
   private static final Pattern AMBIGUOUS_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}[.,]\\d{3}");
+
+  /** What a spreadsheet makes of an id of digits: 74311.0, 74311.00, 72,570 or 7.43E+11. */
+  private static final Pattern FORMATTED_ID =
+      Pattern.compile(
+          "\\d+[.,]0|\\d{4,}[.,]00|\\d{1,3}(,\\d{3})+(\\.0+)?|\\d([.,]\\d+)?[Ee]\\+\\d+");
+
+  /** The runtime's limit for the id of a context. */
+  private static final int MAX_ID_LENGTH = 1024;
+
   private static final Pattern TIME =
       Pattern.compile(
           "(?<hour>\\d{1,2}):(?<minute>[0-5]\\d)(?::00)?(?:\\h*(?<half>[ap])\\.?m\\.?)?",
@@ -50,6 +59,22 @@ final class CsvRow {
       throw new InputException(column + " is empty");
     }
     return text;
+  }
+
+  String getId(String column) {
+    String id = getRequiredText(column);
+    if (id.length() > MAX_ID_LENGTH) {
+      throw new InputException(
+          column + " has " + id.length() + " characters, and the limit is " + MAX_ID_LENGTH);
+    }
+    if (FORMATTED_ID.matcher(id).matches()) {
+      throw new InputException(
+          column
+              + " '"
+              + id
+              + "' looks like a formatted number; format the column as text, or rename the id");
+    }
+    return id;
   }
 
   int getCount(String column) {
@@ -91,6 +116,12 @@ final class CsvRow {
       }
     }
     throw new InputException(column + " must be a time of day as HH:MM, got '" + text + "'");
+  }
+
+  /** Returns whether the cell is a time with AM or PM. */
+  boolean isTwelveHourTime(String column) {
+    Matcher matcher = TIME.matcher(getText(column));
+    return matcher.matches() && matcher.group("half") != null;
   }
 
   private String removeSeparators(String column, String text) {

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
@@ -26,12 +27,14 @@ import java.util.zip.GZIPInputStream;
  * Writes CSV files, plain or gzipped, and reads them as spreadsheets save them.
  *
  * <p>The header is the first row that names every expected column, in any order and letter case. It
- * also determines the separator. Rows above it, blank rows and other columns are ignored.
+ * also determines the separator. Titles above it, blank rows and other columns are ignored.
  */
 public final class CsvTable {
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int MAX_HEADER_LINE = 20;
   private static final int MAX_ERROR_COUNT = 20;
+
+  private static final Pattern SPLIT_NUMBER = Pattern.compile("[1-9]\\d{0,2},\\d{3}(\\.0+)?");
 
   private record Header(char separator, long line, List<String> names) {}
 
@@ -104,14 +107,20 @@ public final class CsvTable {
     try (CsvReader<CsvRecord> reader =
         openReader(file, configureReader(header.separator()).allowUnclosedQuote(false))) {
       for (CsvRecord record : reader) {
-        if (record.getStartingLineNumber() < header.line() || isBlankFrom(record, 0)) {
+        if (isBlankFrom(record, 0)) {
           continue;
         }
+        CsvRow row = new CsvRow(record, columnIndexes, header.separator());
         try {
-          checkQuotedLines(record, header.separator(), rowSeparatorCount);
+          if (record.getStartingLineNumber() < header.line()) {
+            requireTitle(row, header, handler);
+          } else {
+            checkQuotedLines(record, header.separator(), rowSeparatorCount);
+          }
           if (record.getStartingLineNumber() > header.line()) {
             checkFieldCount(record, header);
-            handler.accept(new CsvRow(record, columnIndexes, header.separator()));
+            checkSplitNumbers(record, header, columnIndexes);
+            handler.accept(row);
           }
         } catch (InputException e) {
           errors.add(file + ":" + record.getStartingLineNumber() + ": " + e.getMessage());
@@ -123,6 +132,17 @@ public final class CsvTable {
       }
     }
     return errors;
+  }
+
+  /** Sorting a file with its header moves data rows above the header. */
+  private static void requireTitle(CsvRow row, Header header, Consumer<CsvRow> handler) {
+    try {
+      handler.accept(row);
+    } catch (InputException e) {
+      return;
+    }
+    throw new InputException(
+        "a data row is above the header of line " + header.line() + "; move the header to the top");
   }
 
   private static Header findHeader(Path file, List<String> columns) throws IOException {
@@ -198,6 +218,25 @@ public final class CsvTable {
     }
   }
 
+  /** An unquoted 2,200 shifts a value into an ignored column, and an empty cell past the last. */
+  private static void checkSplitNumbers(
+      CsvRecord record, Header header, Map<String, Integer> columnIndexes) {
+    if (header.separator() != ',' || record.getFieldCount() <= header.names().size()) {
+      return;
+    }
+    boolean hasIgnoredValue = false;
+    for (int index = header.names().size() - 1; index > 0; index--) {
+      hasIgnoredValue |= !columnIndexes.containsValue(index) && !record.getField(index).isBlank();
+      String pair = record.getField(index - 1).strip() + "," + record.getField(index);
+      if (hasIgnoredValue && SPLIT_NUMBER.matcher(pair).matches()) {
+        throw new InputException(
+            "the row has more fields than the header, so "
+                + pair
+                + " may be one number; quote it, or remove the last ','");
+      }
+    }
+  }
+
   private static boolean isBlankFrom(CsvRecord record, int firstIndex) {
     for (int index = firstIndex; index < record.getFieldCount(); index++) {
       if (!record.getField(index).isBlank()) {
@@ -213,9 +252,13 @@ public final class CsvTable {
 
   private static CsvReader<CsvRecord> openReader(Path file, CsvReaderBuilder builder)
       throws IOException {
+    return builder.ofCsvRecord(openStream(file));
+  }
+
+  /** Opens {@code file}, and decompresses it if its name ends in .gz. */
+  static InputStream openStream(Path file) throws IOException {
     InputStream stream = Files.newInputStream(file);
-    return builder.ofCsvRecord(
-        file.toString().endsWith(".gz") ? new GZIPInputStream(stream, 1 << 16) : stream);
+    return file.toString().endsWith(".gz") ? new GZIPInputStream(stream, 1 << 16) : stream;
   }
 
   @SuppressWarnings({

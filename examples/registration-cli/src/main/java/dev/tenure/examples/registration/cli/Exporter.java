@@ -13,11 +13,12 @@ import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,19 @@ final class Exporter {
   static final List<String> CROSS_LISTING_COLUMNS = List.of("department_id", "section_ids");
   static final String CROSS_LISTING_FILE = "cross_listings.csv";
 
+  private static final Map<String, List<String>> COLUMNS_BY_FILE =
+      Map.of(
+          "departments.csv",
+          DEPARTMENT_COLUMNS,
+          "courses.csv",
+          COURSE_COLUMNS,
+          "sections.csv",
+          SECTION_COLUMNS,
+          "students.csv",
+          STUDENT_COLUMNS,
+          CROSS_LISTING_FILE,
+          CROSS_LISTING_COLUMNS);
+
   private static final int MAX_PENDING_COUNT = 2048;
   private static final int PAGE_SIZE = 2000;
 
@@ -45,6 +59,7 @@ final class Exporter {
 
   private final TenureClient client;
   private final Path directory;
+  private final Map<String, Path> stagedFiles = new HashMap<>();
   private final RequestPipeline pipeline = new RequestPipeline(MAX_PENDING_COUNT);
 
   Exporter(TenureClient client, Path directory) {
@@ -53,19 +68,36 @@ final class Exporter {
   }
 
   void exportState() throws IOException {
+    try (StagedOutput output = new StagedOutput()) {
+      for (Map.Entry<String, List<String>> file : COLUMNS_BY_FILE.entrySet()) {
+        stagedFiles.put(
+            file.getKey(),
+            output.stageReplacement(
+                directory.resolve(file.getKey()), String.join(",", file.getValue())));
+      }
+      writeFiles();
+      output.publishFiles();
+    }
+  }
+
+  private void writeFiles() throws IOException {
+    Optional<Boolean> isImportComplete = Importer.readCompletion(client, pipeline);
     List<String> departmentIds =
         pipeline.call(() -> client.submit(UNIVERSITY, University::getDepartmentIds));
+    // A university that was built by single requests has departments and no import.
+    if (!isImportComplete.orElse(!departmentIds.isEmpty())) {
+      throw new InputException(
+          "the cluster's catalog is incomplete; run 'registration import' again");
+    }
     List<String> courseIds =
         listMemberIds(Department.class, departmentIds, Department::getCourseIds);
     List<String> sectionIds = listMemberIds(Course.class, courseIds, Course::getSectionIds);
     writeFile(
         "departments.csv",
-        DEPARTMENT_COLUMNS,
         callEach(Quota.class, departmentIds, Quota::getUsed),
         (id, used) -> List.of(id, used));
     writeFile(
         "courses.csv",
-        COURSE_COLUMNS,
         callEach(Course.class, courseIds, Course::getEnrolled),
         (id, enrolled) -> List.of(id, enrolled));
     exportSections(sectionIds);
@@ -78,12 +110,9 @@ final class Exporter {
     Map<String, List<String>> sectionIdsByDepartment =
         callEach(Department.class, departmentIds, Department::getCrossListedSectionIds);
     sectionIdsByDepartment.values().removeIf(List::isEmpty);
-    if (sectionIdsByDepartment.isEmpty()) {
-      Files.deleteIfExists(directory.resolve(CROSS_LISTING_FILE));
-    } else {
+    if (!sectionIdsByDepartment.isEmpty()) {
       writeFile(
           CROSS_LISTING_FILE,
-          CROSS_LISTING_COLUMNS,
           sectionIdsByDepartment,
           (id, sectionIds) -> List.of(id, String.join(" ", sectionIds)));
     }
@@ -93,7 +122,6 @@ final class Exporter {
     Map<String, List<String>> rosters = callEach(Section.class, sectionIds, Section::getRoster);
     writeFile(
         "sections.csv",
-        SECTION_COLUMNS,
         callEach(Section.class, sectionIds, Section::getSeats),
         (id, seats) ->
             List.of(
@@ -106,7 +134,6 @@ final class Exporter {
   private void exportStudents(Set<String> studentIds) throws IOException {
     writeFile(
         "students.csv",
-        STUDENT_COLUMNS,
         callEach(Student.class, studentIds, Student::getSchedule),
         (id, schedule) ->
             List.of(
@@ -159,14 +186,11 @@ final class Exporter {
   }
 
   private <R> void writeFile(
-      String fileName,
-      List<String> columns,
-      Map<String, R> resultsById,
-      BiFunction<String, R, List<?>> toCells)
+      String fileName, Map<String, R> resultsById, BiFunction<String, R, List<?>> toCells)
       throws IOException {
     CsvTable.writeRows(
-        directory.resolve(fileName),
-        columns,
+        requireNonNull(stagedFiles.get(fileName)),
+        requireNonNull(COLUMNS_BY_FILE.get(fileName)),
         new TreeMap<>(resultsById)
             .entrySet().stream()
                 .map(entry -> toCells.apply(entry.getKey(), entry.getValue()))

@@ -13,6 +13,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a recorded replay as JSON Lines, one line for each row of the trace. */
 public final class HistoryWriter {
+  static final String PREFIX = "{\"index\":";
+
   private final JsonGenerator json;
   private final Trace trace;
   private final Recording recording;

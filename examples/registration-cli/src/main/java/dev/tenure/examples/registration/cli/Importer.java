@@ -4,7 +4,10 @@ import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static dev.tenure.examples.registration.cli.Operation.asDepartment;
 import static dev.tenure.examples.registration.cli.Operation.asSection;
 import static dev.tenure.examples.registration.cli.Operation.asStudent;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
+import dev.tenure.ContextNotFoundException;
 import dev.tenure.DuplicateContextException;
 import dev.tenure.MethodReference.Procedure1;
 import dev.tenure.Ref;
@@ -27,13 +30,16 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
  * Loads a validated catalog into a cluster. Every event is idempotent, so an interrupted import is
- * resumed by running it again.
+ * resumed by running it again. Its contexts reject requests until the last phase opens them.
  *
  * <p>Departments and students are created as roots, which spreads them over the shards, and are
  * then adopted. Quotas, courses and sections are created by their owner, and so can live with it.
@@ -75,21 +81,68 @@ final class Importer {
 
   /** Returns false, and changes nothing, if the cluster has this catalog completely already. */
   boolean importCatalog() {
-    registerCatalog();
-    if (pipeline.call(() -> client.submit(IMPORT, CatalogImport::isComplete))) {
-      return false;
+    String digest = catalog.computeDigest();
+    Optional<Boolean> isComplete = readCompletion(client, pipeline);
+    if (isComplete.isPresent()) {
+      registerCatalog(digest);
+      if (isComplete.get()) {
+        return false;
+      }
     }
+    try {
+      pipeline.submit(
+          () -> client.submitCreate(University::new, UNIVERSITY.getId()),
+          Importer::requireExistence);
+      pipeline.awaitCompletion();
+      boolean hasBegun =
+          pipeline.call(
+              () -> client.submit(UNIVERSITY, University::beginImport, isComplete.isPresent()));
+      if (isComplete.isEmpty()) {
+        registerCatalog(digest);
+      }
+      if (hasBegun) {
+        runPhases();
+      }
+    } catch (IllegalStateException | CompletionException e) {
+      Throwable failure = e instanceof CompletionException ? e.getCause() : e;
+      if (e instanceof CancellationException
+          || !(failure instanceof IllegalStateException
+              || failure instanceof DuplicateContextException)) {
+        throw e;
+      }
+      // Another run of the same import may have completed it, which rejects this run's batches.
+      if (!pipeline.call(() -> client.submit(UNIVERSITY, University::isImported))) {
+        throw new InputException(
+            "the cluster's state conflicts with the catalog: "
+                + failure.getMessage()
+                + "; start a cluster on a new data directory",
+            e);
+      }
+    }
+    pipeline.call(() -> client.submit(IMPORT, CatalogImport::markComplete));
+    return true;
+  }
+
+  /** Returns whether the cluster's import is complete, or nothing if none has begun. */
+  static Optional<Boolean> readCompletion(TenureClient client, RequestPipeline pipeline) {
+    try {
+      return Optional.of(pipeline.call(() -> client.submit(IMPORT, CatalogImport::isComplete)));
+    } catch (ContextNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  private void runPhases() {
     runPhase("departments", this::createDepartments);
     runPhase("courses", this::createCourses);
     runPhase("students", this::createStudents);
     runPhase("memberships", this::admitStudents);
     runPhase("enrollments", this::importEnrollments);
-    pipeline.call(() -> client.submit(IMPORT, CatalogImport::markComplete));
-    return true;
+    runPhase("opening", this::openContexts);
+    pipeline.call(() -> client.submit(UNIVERSITY, University::completeImport));
   }
 
-  private void registerCatalog() {
-    String digest = catalog.computeDigest();
+  private void registerCatalog(String digest) {
     pipeline.submit(
         () -> client.submitCreate(CatalogImport::new, IMPORT.getId(), digest),
         Importer::requireExistence);
@@ -114,19 +167,17 @@ final class Importer {
   }
 
   private void createDepartments() {
-    pipeline.submit(
-        () -> client.submitCreate(University::new, UNIVERSITY.getId()), Importer::requireExistence);
     for (DepartmentRow department : catalog.departments().values()) {
       pipeline.submit(
           () ->
               client.submitCreate(
-                  Department::new, department.id(), department.name(), department.quota()),
+                  Department::new, department.id(), department.name(), department.quota(), true),
           Importer::requireExistence);
     }
     pipeline.awaitCompletion();
     for (String departmentId : catalog.departments().keySet()) {
-      pipeline.submit(
-          () -> client.submit(UNIVERSITY, University::addDepartment, asDepartment(departmentId)));
+      pipeline.submit(() ->
+          client.submit(UNIVERSITY, University::importDepartment, asDepartment(departmentId)));
     }
   }
 
@@ -179,6 +230,31 @@ final class Importer {
             submitToUniversity(batch, University::importEnrollments, Importer::createEnrollment));
   }
 
+  private void openContexts() {
+    submitBatches(
+        catalog.students().keySet(),
+        this::getStudentShard,
+        _ -> 1,
+        batch -> submitToUniversity(batch, University::openStudents, Operation::asStudent));
+    Map<String, Long> sectionCounts =
+        catalog.sections().values().stream()
+            .collect(groupingBy(section -> section.listing().courseId(), counting()));
+    submitBatches(
+        catalog.courses().values(),
+        CourseRow::departmentId,
+        course -> 1 + sectionCounts.getOrDefault(course.definition().id(), 0L).intValue(),
+        batch ->
+            client.submit(
+                Ref.of(Department.class, batch.key()),
+                Department::openCourses,
+                batch.mapRows(course -> course.definition().id())));
+    pipeline.awaitCompletion();
+    for (String departmentId : catalog.departments().keySet()) {
+      pipeline.submit(
+          () -> client.submit(Ref.of(Department.class, departmentId), Department::completeImport));
+    }
+  }
+
   private <K, R> void submitBatches(
       Collection<R> rows,
       Function<R, K> getKey,
@@ -210,7 +286,8 @@ final class Importer {
   private static University.Admission createAdmission(StudentRow student) {
     return new University.Admission(
         asStudent(student.id()),
-        student.departmentIds().stream().map(Operation::asDepartment).toList());
+        student.departmentIds().stream().map(Operation::asDepartment).toList(),
+        student.maxCredits());
   }
 
   private static University.Enrollment createEnrollment(EnrollmentRow enrollment) {

@@ -164,9 +164,13 @@ public final class RegistrationCommand {
     requireAtLeast("--warmup-seconds", warmUpSeconds, 0);
     SplittableRandom random = new SplittableRandom(seed);
     Catalog catalog = CatalogGenerator.generateCatalog(studentCount, random);
-    CatalogGenerator.writeCatalog(catalog, directory.resolve("catalog"));
-    new TraceGenerator(catalog, random)
-        .writeTrace(directory.resolve("trace.csv"), requestsPerSecond, warmUpSeconds, seconds);
+    try (StagedOutput output = new StagedOutput()) {
+      Path traceFile = output.stageNew(directory.resolve("trace.csv"));
+      CatalogGenerator.writeCatalog(catalog, output.stageNew(directory.resolve("catalog")));
+      new TraceGenerator(catalog, random)
+          .writeTrace(traceFile, requestsPerSecond, warmUpSeconds, seconds);
+      output.publishFiles();
+    }
     out.printf(
         "Generated %s, and %d s of %,d requests/s.%n",
         catalog.describeSize(), seconds, requestsPerSecond);

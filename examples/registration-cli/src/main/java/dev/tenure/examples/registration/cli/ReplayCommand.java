@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
     description = "Send a trace open loop, record its history, and print rate and latency.")
 @SuppressWarnings("NullAway.Init") // picocli sets the required options.
 final class ReplayCommand implements Callable<Integer> {
+  private static final String SUMMARY_PREFIX = "{\n  \"request_count\"";
+
   @Option(
       names = "--cluster",
       required = true,
@@ -85,11 +87,13 @@ final class ReplayCommand implements Callable<Integer> {
             : requestedClientCount;
     RegistrationCommand.requireAtLeast("--clients", clientCount, 1);
     RegistrationCommand.requireAtLeast("--retries", retryCount, 0);
-    // The files are opened first, so that an unwritable path fails before any event is sent.
-    try (ClusterLoad load = ClusterLoad.connect(descriptor, clientCount);
-        OutputStream history = historyFile == null ? null : OutputFiles.createStream(historyFile);
-        OutputStream summaryJson =
-            summaryFile == null ? null : OutputFiles.createStream(summaryFile)) {
+    try (StagedOutput output = new StagedOutput();
+        ClusterLoad load = ClusterLoad.connect(descriptor, clientCount)) {
+      // The files are staged first, so that a wrong path fails before any event is sent.
+      Path history =
+          historyFile == null ? null : output.stageReplacement(historyFile, HistoryWriter.PREFIX);
+      Path summaryJson =
+          summaryFile == null ? null : output.stageReplacement(summaryFile, SUMMARY_PREFIX);
       load.setRetryCount(retryCount);
       Recording recording =
           load.run(
@@ -100,13 +104,18 @@ final class ReplayCommand implements Callable<Integer> {
               Duration.ofSeconds(resolveTimeoutSeconds),
               err);
       if (history != null) {
-        HistoryWriter.writeHistory(history, trace, recording);
+        try (OutputStream stream = OutputFiles.createStream(history)) {
+          HistoryWriter.writeHistory(stream, trace, recording);
+        }
       }
       Summary summary = Summary.of(recording);
       summary.printTo(out);
       if (summaryJson != null) {
-        summaryJson.write(summary.toJson().getBytes(StandardCharsets.UTF_8));
+        try (OutputStream stream = OutputFiles.createStream(summaryJson)) {
+          stream.write(summary.toJson().getBytes(StandardCharsets.UTF_8));
+        }
       }
+      output.publishFiles();
       return reportUnresolved(recording);
     }
   }

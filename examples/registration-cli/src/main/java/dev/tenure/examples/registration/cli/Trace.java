@@ -126,7 +126,7 @@ public final class Trace implements Workload {
     if (position < operation.getArgumentCount()) {
       return operation.isCountArgument(position)
           ? Integer.toString(row.getCount(column))
-          : row.getRequiredText(column);
+          : row.getId(column);
     }
     if (!row.getText(column).isEmpty()) {
       throw new InputException(

@@ -94,6 +94,8 @@ class CatalogReaderTest {
             .replace("14:00", "14:00:00"),
         SECTIONS.replace("1200", "\"1,200\"").replace(",5,", ",5.0,"),
         SECTIONS.replace("1200", "1.200E+03"),
+        SECTIONS.replace("09:00,10:00", "9:00,10:00 AM"),
+        SECTIONS.replace(":00\n", ":00,\n"),
         SECTIONS.replace("MW", "mw").replace(",,,\n", ""));
   }
 
@@ -123,6 +125,10 @@ class CatalogReaderTest {
           sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
           sections.csv    | x,logic,5,M,09:00,25:00     | 7: end_time must be a time of day
+          sections.csv    | x,logic,5,M,1:00,2:15 PM    | 7: start_time 1:00 is ambiguous
+          students.csv    | 74311.0,10,math             | 6: student_id '74311.0' looks like a formatted number
+          students.csv    | "72,570",10,math            | 6: student_id '72,570' looks like a formatted number
+          students.csv    | 7.43E+11,10,math            | 6: student_id '7.43E+11' looks like a formatted number
           students.csv    | s 5,10,math                 | 6: student_id 's 5' contains white space
           students.csv    | =1+1,10,math                | 6: student_id '=1+1' starts with '='
           courses.csv     | @sets,math,Sets,4,5         | 6: course_id '@sets' starts with '@'
@@ -135,6 +141,27 @@ class CatalogReaderTest {
       throws IOException {
     Files.writeString(directory.resolve(fileName), row + "\n", StandardOpenOption.APPEND);
     assertError(fileName + ":" + expectedError);
+  }
+
+  @Test
+  void reportsDataRowsAboveTheHeader() throws IOException {
+    Files.writeString(
+        directory.resolve("enrollments.csv"), "s1,algebra-1\nstudent_id,section_id\n");
+    assertError("enrollments.csv:1: a data row is above the header of line 2");
+  }
+
+  @Test
+  void reportsAnUnquotedNumberBeforeAnIgnoredColumn() throws IOException {
+    Files.writeString(
+        directory.resolve("departments.csv"),
+        "department_id,name,quota,notes\nmath,Mathematics,2,200,\n");
+    assertError("departments.csv:2: the row has more fields than the header, so 2,200 may be one");
+  }
+
+  @Test
+  void reportsAnIdThatNoContextCanHave() throws IOException {
+    SampleCatalog.replaceText(directory.resolve("students.csv"), "s4", "s".repeat(1025));
+    assertError("students.csv:5: student_id has 1025 characters");
   }
 
   @Test

@@ -1,9 +1,14 @@
 package dev.tenure.examples.registration.cli;
 
 import static dev.tenure.client.TenureClient.asContext;
+import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
+import static dev.tenure.examples.registration.cli.Operation.asDepartment;
+import static dev.tenure.examples.registration.cli.Operation.asSection;
+import static dev.tenure.examples.registration.cli.Operation.asStudent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.ContextNotFoundException;
 import dev.tenure.Ref;
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
@@ -12,6 +17,8 @@ import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.examples.registration.CatalogImport;
 import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Reason;
+import dev.tenure.examples.registration.RegistrationException;
 import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
@@ -22,9 +29,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +44,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 @TenureTest({University.class, CatalogImport.class})
 class ImportExportTest {
-  private static final int REQUEST_COUNT = 18;
+  private static final int REQUEST_COUNT = 27;
 
   @TempDir Path catalogDirectory;
   @TempDir Path exportDirectory;
@@ -46,6 +55,10 @@ class ImportExportTest {
   /** Runs each request to its end at once, and fails after {@code remainingCount} of them. */
   private final class InterruptibleConnection implements Connection {
     private int remainingCount;
+    private Runnable interruption =
+        () -> {
+          throw new CancellationException();
+        };
 
     InterruptibleConnection(int remainingCount) {
       this.remainingCount = remainingCount;
@@ -54,7 +67,7 @@ class ImportExportTest {
     @Override
     public void submit(Submission submission, Consumer<Completion> callback) {
       if (remainingCount-- == 0) {
-        throw new CancellationException();
+        interruption.run();
       }
       CompletableFuture<Completion> completion = new CompletableFuture<>();
       cluster.getClients().getFirst().submit(submission, completion::complete);
@@ -103,6 +116,141 @@ class ImportExportTest {
             "s2,0,math physics,",
             "s3,0,math,",
             "s4,0,physics,");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequestIndexes")
+  void noRequestOrExportSeesAPartialCatalog(int completedRequestCount) throws IOException {
+    assertThatThrownBy(() -> importCatalog(completedRequestCount))
+        .isInstanceOf(CancellationException.class);
+    TenureClient client = cluster.getClient();
+    assertThat(
+            callIfOpen(
+                () -> client.call(Ref.of(Student.class, "s1"), Student::getSchedule).sectionIds()))
+        .isIn(null, List.of("algebra-1"));
+    Ref<Section> section = Ref.of(Section.class, "algebra-1");
+    assertThat(callIfOpen(() -> client.call(section, Section::getRoster)))
+        .isIn(null, List.of("s1"));
+    assertThat(callIfOpen(() -> client.call(section, Section::getSeats).enrolled())).isIn(null, 1);
+    assertThat(
+            callIfOpen(() ->
+                client
+                    .call(Ref.of(Department.class, "math"), Department::auditEnrollments)
+                    .quotaUsed()))
+        .isIn(null, 1);
+    assertThatThrownBy(() -> client.call(section, Section::setCapacity, 0))
+        .isInstanceOfAny(RegistrationException.class, ContextNotFoundException.class);
+    assertThatThrownBy(() ->
+            client.call(UNIVERSITY, University::enroll, asStudent("s3"), asSection("algebra-1")))
+        .isInstanceOfAny(RegistrationException.class, ContextNotFoundException.class);
+    assertThatThrownBy(this::exportState)
+        .isInstanceOfAny(InputException.class, ContextNotFoundException.class);
+    assertThat(exportDirectory).isEmptyDirectory();
+
+    boolean isDropped = callIfOpen(this::dropImportedSection) != null;
+    importCatalog(Integer.MAX_VALUE);
+    assertThat(client.call(section, Section::getRoster)).hasSize(isDropped ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequestIndexes")
+  void suspendedImportUndoesNoLaterRequest(int completedRequestCount) {
+    TenureClient client = cluster.getClient();
+    InterruptibleConnection connection = new InterruptibleConnection(completedRequestCount);
+    connection.interruption =
+        () -> {
+          importCatalog(Integer.MAX_VALUE);
+          dropImportedSection();
+          client.call(
+              UNIVERSITY, University::leaveDepartment, asStudent("s1"), asDepartment("math"));
+        };
+    importCatalog(connection);
+    assertThat(client.call(Ref.of(Student.class, "s1"), Student::getSchedule))
+        .isEqualTo(new Student.Schedule(2, List.of(), List.of("physics")));
+  }
+
+  @Test
+  void existingStudentWithAnotherLimitIsNamed() {
+    cluster.getClient().create(Student::new, "s3", 18);
+    assertThatThrownBy(() -> importCatalog(Integer.MAX_VALUE))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("student 's3' exists with max_credits 18, not 10");
+  }
+
+  @Test
+  void existingDepartmentIsNamed() {
+    cluster.getClient().create(Department::new, "math", "Mathematics", 99);
+    assertThatThrownBy(() -> importCatalog(Integer.MAX_VALUE))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("department 'math' existed before the import");
+  }
+
+  @Test
+  void universityThatRequestsBuiltIsLeftAlone() throws IOException {
+    TenureClient client = cluster.getClient();
+    client.create(University::new, UNIVERSITY.getId());
+    client.call(
+        UNIVERSITY,
+        University::addDepartment,
+        asContext(client.create(Department::new, "art", "Art", 1)));
+    assertThatThrownBy(() -> importCatalog(Integer.MAX_VALUE))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("departments that no import added");
+    exportState();
+    assertThat(Files.readAllLines(exportDirectory.resolve("departments.csv")))
+        .containsExactly("department_id,quota_used", "art,0");
+  }
+
+  @Test
+  void studentLeavesADepartmentWhoseCrossListingAnotherMembershipCovers() {
+    importCatalog(Integer.MAX_VALUE);
+    TenureClient client = cluster.getClient();
+    client.call(
+        UNIVERSITY, University::crossListSection, asSection("algebra-1"), asDepartment("physics"));
+    assertThatThrownBy(() ->
+            client.call(
+                UNIVERSITY, University::leaveDepartment, asStudent("s1"), asDepartment("math")))
+        .hasMessageContaining("STILL_ENROLLED");
+    assertThat(
+            client.call(
+                UNIVERSITY, University::leaveDepartment, asStudent("s1"), asDepartment("physics")))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void emptyCartKeepsTheVersion() {
+    importCatalog(Integer.MAX_VALUE);
+    assertThat(
+            cluster
+                .getClient()
+                .call(UNIVERSITY, University::enrollCart, asStudent("s1"), List.<Section>of()))
+        .isZero();
+  }
+
+  @Test
+  void exportReplacesOnlyAnEarlierExport() throws IOException {
+    importCatalog(Integer.MAX_VALUE);
+    exportState();
+    dropImportedSection();
+    exportState();
+    assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isZero();
+
+    exportDirectory = catalogDirectory;
+    assertThatThrownBy(this::exportState).hasMessageContaining("is not an earlier output");
+    assertThat(CatalogReader.readCatalog(catalogDirectory)).isEqualTo(catalog);
+    assertThat(CsvTable.listFiles(catalogDirectory)).hasSize(5);
+  }
+
+  @Test
+  void failedExportKeepsTheEarlierOne() throws IOException {
+    importCatalog(Integer.MAX_VALUE);
+    exportState();
+    dropImportedSection();
+    Exporter exporter =
+        new Exporter(new TenureClient(new InterruptibleConnection(20)), exportDirectory);
+    assertThatThrownBy(exporter::exportState).isInstanceOf(CancellationException.class);
+    assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(1);
+    assertThat(CsvTable.listFiles(exportDirectory)).hasSize(4);
   }
 
   @Test
@@ -169,10 +317,29 @@ class ImportExportTest {
   }
 
   private boolean importCatalog(int maxRequestCount) {
-    return new Importer(
-            new TenureClient(new InterruptibleConnection(maxRequestCount)),
-            catalog,
-            new PrintWriter(Writer.nullWriter()))
+    return importCatalog(new InterruptibleConnection(maxRequestCount));
+  }
+
+  private int dropImportedSection() {
+    return cluster
+        .getClient()
+        .call(UNIVERSITY, University::drop, asStudent("s1"), asSection("algebra-1"));
+  }
+
+  /** Returns null if the request's contexts do not exist yet, or are still being imported. */
+  private static <R> R callIfOpen(Supplier<R> request) {
+    try {
+      return request.get();
+    } catch (ContextNotFoundException e) {
+      return null;
+    } catch (RegistrationException e) {
+      assertThat(e.getReason()).isEqualTo(Reason.IMPORT_INCOMPLETE);
+      return null;
+    }
+  }
+
+  private boolean importCatalog(Connection connection) {
+    return new Importer(new TenureClient(connection), catalog, new PrintWriter(Writer.nullWriter()))
         .importCatalog();
   }
 

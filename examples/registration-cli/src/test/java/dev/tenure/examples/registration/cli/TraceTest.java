@@ -38,6 +38,7 @@ class TraceTest {
           """
           9,set_capacity,x,-1, | arg2 must be from 0
           9,register,s,x,      | operation must be one of
+          9,drop,74311.0,x,    | arg1 '74311.0' looks like a formatted number
           9,swap,s,x,          | arg3 is empty
           9,drop,s,x,y         | arg3 must be empty for drop
           4,drop,s,x,          | time_us 4 is before
