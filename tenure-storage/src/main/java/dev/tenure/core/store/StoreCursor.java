@@ -6,6 +6,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * log entry did.
  */
 final class StoreCursor implements SnapshotCursor {
+  /** The search for {@link KeyGaps} is repeated after this many chunks of one context. */
+  private static final int GAP_SEARCH_INTERVAL_CHUNKS = 16;
+
   private final UnitStore store;
   private final Supplier<UndoIndex> undoSource;
   private final WriteBatch chunk = new WriteBatch();
@@ -26,6 +30,10 @@ final class StoreCursor implements SnapshotCursor {
   private final ArrayDeque<ContextKey> pagedContexts = new ArrayDeque<>();
 
   private byte[] nextKey = UnitKeys.MIN;
+  private final KeyGaps gaps;
+
+  /** The number of chunks that have ended inside the first of {@link #pagedContexts}. */
+  private int contextChunkCount;
 
   /** Adds the units of one page to the chunk. */
   private final class PageCopy extends PageScan {
@@ -49,6 +57,7 @@ final class StoreCursor implements SnapshotCursor {
   StoreCursor(UnitStore store, Supplier<UndoIndex> undoSource) {
     this.store = store;
     this.undoSource = undoSource;
+    gaps = new KeyGaps(store);
   }
 
   @Override
@@ -69,7 +78,12 @@ final class StoreCursor implements SnapshotCursor {
       } else if (!copyContext(pagedContexts.getFirst(), undoIndex, targetBytes)) {
         pagedContexts.removeFirst();
         nextKey = UnitKeys.MIN;
+        gaps.clearGaps();
+        contextChunkCount = 0;
       }
+    }
+    if (nextKey.length > 0 && ++contextChunkCount % GAP_SEARCH_INTERVAL_CHUNKS == 0) {
+      gaps.addGapsAfter(pagedContexts.getFirst(), nextKey, undoIndex);
     }
     return chunk.takeView();
   }
@@ -94,17 +108,24 @@ final class StoreCursor implements SnapshotCursor {
 
   /** Copies units of {@code context} from {@link #nextKey} on, and returns whether more remain. */
   private boolean copyContext(ContextKey context, UndoIndex undoIndex, int targetBytes) {
+    nextKey = gaps.skipGaps(nextKey);
+    if (Arrays.equals(nextKey, UnitKeys.MAX)) {
+      return false;
+    }
     byte[] changedKey = undoIndex.findChangedKey(context, nextKey);
-    byte[] endKey = changedKey == null ? UnitKeys.MAX : changedKey;
+    if (changedKey != null && UnitKeys.compare(changedKey, gaps.getNextStart()) >= 0) {
+      changedKey = null;
+    }
+    byte[] endKey = changedKey == null ? gaps.getNextStart() : changedKey;
     if (store.isInTable(context)
         ? copyPages(context, endKey, targetBytes)
         : copyHashedUnit(context, endKey)) {
       return true;
-    } else if (changedKey == null) {
-      return false;
     }
-    nextKey = changedKey;
-    if (chunk.getByteCount() < targetBytes) {
+    nextKey = endKey;
+    if (changedKey == null) {
+      return !Arrays.equals(endKey, UnitKeys.MAX);
+    } else if (chunk.getByteCount() < targetBytes) {
       byte[] value = undoIndex.readCommittedValue(context, changedKey);
       if (value != null) {
         chunk.addWrite(context, changedKey, value);

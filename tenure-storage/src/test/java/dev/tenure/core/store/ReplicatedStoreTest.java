@@ -11,6 +11,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.UnitKeys;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,61 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
       assertThat(listUnits(leader)).isEqualTo(listUnits(follower));
     }
     assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  /** Each of two queues moves by twice as many bytes as the snapshot copies meanwhile. */
+  @Test
+  void snapshotDoesNotFollowTheTailsOfQueues() {
+    leader.onLeadershipAcquired(this, 1);
+    int queueLength = 1_000;
+    int tailIndex = 0;
+    while (tailIndex < queueLength) {
+      advanceQueues(tailIndex++, queueLength);
+    }
+    commitWrites();
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (byte[] chunk = cursor.readChunk(4_000); chunk != null; chunk = cursor.readChunk(4_000)) {
+      restored.restoreChunk(chunk);
+      assertThat(restored.getStore().getByteCount())
+          .isLessThan(follower.getStore().getByteCount() * 11 / 10);
+      for (int count = 0; count < 8; count++) {
+        advanceQueues(tailIndex++, queueLength);
+      }
+      log.appendOpenEntry();
+      committed.add(commitEntry());
+    }
+    committed.forEach(entry -> restored.applyEntry(new ByteReader(entry)));
+
+    assertThat(restored.getStore().getAllUnits(CONTEXT))
+        .map(unit -> ByteBuffer.wrap(unit.key()))
+        .isEqualTo(
+            follower.getStore().getAllUnits(CONTEXT).stream()
+                .map(unit -> ByteBuffer.wrap(unit.key()))
+                .toList());
+  }
+
+  @Test
+  void snapshotKeepsTheLastUnitsIfTheirRemovalIsUndone() {
+    leader.onLeadershipAcquired(this, 1);
+    writeUnits(200, 20_000);
+    commitWrites();
+    for (int index = 190; index < 200; index++) {
+      log.writeUnit(CONTEXT, new byte[] {(byte) index}, null);
+    }
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (int chunkCount = 0; chunkCount < 100; chunkCount++) {
+      restored.restoreChunk(cursor.readChunk(4_000));
+    }
+    loseLeadership();
+    for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+      restored.restoreChunk(chunk);
+    }
+
+    assertThat(listUnits(restored)).hasSize(200);
   }
 
   @Test
@@ -175,6 +231,19 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
       byte[] value = new byte[random.nextInt(30)];
       random.nextBytes(value);
       log.writeUnit(context, new byte[keyLength], value);
+    }
+  }
+
+  private void advanceQueues(int tailIndex, int queueLength) {
+    for (byte queue = 1; queue <= 2; queue++) {
+      log.writeUnit(
+          CONTEXT, ByteBuffer.allocate(5).put(queue).putInt(tailIndex).array(), new byte[1_000]);
+      if (tailIndex >= queueLength) {
+        log.writeUnit(
+            CONTEXT,
+            ByteBuffer.allocate(5).put(queue).putInt(tailIndex - queueLength).array(),
+            null);
+      }
     }
   }
 
