@@ -215,6 +215,11 @@ public final class Node {
             .orElse(null);
   }
 
+  private static boolean isCaughtUp(ReplicaReport report, ReplicationHost replication) {
+    return (report.isLeader() || report.role() == ReplicaReport.Role.FOLLOWER)
+        && Objects.requireNonNull(replication.getStatus(report.shard())).isCaughtUp();
+  }
+
   private @Nullable String findReplicationProblem() {
     ClusterMap map = getMap();
     if (map == null || services == null) {
@@ -228,9 +233,10 @@ public final class Node {
     if (problem != null || hasCaughtUp) {
       return problem;
     }
+    ReplicationHost replication = services.getReplication();
     List<Integer> waitingShards =
         services.getPlacement().createReports().stream()
-            .filter(report -> !report.isLeader() && report.role() != ReplicaReport.Role.FOLLOWER)
+            .filter(report -> !isCaughtUp(report, replication))
             .map(ReplicaReport::shard)
             .filter(shard -> map.getAssignment(shard).replicas().contains(address))
             .toList();

@@ -128,7 +128,7 @@ final class Election {
       return;
     }
     boolean isGranted = senderTerm >= group.store.getTerm() && canSupport(request.lastPosition());
-    group.sendMessage(sender, new VoteReply(request.campaignId(), isGranted));
+    sendReply(sender, request, isGranted);
     if (campaign == null || !campaign.request.isPreVote()) {
       return;
     }
@@ -151,7 +151,13 @@ final class Election {
       if (pendingSyncCount > 0) {
         group.sendMessage(sender, new VotePending(request.campaignId()));
       }
-      runWhenDurable(() -> group.sendMessage(sender, new VoteReply(request.campaignId(), true)));
+      Recovery recovery = group.getRecovery();
+      runWhenDurable(() -> {
+        // Another recovery has begun if the replica has learned meanwhile that its disk is old.
+        if (recovery.equals(group.getRecovery())) {
+          sendReply(sender, request, true);
+        }
+      });
     }
   }
 
@@ -167,6 +173,19 @@ final class Election {
         && reply.isGranted()) {
       countVote(campaign, sender);
     }
+  }
+
+  /** Stops counting the vote of {@code member}, which may have come from a replaced disk. */
+  void discardVote(Address member) {
+    if (campaign != null) {
+      campaign.supporters.remove(member);
+    }
+  }
+
+  private void sendReply(Address candidate, VoteRequest request, boolean isGranted) {
+    group.sendMessage(
+        candidate,
+        new VoteReply(request.campaignId(), isGranted, group.store.epochs.getStoredEpochs()));
   }
 
   /** {@link Recovery} relies on a supporter having durably reached the candidate's current term. */

@@ -36,6 +36,7 @@ final class Follower {
   private final Address leaderAddress;
   private Mode mode = Mode.ACTIVE;
   private int silentTicks;
+  private boolean isCaughtUp;
 
   /** The index up to which the log is known to equal the leader's. */
   private long matchIndex;
@@ -53,6 +54,11 @@ final class Follower {
 
   Address getLeaderAddress() {
     return leaderAddress;
+  }
+
+  /** Returns whether the log has the commit index of the last append. */
+  boolean isCaughtUp() {
+    return isCaughtUp;
   }
 
   void onTick(boolean isSlowTick) {
@@ -94,6 +100,7 @@ final class Follower {
     if (!log.getEntries().containsPosition(append.previous())) {
       long retryIndex = index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
       group.sendMessage(leaderAddress, new AppendRejection(index, retryIndex));
+      isCaughtUp = false;
       return;
     }
     if (!group.host.sharedLog().isBacklogged()) {
@@ -102,6 +109,7 @@ final class Follower {
       }
     }
     matchIndex = Math.max(matchIndex, index);
+    isCaughtUp = matchIndex >= append.commitIndex();
     log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
     if (append.entries().isEmpty() || group.applier.getUnappliedBytes() >= APPLY_BATCH_BYTES) {
       group.applier.applyAfterFlush();
@@ -119,11 +127,7 @@ final class Follower {
     if (receiver == null || receiver.getTransferId() < chunk.transferId()) {
       abortTransfer();
       receiver =
-          new SnapshotReceiver(
-              group,
-              leaderAddress,
-              chunk.transferId(),
-              file -> installSnapshot(chunk.position(), chunk.membership(), file));
+          new SnapshotReceiver(group, leaderAddress, chunk.transferId(), this::installSnapshot);
     }
     receiver.handleChunk(chunk);
   }
@@ -154,12 +158,13 @@ final class Follower {
     }
   }
 
-  private void installSnapshot(LogPosition position, Membership membership, SnapshotFile file) {
+  private void installSnapshot(SnapshotChunk lastChunk, SnapshotFile file) {
+    LogPosition position = lastChunk.position();
     if (log.getEntries().containsPosition(position)) {
       // The log caught up meanwhile, and may have acknowledged entries after the snapshot.
       SnapshotFile.deleteFile(group.host.disk(), file.name());
     } else {
-      group.installSnapshot(position, membership, file);
+      group.installSnapshot(lastChunk, file);
     }
     matchIndex = Math.max(matchIndex, position.index());
   }

@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isLeader whether this replica leads and its state machine has been told so
  * @param isRecovering whether it has yet to show that it holds all that it ever acknowledged
+ * @param isCaughtUp whether it leads, or holds all that its leader last reported as committed
  * @param voters the voters of the last membership known to be committed; empty on a new joiner
  * @param membershipIndex the log index at which that membership was recorded, which orders reports
  * @param committedGoalVersion the version passed to {@link ReplicationHost#changeMembers} that
  *     produced that membership
  * @param lastGoalVersion the highest such version in the log, committed or not
+ * @param lastIndex the index of the last entry, whose term is {@code lastTerm}. Both are 0 while
+ *     the log lacks entries that committed during its fuzzy snapshot, since no group can continue
+ *     from such a state
  * @param lagByMember on the leader, the number of entries that each other member lacks; else empty
  * @param problem what has been wrong with the replica for seconds, as a phrase such as "has no
  *     leader"; null if nothing has
@@ -25,6 +29,7 @@ public record GroupStatus(
     @Nullable Address leader,
     boolean isLeader,
     boolean isRecovering,
+    boolean isCaughtUp,
     List<Address> voters,
     List<Address> learners,
     long membershipIndex,

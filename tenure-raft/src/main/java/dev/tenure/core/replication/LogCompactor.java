@@ -150,7 +150,8 @@ final class LogCompactor {
     if (newCheckpoint.position().equals(oldCheckpoint.position())
         && !group.store.isSnapshotDamaged()) {
       host.incrementCounter("replication.snapshots_reused");
-      group.store.saveCheckpoint(newCheckpoint.withSnapshot(oldCheckpoint.snapshot()));
+      group.store.saveCheckpoint(
+          newCheckpoint.withSnapshot(oldCheckpoint.snapshot(), oldCheckpoint.exactPosition()));
     } else {
       activeJob =
           new Job(
@@ -196,7 +197,11 @@ final class LogCompactor {
       SnapshotFile.deleteFile(host.disk(), file.name());
     } else {
       host.incrementCounter("replication.snapshots_taken");
-      job.group().store.saveCheckpoint(job.newCheckpoint().withSnapshot(file));
+      // The state that was copied may itself have come from a snapshot, and not have been exact
+      // yet.
+      LogPosition exactPosition =
+          job.group().applier.getAppliedPosition().max(job.oldCheckpoint().exactPosition());
+      job.group().store.saveCheckpoint(job.newCheckpoint().withSnapshot(file, exactPosition));
     }
     activeJob = null;
     writeFailure = null;

@@ -17,7 +17,8 @@ sealed interface LogRecord extends Message {
     REMOVAL,
     RESTART,
     SUMMARY,
-    UNVERIFICATION
+    UNVERIFICATION,
+    KNOWN_EPOCHS
   }
 
   static LogRecord readFrom(ByteReader reader) {
@@ -36,6 +37,7 @@ sealed interface LogRecord extends Message {
       case RESTART -> new Restart(reader.readLong());
       case SUMMARY -> Summary.readFields(reader);
       case UNVERIFICATION -> new Unverification();
+      case KNOWN_EPOCHS -> new KnownEpochs(readGroup(reader), Epochs.readFrom(reader));
     };
   }
 
@@ -144,6 +146,14 @@ sealed interface LogRecord extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Kind.UNVERIFICATION);
+    }
+  }
+
+  /** A replica's {@link EpochTable}. The last such record counts. */
+  record KnownEpochs(int group, Epochs epochs) implements LogRecord {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      epochs.writeTo(writer.writeEnum(Kind.KNOWN_EPOCHS).writeSignedVarLong(group));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class LoggedReplica {
   private LogRecord.State state;
   private LogPosition storedPosition = LogPosition.START;
+  private Epochs epochs = Epochs.NONE;
   private boolean isSummarizedAfterGap;
   private final Map<String, LogPosition> lastPositionsByFile = new LinkedHashMap<>();
 
@@ -28,6 +29,10 @@ final class LoggedReplica {
 
   LogRecord.State getState() {
     return state;
+  }
+
+  Epochs getEpochs() {
+    return epochs;
   }
 
   /** Returns the last position that the replica is known to have stored. */
@@ -78,6 +83,8 @@ final class LoggedReplica {
                     replica.storedPosition = position;
                     replica.isSummarizedAfterGap = sequence >= gapEndSequence;
                   });
+          case LogRecord.KnownEpochs known ->
+              getReplica(known.group(), sequence).epochs = known.epochs();
           case LogRecord.Removal removal -> replicas.remove(removal.group());
           case LogRecord.Unverification _ ->
               replicas

@@ -12,6 +12,7 @@ import dev.tenure.core.replication.RaftMessage.RepairEntries;
 import dev.tenure.core.replication.RaftMessage.Resignation;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.core.replication.RaftMessage.SnapshotProbe;
+import dev.tenure.core.replication.RaftMessage.StaleEpoch;
 import dev.tenure.core.replication.RaftMessage.VotePending;
 import dev.tenure.core.replication.RaftMessage.VoteReply;
 import dev.tenure.core.replication.RaftMessage.VoteRequest;
@@ -95,22 +96,30 @@ final class RaftGroup {
     return getLeaderAddress() == null && election.isWaitingForMajority();
   }
 
+  /** Returns whether the log has every entry whose effects its fuzzy snapshot may include. */
+  private boolean isExact() {
+    return repair.isSnapshotUnloaded()
+        || log.getEntries().getLastPosition().isAtLeast(store.getCheckpoint().exactPosition());
+  }
+
   GroupStatus getStatus() {
     long commitIndex = log.getCommitIndex();
     Membership membership = log.getMembershipAt(commitIndex);
+    LogPosition lastPosition = isExact() ? log.getEntries().getLastPosition() : LogPosition.START;
     return new GroupStatus(
         id,
         store.getTerm(),
         getLeaderAddress(),
         leader != null && leader.isEstablished(),
         !store.isVerified(),
+        !applier.isRestoring() && (follower == null ? leader != null : follower.isCaughtUp()),
         membership.voters(),
         membership.learners(),
         log.getMembershipIndexAt(commitIndex),
         membership.version(),
         log.getMembership().version(),
-        log.getEntries().getLastPosition().term(),
-        log.getLastIndex(),
+        lastPosition.term(),
+        lastPosition.index(),
         commitIndex,
         leader == null ? Map.of() : leader.getLagByMember(),
         monitor.describeProblem());
@@ -122,7 +131,10 @@ final class RaftGroup {
     }
     host.environment()
         .network()
-        .send(destination, Channel.REPLICATION, new Envelope(id, store.getTerm(), message));
+        .send(
+            destination,
+            Channel.REPLICATION,
+            new Envelope(id, store.getTerm(), store.epochs.getLocalEpoch(), message));
   }
 
   void suspectLeader() {
@@ -144,15 +156,24 @@ final class RaftGroup {
     }
   }
 
-  void handleMessage(Address sender, long term, RaftMessage message) {
+  void handleMessage(Address sender, Envelope envelope) {
+    long term = envelope.term();
+    RaftMessage message = envelope.body();
     if (term > store.getTerm()) {
       requireGeneration(Generations.getGeneration(term), List.of(sender));
     }
+    if (!checkEpochs(sender, envelope)) {
+      return;
+    }
     switch (message) {
       // The sender's term alone deposes no leader in these.
+      case StaleEpoch stale -> mergeEpochs(stale.epochs());
       case RecoveryQuery query -> recovery.answerQuery(sender, query);
       case RepairEntries entries -> repair.handleEntries(entries);
-      case RecoveryReply reply -> recovery.handleReply(sender, term, reply);
+      case RecoveryReply reply -> {
+        mergeEpochs(reply.epochs());
+        recovery.handleReply(sender, term, reply);
+      }
       case VoteRequest request when request.isPreVote() ->
           election.handlePreVoteRequest(sender, term, request);
       default -> {
@@ -160,6 +181,7 @@ final class RaftGroup {
           enterTerm(term, null);
         }
         if (message instanceof VoteReply reply) {
+          mergeEpochs(reply.epochs());
           election.handleReply(sender, reply);
         } else if (term == store.getTerm()) {
           handleCurrentTermMessage(sender, message);
@@ -168,6 +190,26 @@ final class RaftGroup {
         }
       }
     }
+  }
+
+  /** Adopts the higher ones of {@code epochs}. A higher local epoch shows that this disk is old. */
+  void mergeEpochs(Epochs epochs) {
+    epochs
+        .epochsByMember()
+        .forEach((member, epoch) -> {
+          if (!member.equals(host.getLocalAddress())) {
+            raiseEpoch(member, epoch);
+          } else if (epoch > store.epochs.getLocalEpoch()) {
+            if (recovery.isTermKnown()) {
+              LOG.warn(
+                  "Group {} has used another disk at this address; this one counts again once it has caught up",
+                  id);
+              host.incrementCounter("replication.stale_epochs");
+              restartRecovery();
+            }
+            store.epochs.setLocalEpoch(epoch);
+          }
+        });
   }
 
   /** Moves to the later {@code term}, leaderless. */
@@ -205,10 +247,16 @@ final class RaftGroup {
   }
 
   /** Replaces the log and the state by a snapshot from the leader. */
-  void installSnapshot(LogPosition position, Membership membership, SnapshotFile snapshot) {
+  void installSnapshot(SnapshotChunk lastChunk, SnapshotFile snapshot) {
     host.incrementCounter("replication.snapshots_installed");
-    resetLog(position, membership, snapshot);
-    applier.restoreInBackground(snapshot, position.index(), repair::unloadSnapshot);
+    resetLog(
+        new Checkpoint(
+            lastChunk.position(),
+            lastChunk.membership(),
+            snapshot,
+            lastChunk.exactPosition(),
+            host.sharedLog().getOpenSequence()));
+    applier.restoreInBackground(snapshot, lastChunk.position().index(), repair::unloadSnapshot);
   }
 
   /** Continues as an empty replica that asks {@code contacts}, if its generation is lower. */
@@ -222,7 +270,7 @@ final class RaftGroup {
     }
     enterTerm(Generations.getFirstTerm(generation), null);
     restartRecovery();
-    resetLog(LogPosition.START, Membership.UNKNOWN, null);
+    clearLog();
     repair.recordLoss(LogPosition.START, Map.of());
     applier.clearState();
     recovery.addContacts(contacts);
@@ -240,11 +288,21 @@ final class RaftGroup {
   void restartRecovery() {
     becomeLeaderless();
     store.assumeUnverified(0);
+    recovery.discardQueries();
     recovery = new Recovery(this);
     recovery.addContacts(log.getRecentMembers());
   }
 
   void forceSoleMembership() {
+    if (!isExact()) {
+      throw new IllegalArgumentException(
+          ("the replica of group %d on %s holds parts of events: its snapshot needs the log up to index %d, which ends at %d")
+              .formatted(
+                  id,
+                  host.getLocalAddress(),
+                  store.getCheckpoint().exactPosition().index(),
+                  log.getLastIndex()));
+    }
     Membership sole =
         new Membership(List.of(host.getLocalAddress()), List.of(), log.getMembership().version());
     if (store.isVerified() && log.getMembership().voters().equals(sole.voters())) {
@@ -262,6 +320,8 @@ final class RaftGroup {
     enterTerm(Generations.getFirstTerm(generation), host.getLocalAddress());
     abandonUnloadedSnapshot();
     log.putEntry(log.getLastIndex() + 1, Entry.ofMembership(store.getTerm(), sole));
+    // No member of an earlier generation knows so high an epoch.
+    store.epochs.setLocalEpoch(Math.max(store.epochs.getLocalEpoch() + 1, store.getTerm()));
     markVerified();
     host.sharedLog().runWhenDurable(() -> isGenerationUnsynced = false);
     election.startPreVote();
@@ -269,16 +329,39 @@ final class RaftGroup {
 
   /** Deletes the replica. The host passes it no further message or tick. */
   void deleteReplica() {
+    recovery.discardQueries();
     becomeLeaderless();
-    resetLog(LogPosition.START, Membership.UNKNOWN, null);
+    clearLog();
     applier.clearState();
     host.sharedLog().appendRecord(new LogRecord.Removal(id));
+  }
+
+  /** Returns whether to handle {@code envelope}. Recovery relies on no sender's freshness. */
+  private boolean checkEpochs(Address sender, Envelope envelope) {
+    if (sender.equals(host.getLocalAddress())) {
+      return true;
+    }
+    Epochs epochs = store.epochs.getStoredEpochs();
+    long knownEpoch = epochs.getEpoch(sender);
+    if (envelope.epoch() > knownEpoch) {
+      raiseEpoch(sender, envelope.epoch());
+    } else if (envelope.epoch() < knownEpoch && !(envelope.body() instanceof StaleEpoch)) {
+      sendMessage(sender, new StaleEpoch(epochs));
+      return envelope.body() instanceof RecoveryQuery || envelope.body() instanceof RecoveryReply;
+    }
+    return true;
+  }
+
+  private void raiseEpoch(Address member, long epoch) {
+    if (store.epochs.raiseEpoch(member, epoch)) {
+      election.discardVote(member);
+    }
   }
 
   /** A log that restarts at its first entry must not be replayed onto the old checkpoint. */
   private void abandonUnloadedSnapshot() {
     if (repair.isSnapshotUnloaded()) {
-      resetLog(LogPosition.START, Membership.UNKNOWN, null);
+      clearLog();
     }
   }
 
@@ -327,10 +410,13 @@ final class RaftGroup {
     return follower;
   }
 
-  private void resetLog(
-      LogPosition position, Membership membership, @Nullable SnapshotFile snapshot) {
-    Checkpoint checkpoint =
-        new Checkpoint(position, membership, snapshot, host.sharedLog().getOpenSequence());
+  private void clearLog() {
+    resetLog(
+        new Checkpoint(
+            LogPosition.START, Membership.UNKNOWN, null, host.sharedLog().getOpenSequence()));
+  }
+
+  private void resetLog(Checkpoint checkpoint) {
     store.saveCheckpoint(checkpoint);
     repair.onCheckpointReplaced();
     log.resetTo(checkpoint);

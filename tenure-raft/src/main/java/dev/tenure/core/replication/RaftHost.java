@@ -258,7 +258,7 @@ final class RaftHost implements ReplicationHost {
     if (envelope.body() instanceof Heartbeat heartbeat) {
       peers.handleHeartbeat(sender, heartbeat);
     } else if (replica != null) {
-      replica.handleMessage(sender, envelope.term(), envelope.body());
+      replica.handleMessage(sender, envelope);
     } else if (envelope.body() instanceof RecoveryQuery query) {
       environment
           .network()

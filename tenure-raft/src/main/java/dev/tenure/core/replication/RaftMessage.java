@@ -27,7 +27,8 @@ sealed interface RaftMessage extends Message {
     SNAPSHOT_PROBE,
     VOTE_PENDING,
     REPAIR_ENTRIES,
-    WAKE_UP
+    WAKE_UP,
+    STALE_EPOCH
   }
 
   static RaftMessage readFrom(Kind kind, ByteReader reader) {
@@ -54,13 +55,15 @@ sealed interface RaftMessage extends Message {
       case APPEND_REJECTION -> new AppendRejection(reader.readVarLong(), reader.readVarLong());
       case VOTE_REQUEST ->
           new VoteRequest(reader.readLong(), reader.readBoolean(), LogPosition.readFrom(reader));
-      case VOTE_REPLY -> new VoteReply(reader.readLong(), reader.readBoolean());
+      case VOTE_REPLY ->
+          new VoteReply(reader.readLong(), reader.readBoolean(), Epochs.readFrom(reader));
       case RESIGNATION -> new Resignation(reader.readBoolean());
       case SNAPSHOT_CHUNK ->
           new SnapshotChunk(
               reader.readVarLong(),
               LogPosition.readFrom(reader),
               Membership.readFrom(reader),
+              LogPosition.readFrom(reader),
               reader.readVarInt(),
               reader.readNullableBytes());
       case SNAPSHOT_REPLY ->
@@ -69,6 +72,7 @@ sealed interface RaftMessage extends Message {
       case SNAPSHOT_PROBE -> new SnapshotProbe(reader.readVarLong(), reader.readVarLong());
       case VOTE_PENDING -> new VotePending(reader.readLong());
       case WAKE_UP -> new WakeUp();
+      case STALE_EPOCH -> new StaleEpoch(Epochs.readFrom(reader));
       case RECOVERY_QUERY -> new RecoveryQuery(reader.readLong(), reader.readVarLong());
       case REPAIR_ENTRIES -> new RepairEntries(reader.readList(LogRecord.Append::readFields));
       case RECOVERY_REPLY ->
@@ -81,7 +85,8 @@ sealed interface RaftMessage extends Message {
               Membership.readFrom(reader),
               reader.readBoolean(),
               reader.readList(Address::readFrom),
-              reader.readList(Address::readFrom));
+              reader.readList(Address::readFrom),
+              Epochs.readFrom(reader));
     };
   }
 
@@ -176,10 +181,22 @@ sealed interface RaftMessage extends Message {
     }
   }
 
-  record VoteReply(long campaignId, boolean isGranted) implements RaftMessage {
+  /** With {@code epochs}, a candidate that missed a recovery stops counting the replaced disk. */
+  record VoteReply(long campaignId, boolean isGranted, Epochs epochs) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Kind.VOTE_REPLY).writeLong(campaignId).writeBoolean(isGranted);
+      epochs.writeTo(writer);
+    }
+  }
+
+  /**
+   * The sender has ignored a message, because it knows a higher epoch for the receiver's address.
+   */
+  record StaleEpoch(Epochs epochs) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      epochs.writeTo(writer.writeEnum(Kind.STALE_EPOCH));
     }
   }
 
@@ -203,12 +220,14 @@ sealed interface RaftMessage extends Message {
    * One chunk of the snapshot at {@code position}.
    *
    * @param transferId increases with each transfer within a term
+   * @param exactPosition the last entry whose effects the chunks so far may include
    * @param data null in the last chunk
    */
   record SnapshotChunk(
       long transferId,
       LogPosition position,
       Membership membership,
+      LogPosition exactPosition,
       int chunkIndex,
       byte @Nullable [] data)
       implements RaftMessage {
@@ -217,6 +236,7 @@ sealed interface RaftMessage extends Message {
       writer.writeEnum(Kind.SNAPSHOT_CHUNK).writeVarLong(transferId);
       position.writeTo(writer);
       membership.writeTo(writer);
+      exactPosition.writeTo(writer);
       writer.writeVarInt(chunkIndex).writeNullableBytes(data);
     }
   }
@@ -252,7 +272,8 @@ sealed interface RaftMessage extends Message {
   }
 
   /**
-   * From a replica that may have lost acknowledged state. It is answered in every state.
+   * From a replica that may have lost acknowledged state. It is answered in every state, once the
+   * receiver has stored the sender's epoch.
    *
    * @param fenceTerm the term that the receiver must have entered durably before it replies, or 0
    */
@@ -281,7 +302,8 @@ sealed interface RaftMessage extends Message {
       Membership membership,
       boolean isMembershipCommitted,
       List<Address> recentMembers,
-      List<Address> mappedHosts)
+      List<Address> mappedHosts,
+      Epochs epochs)
       implements RaftMessage {
     /** Whether the sender holds all that it ever acknowledged. */
     enum Trust {
@@ -294,7 +316,16 @@ sealed interface RaftMessage extends Message {
     static RecoveryReply ofMissingReplica(long nonce, List<Address> mappedHosts) {
       LogPosition start = LogPosition.START;
       return new RecoveryReply(
-          nonce, 0, Trust.EMPTY, start, start, Membership.UNKNOWN, false, List.of(), mappedHosts);
+          nonce,
+          0,
+          Trust.EMPTY,
+          start,
+          start,
+          Membership.UNKNOWN,
+          false,
+          List.of(),
+          mappedHosts,
+          Epochs.NONE);
     }
 
     boolean isDamaged() {
@@ -319,6 +350,7 @@ sealed interface RaftMessage extends Message {
           .writeBoolean(isMembershipCommitted)
           .writeList(recentMembers, Address::writeTo)
           .writeList(mappedHosts, Address::writeTo);
+      epochs.writeTo(writer);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new group starts in the same way, since a founder cannot tell a first start from a wiped
  * disk. While damage may hide a committed entry, a round yields no floor, and {@link ReplicaRepair}
- * extends the best log instead.
+ * extends the best log instead. Nor does it while a majority is empty and another log is not.
+ *
+ * <p>A round counts only if its queries carry a new {@linkplain EpochTable epoch}, which the
+ * members store before they reply.
  *
  * <p>If a member stays silent, a majority of other intact voters suffices once it is
  * <em>fenced</em>. A candidate's term is at most one above a term that is durable on a majority,
@@ -45,13 +49,22 @@ final class Recovery {
   private final long incarnation;
   private final boolean isCreatedEmpty;
   private final Set<Address> contacts = new TreeSet<>();
+
+  /** The last query of each sender whose answer waits for the {@link EpochTable}'s sync. */
+  private final Map<Address, RecoveryQuery> deferredQueries = new TreeMap<>();
+
   private RecoveryRound round;
   private RecoveryRound previousRound;
   private int roundTicks;
   private long nonce;
   private long highestTerm;
   private long fenceTerm;
+
+  /** The epoch that the queries of this round carry, or -1 until a round has shown the last one. */
+  private long claimedEpoch = -1;
+
   private boolean isBlockedByDamage;
+  private boolean isBlockedByEmptyMajority;
   private Set<Address> missingNodes = Set.of();
   private @Nullable LogPosition floor;
 
@@ -82,6 +95,9 @@ final class Recovery {
     if (isBlockedByDamage) {
       return "acknowledged entries are damaged or unreadable, and no intact copy has been found";
     }
+    if (isBlockedByEmptyMajority) {
+      return "a majority of the replicas is empty, so acknowledged entries may be missing";
+    }
     return missingNodes.isEmpty()
         ? null
         : "its disk is unverified until " + missingNodes + " answer";
@@ -94,6 +110,7 @@ final class Recovery {
   boolean declareIntact() {
     if (getTrust() == Trust.UNVERIFIED && !group.repair.isDamaged()) {
       group.host.incrementCounter("replication.verified_by_operator");
+      claimNextEpoch();
       group.markVerified();
     }
     return group.store.isVerified();
@@ -116,9 +133,18 @@ final class Recovery {
     if (query.fenceTerm() > group.store.getTerm()) {
       group.enterTerm(query.fenceTerm(), null);
     }
-    if (query.fenceTerm() <= group.store.getDurableTerm()) {
+    if (!group.store.epochs.isDurable()) {
+      if (deferredQueries.put(sender, query) == null) {
+        group.host.sharedLog().runWhenDurable(() -> answerDeferredQuery(sender));
+      }
+    } else if (query.fenceTerm() <= group.store.getDurableTerm()) {
       group.sendMessage(sender, describeReplica(query.nonce()));
     }
+  }
+
+  /** Leaves the deferred queries unanswered, because the replica has lost its state. */
+  void discardQueries() {
+    deferredQueries.clear();
   }
 
   void onTick() {
@@ -138,6 +164,13 @@ final class Recovery {
     }
   }
 
+  private void answerDeferredQuery(Address sender) {
+    RecoveryQuery query = deferredQueries.remove(sender);
+    if (query != null) {
+      answerQuery(sender, query);
+    }
+  }
+
   private RecoveryReply describeReplica(long queryNonce) {
     ReplicaLog log = group.log;
     return new RecoveryReply(
@@ -149,14 +182,19 @@ final class Recovery {
         log.getMembership(),
         log.getMembershipAt(log.getCommitIndex()).voters().equals(log.getMembership().voters()),
         log.getRecentMembers(),
-        group.host.directory().getHosts(group.id));
+        group.host.directory().getHosts(group.id),
+        group.store.epochs.getStoredEpochs());
   }
 
   private Trust getTrust() {
     if (group.store.isVerified()) {
       return Trust.VERIFIED;
     }
-    return isCreatedEmpty || group.repair.getStoredPosition().equals(LogPosition.START)
+    // A founder may have voted, and have lost power before its first entry.
+    boolean isVerifiedFounder =
+        group.store.epochs.wasEverVerified() && !group.log.getMembership().voters().isEmpty();
+    return isCreatedEmpty
+            || (group.repair.getStoredPosition().equals(LogPosition.START) && !isVerifiedFounder)
         ? Trust.EMPTY
         : Trust.UNVERIFIED;
   }
@@ -187,10 +225,16 @@ final class Recovery {
       return;
     }
     isBlockedByDamage = round.mayLackCommittedEntries();
+    isBlockedByEmptyMajority = round.hasEmptyMajority();
     boolean isStable = round.isStableSince(previousRound);
     startRound();
     if (isBlockedByDamage) {
       group.repair.sendEntriesAfter(best.getValue().lastPosition(), best.getKey());
+    } else if (isBlockedByEmptyMajority) {
+      group.host.incrementCounter("replication.empty_majority_rounds");
+    } else if (claimedEpoch != group.store.epochs.getLocalEpoch()) {
+      claimNextEpoch();
+      sendQueries();
     } else if (isStable) {
       adoptFloor(best.getValue().lastPosition());
     } else {
@@ -211,6 +255,11 @@ final class Recovery {
       startRound();
       sendQueries();
     }
+  }
+
+  private void claimNextEpoch() {
+    claimedEpoch = group.store.epochs.getLocalEpoch() + 1;
+    group.store.epochs.setLocalEpoch(claimedEpoch);
   }
 
   private void startRound() {

@@ -77,6 +77,17 @@ final class RecoveryRound {
   }
 
   /**
+   * Returns whether a majority of the voters has lost its disks since the group started. The best
+   * log may then be that of a member that left long ago, with a membership that is as old.
+   */
+  boolean hasEmptyMajority() {
+    RecoveryReply best = getBest().getValue();
+    return !best.lastPosition().equals(LogPosition.START)
+        && best.membership()
+            .hasMajority(voter -> testReplica(voter, reply -> reply.trust() == Trust.EMPTY));
+  }
+
+  /**
    * Returns whether other voters with no known loss are a majority. With an odd number of voters,
    * one of them is then in every majority of this membership and of the next.
    */

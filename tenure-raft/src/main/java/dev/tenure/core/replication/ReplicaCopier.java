@@ -66,6 +66,7 @@ public final class ReplicaCopier {
                     checkpoint.position(),
                     mapMembership(checkpoint.membership()),
                     checkpoint.snapshot(),
+                    checkpoint.exactPosition(),
                     firstSequence))
             .encode());
   }

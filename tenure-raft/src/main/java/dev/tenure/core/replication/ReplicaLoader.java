@@ -5,6 +5,7 @@ import dev.tenure.core.log.RecoveredLog;
 import dev.tenure.core.log.SnapshotFile;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds a node's replicas at startup, in two passes over the log: the first finds each replica's
  * last checkpoint, and the second applies the entries after it, so memory does not grow with the
- * log.
+ * log. A snapshot is loaded only when its replica's first entry is reached. Snapshots are from
+ * different times, so together they may hold more than the node ever did.
  *
  * <p>A read error may be transient, so loading supersedes no record and deletes no file that it
  * could not read.
@@ -31,6 +33,7 @@ final class ReplicaLoader {
   private final RecoveredLog recovered;
   private final HostServices host;
   private final Map<Integer, RaftGroup> groups = new TreeMap<>();
+  private final Set<Integer> restoredGroups = new HashSet<>();
 
   ReplicaLoader(RecoveredLog recovered, HostServices host) {
     this.recovered = recovered;
@@ -43,13 +46,10 @@ final class ReplicaLoader {
     for (LoggedReplica replica : replicas) {
       RaftGroup group = createReplica.apply(replica.getState());
       groups.put(group.id, group);
-      try {
-        group.applier.restoreBlocking(replica.getState().checkpoint());
-      } catch (IOException failure) {
-        group.repair.unloadSnapshot(failure);
-      }
+      group.store.epochs.restoreEpochs(replica.getEpochs());
     }
     recovered.replayFrames((_, sequence, records) -> replayEntries(sequence, records));
+    groups.values().forEach(this::restoreSnapshotOnce);
     // These records are in the first new frame, so they precede any new boot marker.
     host.sharedLog().appendRecord(new LogRecord.Restart(host.environment().random().nextLong()));
     if (!recovered.isProvenComplete()) {
@@ -83,12 +83,24 @@ final class ReplicaLoader {
         continue;
       }
       RaftGroup group = groups.get(append.group());
-      if (group != null
-          && sequence >= group.store.getCheckpoint().firstSequence()
-          && !group.repair.isSnapshotUnloaded()) {
+      if (group == null || sequence < group.store.getCheckpoint().firstSequence()) {
+        continue;
+      }
+      restoreSnapshotOnce(group);
+      if (!group.repair.isSnapshotUnloaded()) {
         group.log.replayRecord(append);
         group.applier.applyCommittedEntries();
         group.applier.limitCachedBytes(RETAINED_BYTES);
+      }
+    }
+  }
+
+  private void restoreSnapshotOnce(RaftGroup group) {
+    if (restoredGroups.add(group.id)) {
+      try {
+        group.applier.restoreBlocking(group.store.getCheckpoint());
+      } catch (IOException failure) {
+        group.repair.unloadSnapshot(failure);
       }
     }
   }

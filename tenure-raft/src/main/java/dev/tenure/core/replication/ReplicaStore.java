@@ -6,10 +6,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's term, vote, verification flag and checkpoint. Each change is added to the shared log
- * at once; a message that promises it must wait for {@link SharedLog#runWhenDurable}.
+ * A replica's term, vote, verification flag, epochs and checkpoint. Each change is added to the
+ * shared log at once; a message that promises it must wait for {@link SharedLog#runWhenDurable}.
  */
 final class ReplicaStore {
+  final EpochTable epochs;
+
   private final HostServices host;
   private LogRecord.State state;
   private long durableTerm;
@@ -18,6 +20,7 @@ final class ReplicaStore {
   ReplicaStore(HostServices host, LogRecord.State state) {
     this.host = host;
     this.state = state;
+    epochs = new EpochTable(state.group(), host);
     awaitDurableTerm();
   }
 
@@ -68,6 +71,7 @@ final class ReplicaStore {
   }
 
   void saveVerified() {
+    epochs.raiseEpoch(host.getLocalAddress(), epochs.getLocalEpoch());
     saveState(state.withVerification(true));
   }
 
@@ -77,6 +81,7 @@ final class ReplicaStore {
       isSnapshotDamaged = false;
     }
     saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified(), checkpoint));
+    epochs.appendRecord();
   }
 
   private void saveState(LogRecord.State newState) {

@@ -86,6 +86,9 @@ public interface ReplicationHost {
    * Makes the local replica the only voter and the leader of a group that has lost its majority for
    * good. Entries that this replica lacks are lost. The group enters a new {@linkplain Generations
    * generation}.
+   *
+   * @throws IllegalArgumentException if the log lacks entries that committed during its fuzzy
+   *     snapshot
    */
   void forceSoleMembership(int group);
 

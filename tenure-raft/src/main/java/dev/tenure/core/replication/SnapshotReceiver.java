@@ -7,8 +7,7 @@ import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.core.replication.RaftMessage.SnapshotReply;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
 /**
  * Writes a snapshot from the leader to a file. The replica's state is untouched until the file is
@@ -18,7 +17,10 @@ final class SnapshotReceiver {
   private final RaftGroup group;
   private final Address leaderAddress;
   private final long transferId;
-  private final Consumer<SnapshotFile> onReceived;
+
+  /** Receives the last chunk and the file. */
+  private final BiConsumer<SnapshotChunk, SnapshotFile> onReceived;
+
   private final SnapshotWriter writer;
   private final Map<Integer, SnapshotChunk> reorderedChunks = new HashMap<>();
   private int nextChunkIndex;
@@ -26,7 +28,10 @@ final class SnapshotReceiver {
   private boolean isReceived;
 
   SnapshotReceiver(
-      RaftGroup group, Address leaderAddress, long transferId, Consumer<SnapshotFile> onReceived) {
+      RaftGroup group,
+      Address leaderAddress,
+      long transferId,
+      BiConsumer<SnapshotChunk, SnapshotFile> onReceived) {
     this.group = group;
     this.leaderAddress = leaderAddress;
     this.transferId = transferId;
@@ -48,7 +53,7 @@ final class SnapshotReceiver {
       for (SnapshotChunk next = reorderedChunks.remove(nextChunkIndex);
           next != null;
           next = reorderedChunks.remove(++nextChunkIndex)) {
-        writeChunk(next.data());
+        writeChunk(next);
       }
     }
   }
@@ -68,11 +73,12 @@ final class SnapshotReceiver {
     writer.abortFile();
   }
 
-  private void writeChunk(byte @Nullable [] data) {
+  private void writeChunk(SnapshotChunk chunk) {
+    byte[] data = chunk.data();
     if (data == null) {
       writer.finishFile(file -> {
         isReceived = true;
-        onReceived.accept(file);
+        onReceived.accept(chunk, file);
       });
     } else {
       writer.writeChunk(

@@ -46,7 +46,7 @@ final class SnapshotSender {
     this.group = group;
     this.destination = destination;
     this.transferId = transferId;
-    position = group.log.getEntries().getPosition(group.applier.getAppliedIndex());
+    position = group.applier.getAppliedPosition();
     membership = group.log.getMembershipAt(position.index());
     cursor = group.applier.getStateMachine().openSnapshot();
   }
@@ -71,7 +71,13 @@ final class SnapshotSender {
       sentBytes += data == null ? 0 : data.length;
       SentChunk sent =
           new SentChunk(
-              new SnapshotChunk(transferId, position, membership, nextChunkIndex++, data));
+              new SnapshotChunk(
+                  transferId,
+                  position,
+                  membership,
+                  group.applier.getAppliedPosition(),
+                  nextChunkIndex++,
+                  data));
       unacknowledgedChunks.add(sent);
       sendChunk(sent);
     }

@@ -40,6 +40,10 @@ final class StateApplier {
     return appliedIndex;
   }
 
+  LogPosition getAppliedPosition() {
+    return log.getEntries().getPosition(appliedIndex);
+  }
+
   /** Returns whether the state machine holds only part of a snapshot. */
   boolean isRestoring() {
     return activeReader != null;

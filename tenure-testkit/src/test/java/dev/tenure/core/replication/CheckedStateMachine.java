@@ -25,6 +25,7 @@ final class CheckedStateMachine implements StateMachine {
     final List<Long> values = new ArrayList<>();
     final Set<Long> ledTerms = new HashSet<>();
     int confirmedReadCount;
+    Runnable onChunkRestored = () -> {};
   }
 
   private final History history;
@@ -126,6 +127,7 @@ final class CheckedStateMachine implements StateMachine {
 
   @Override
   public void restoreChunk(byte[] chunk) {
+    history.onChunkRestored.run();
     ByteReader reader = new ByteReader(chunk);
     int startCount = reader.readInt();
     int index = reader.readInt();

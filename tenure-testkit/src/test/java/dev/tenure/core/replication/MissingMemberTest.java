@@ -93,6 +93,39 @@ final class MissingMemberTest extends ThreeVoterScenario {
     cluster.awaitConvergence(GROUP);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allVotersResumeAfterAPowerLossWithoutTheDestinationOfAMove(boolean isLearner) {
+    spare.process.crash();
+    List<RaftNode> hosts = cluster.nodes.subList(0, 4);
+    voters.forEach(node -> node.mappedHosts = RaftCluster.getAddresses(hosts));
+    if (isLearner) {
+      leader.host.changeMembers(
+          GROUP, RaftCluster.getAddresses(List.of(leader, second, spare)), ++goalVersion);
+      cluster.runUntil(() -> getStatus(third).learners().contains(spare.address));
+    }
+    cluster.commitValue(GROUP);
+    voters.forEach(RaftNode::losePower);
+
+    voters.forEach(RaftNode::restartProcess);
+
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void twoVotersAwaitALearnerThatAnOldCopyMayHavePromoted() {
+    changeVoters(List.of(leader, second));
+    spare.process.crash();
+    leader.host.changeMembers(
+        GROUP, RaftCluster.getAddresses(List.of(leader, second, spare)), ++goalVersion);
+    cluster.runUntil(() -> getStatus(second).learners().contains(spare.address));
+    voters.forEach(RaftNode::losePower);
+
+    voters.forEach(RaftNode::restartProcess);
+
+    assertNoNewLeader();
+  }
+
   @Test
   void emptyReplicaCannotBeDeclaredIntact() {
     leader.process.crash();

@@ -89,7 +89,9 @@ final class RaftCluster {
             && condition.test(Envelope.readFrom(packet.openPayload()).body()));
   }
 
-  void injectMessage(RaftNode sender, RaftNode destination, Envelope envelope) {
+  /** Delivers {@code message} as if {@code sender} had sent it, in the epoch of its first disk. */
+  void injectMessage(RaftNode sender, RaftNode destination, Envelope message) {
+    Envelope envelope = new Envelope(message.group(), message.term(), 1, message.body());
     network.injectPacket(
         new Packet(sender.address, destination.address, Channel.REPLICATION, envelope.encode()));
   }

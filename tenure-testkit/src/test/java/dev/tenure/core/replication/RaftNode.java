@@ -11,7 +11,7 @@ import java.util.Map;
 /** One simulated machine that runs only a {@link ReplicationHost}. */
 final class RaftNode implements ReplicationHost.Listener {
   final Address address;
-  final SimulatedDisk disk;
+  SimulatedDisk disk;
   SimulatedProcess process;
   ReplicationHost host;
   List<Address> mappedHosts = List.of();

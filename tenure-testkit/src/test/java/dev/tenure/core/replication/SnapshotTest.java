@@ -1,15 +1,20 @@
 package dev.tenure.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.log.SnapshotFile;
+import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SnapshotTest extends ThreeVoterScenario {
   @Test
@@ -54,6 +59,65 @@ final class SnapshotTest extends ThreeVoterScenario {
   }
 
   @Test
+  void followerIsNotCaughtUpDuringASnapshotTransfer() {
+    third.process.crash();
+    submitLoad(100);
+    PacketFilter chunks = cluster.holdMessages(leader, third, SnapshotChunk.class);
+    third.restartProcess();
+    cluster.runUntil(chunks::hasPackets);
+
+    assertThat(getStatus(third).leader()).isEqualTo(leader.address);
+    assertThat(getStatus(third).isCaughtUp()).isFalse();
+    chunks.releasePackets();
+    cluster.runUntil(() -> getStatus(third).isCaughtUp());
+    assertThat(third.getStateMachine(GROUP).getAppliedCount()).isGreaterThanOrEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaWithoutTheEntriesThatRepairItsSnapshotCannotBeForced(boolean isRestarted) {
+    third.process.crash();
+    submitLoad(100);
+    PacketFilter chunks = cluster.holdMessages(leader, third, SnapshotChunk.class);
+    third.restartProcess();
+    cluster.runUntil(chunks::hasPackets);
+    cluster.holdMessages(
+        leader, third, message -> message instanceof Append append && !append.entries().isEmpty());
+    submitLoad(5);
+    chunks.releasePackets();
+    cluster.runUntil(() -> cluster.getCount("replication.snapshots_installed") == 1);
+    leader.process.crash();
+    second.process.crash();
+    cluster.runForMs(1_000);
+    if (isRestarted) {
+      third.restartProcess();
+    }
+
+    assertThatThrownBy(() -> third.host.forceSoleMembership(GROUP))
+        .hasMessageContaining(third.address + " holds parts of events");
+    assertThat(getStatus(third).lastIndex()).isZero();
+    assertNoNewLeader();
+  }
+
+  /** The entries of one group may delete the data that made room for that of another. */
+  @Test
+  void restartLoadsASnapshotOnlyAfterTheEntriesThatPrecedeItsCheckpoint() {
+    cluster.createGroup(1, voters);
+    submitLoad(200);
+    for (int count = 0; count < 400; count++) {
+      cluster.commitValue(1);
+      cluster.runForMs(10);
+    }
+    List<Integer> appliedCounts = new ArrayList<>();
+    cluster.getHistory(GROUP).onChunkRestored =
+        () -> appliedCounts.add(third.getStateMachine(1).getAppliedCount());
+
+    third.restartProcess();
+
+    assertThat(appliedCounts).isNotEmpty().allMatch(count -> count > 0);
+  }
+
+  @Test
   void delayedSnapshotDiscardsNoAcknowledgedEntry() {
     long lastIndex = getStatus(second).lastIndex();
     cluster.isolateNode(second);
@@ -63,7 +127,13 @@ final class SnapshotTest extends ThreeVoterScenario {
         new Envelope(
             GROUP,
             1,
-            new SnapshotChunk(1, new LogPosition(1, 1), cluster.getMembership(GROUP), 0, null)));
+            new SnapshotChunk(
+                1,
+                new LogPosition(1, 1),
+                cluster.getMembership(GROUP),
+                new LogPosition(1, 1),
+                0,
+                null)));
     cluster.runForMs(200);
 
     assertThat(getStatus(second).lastIndex()).isEqualTo(lastIndex);
