@@ -37,7 +37,7 @@ record MapFile(@Nullable Address owner, int loopCount, ClusterMap map) {
     }
     ByteReader reader = new ByteReader(payload);
     if (payload[0] == 1) {
-      return new MapFile(null, 1, ClusterMap.readFrom(reader));
+      return new MapFile(null, 1, readFormatOneMap(reader));
     }
     reader.requireFormatVersion("map file", FORMAT_VERSION);
     Address owner = Address.readFrom(reader);
@@ -50,6 +50,17 @@ record MapFile(@Nullable Address owner, int loopCount, ClusterMap map) {
     map.writeTo(writer.writeVarInt(loopCount));
     byte[] payload = writer.toByteArray();
     return new ByteWriter().writeBytes(payload).writeInt(computeChecksum(payload)).toByteArray();
+  }
+
+  /** The checksum has matched, so a map that does not parse has another layout. */
+  private static ClusterMap readFormatOneMap(ByteReader reader) throws IOException {
+    try {
+      return ClusterMap.readFrom(reader);
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IOException(
+          "a development build from before the first release wrote it, and this version reads only the released formats 1 and 2",
+          e);
+    }
   }
 
   private static byte @Nullable [] extractPayload(ByteReader file) {

@@ -296,7 +296,7 @@ final class RaftGroup {
   void forceSoleMembership() {
     if (!isExact()) {
       throw new IllegalArgumentException(
-          ("the replica of group %d on %s holds parts of events: its snapshot needs the log up to index %d, which ends at %d")
+          "the replica of group %d on %s holds parts of events: its snapshot needs the log up to index %d, which ends at %d"
               .formatted(
                   id,
                   host.getLocalAddress(),

@@ -10,13 +10,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The marker of {@link Disk#readMarker}: a mapped file in shared memory, named after the loop's
- * address. A missing marker is always safe, since the node then asks the other replicas. So on a
- * system without a shared-memory directory, the marker lasts only as long as the process.
+ * address. A missing marker is always safe, since the node then asks the other replicas. So where
+ * shared memory is absent, full or backed by a disk, the marker lasts only as long as the process.
  */
 public final class BootMarker implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(BootMarker.class);
+
   private final ByteBuffer memory;
   private final Closeable lock;
 
@@ -36,7 +40,22 @@ public final class BootMarker implements Closeable {
     if (!RuntimeDirectory.isInMemory()) {
       return new BootMarker(ByteBuffer.allocate(Disk.MARKER_BYTES), () -> {});
     }
-    FileChannel file = FileLocks.openLocked(getPath(address), "the address " + address);
+    return mapFile(FileLocks.openLocked(getPath(address), "the address " + address));
+  }
+
+  /** Returns the marker in {@code file}, which it closes when it is closed itself. */
+  static BootMarker mapFile(FileChannel file) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(Disk.MARKER_BYTES);
+    file.read(content, 0);
+    try {
+      // A write allocates the page. An access through the mapping would get SIGBUS if it cannot.
+      file.write(content.clear(), 0);
+    } catch (IOException failure) {
+      LOG.warn(
+          "Shared memory cannot store the boot marker, so the next start waits for the other replicas: {}",
+          failure.getMessage());
+      return new BootMarker(ByteBuffer.allocate(Disk.MARKER_BYTES), file);
+    }
     return new BootMarker(file.map(FileChannel.MapMode.READ_WRITE, 0, Disk.MARKER_BYTES), file);
   }
 

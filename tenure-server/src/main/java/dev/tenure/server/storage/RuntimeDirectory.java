@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** This user's private directory for state that processes on one machine share. */
 public final class RuntimeDirectory {
@@ -15,7 +16,17 @@ public final class RuntimeDirectory {
 
   /** Returns whether the directory is in memory, so that a power loss is certain to empty it. */
   static boolean isInMemory() {
-    return Files.isWritable(SHARED_MEMORY);
+    return isInMemory(SHARED_MEMORY);
+  }
+
+  /** Returns whether {@code directory} is writable, and known to be on a tmpfs or a ramfs. */
+  static boolean isInMemory(Path directory) {
+    try {
+      return Files.isWritable(directory)
+          && Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type());
+    } catch (IOException unknownFileSystem) {
+      return false;
+    }
   }
 
   /** Returns the path of {@code fileName}, after creating the directory if necessary. */

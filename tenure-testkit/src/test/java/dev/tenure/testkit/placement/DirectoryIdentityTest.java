@@ -39,12 +39,24 @@ class DirectoryIdentityTest {
   @Test
   void directoryOfFormatOneOpensForAnAddressThatFitsAndThenNamesIt() {
     Disk disk = crashAndOpenDisk();
-    DirectoryIdentity.FILE_NAMES.forEach(name -> replaceFile(disk, name, encodeFormatOneFile()));
+    byte[] content = encodeFormatOneFile(/* hasHandoverVersions= */ true);
+    DirectoryIdentity.FILE_NAMES.forEach(name -> replaceFile(disk, name, content));
     verifyRefusal(disk, STRANGER, otherCellNode);
 
     restartNode();
 
     verifyRefusal(crashAndOpenDisk(), peer);
+  }
+
+  @Test
+  void directoryOfAnUnreleasedLayoutIsRefusedWithItsOrigin() {
+    Disk disk = crashAndOpenDisk();
+    byte[] content = encodeFormatOneFile(/* hasHandoverVersions= */ false);
+    DirectoryIdentity.FILE_NAMES.forEach(name -> replaceFile(disk, name, content));
+
+    assertThatThrownBy(() -> DirectoryIdentity.readAndVerify(disk, node.getAddress()))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("map-1", "from before the first release");
   }
 
   @Test
@@ -105,7 +117,7 @@ class DirectoryIdentityTest {
     assertThat(cluster.await(failure)).isNull();
   }
 
-  private byte[] encodeFormatOneFile() {
+  private byte[] encodeFormatOneFile(boolean hasHandoverVersions) {
     ByteWriter writer = new ByteWriter().writeByte(1).writeLong(map.clusterId());
     writer.writeVarLong(map.version()).writeEnum(map.policy()).writeVarInt(map.replicationFactor());
     writer.writeList(
@@ -122,7 +134,10 @@ class DirectoryIdentityTest {
                 hosts,
                 (host, _) -> writer.writeVarInt(map.members().indexOf(map.findMember(host))));
           }
-          writer.writeVarLong(assignment.version()).writeVarLong(assignment.handoverVersion());
+          writer.writeVarLong(assignment.version());
+          if (hasHandoverVersions) {
+            writer.writeVarLong(assignment.handoverVersion());
+          }
         });
     CRC32C checksum = new CRC32C();
     checksum.update(writer.toByteArray());
