@@ -159,6 +159,12 @@ final class CompatibilityCheck {
       if (stored.use() != StoredClass.Use.RESULT || !addedNames.isEmpty()) {
         reportRemoval(member.displayName(), member.storedName(), "it may be stored or sent");
       }
+    } else if (stored.keyUse() == StoredClass.KeyUse.POSSIBLE_KEY) {
+      problems.reportUnlessDropped(
+          member.displayName(),
+          "was removed, but its class may be part of map keys or set elements, since some are declared as a type variable or as Object."
+              + describeRename(member.storedName()),
+          "If no key of that class is stored");
     } else if (stored.keyUse() != StoredClass.KeyUse.NONE) {
       problems.report(
           member.displayName()

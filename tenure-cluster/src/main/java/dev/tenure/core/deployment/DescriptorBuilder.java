@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,12 +34,14 @@ import java.util.stream.Stream;
 
 /** Describes a schema's context classes, their methods, and the value classes that those use. */
 final class DescriptorBuilder {
+  private static final Set<Class<?>> OPEN_KEY_CLASSES = Set.of(Object.class, Comparable.class);
+
   private final Schema schema;
   private final Collection<Class<?>> applicationClasses;
   private final CodeSurvey code;
   private final Map<Class<?>, StoredClass.Use> valueClasses = new LinkedHashMap<>();
   private final Set<TypeSurvey.Subtyping> subtypings = new LinkedHashSet<>();
-  private final Set<Class<?>> keyClasses = new HashSet<>();
+  private final Map<Class<?>, StoredClass.KeyUse> keyUses = new HashMap<>();
   private final Set<Class<?>> sortedKeyClasses = new HashSet<>();
   private final Set<ValueType> keyHolders = new HashSet<>();
 
@@ -107,7 +110,14 @@ final class DescriptorBuilder {
         continue;
       }
       if (StoredType.mayHaveKeys(part.rawClass())) {
-        keyClasses.addAll(createSurvey(part.getArgument(0)).listValueClasses());
+        Class<?> keyClass = part.getArgument(0).rawClass();
+        StoredClass.KeyUse use =
+            OPEN_KEY_CLASSES.contains(keyClass)
+                ? StoredClass.KeyUse.POSSIBLE_KEY
+                : StoredClass.KeyUse.KEY;
+        createSurvey(part.getArgument(0))
+            .listValueClasses()
+            .forEach(valueClass -> keyUses.merge(valueClass, use, StoredClass.KeyUse::mergeWith));
       }
       part.arguments().stream().filter(this::isValueType).forEach(this::surveyKeys);
     }
@@ -224,8 +234,8 @@ final class DescriptorBuilder {
     if (type.isEnum() && sortedKeyClasses.contains(type)) {
       return StoredClass.KeyUse.SORTED_KEY;
     }
-    return keyClasses.contains(type) && isComparedByContent(type)
-        ? StoredClass.KeyUse.KEY
+    return isComparedByContent(type)
+        ? keyUses.getOrDefault(type, StoredClass.KeyUse.NONE)
         : StoredClass.KeyUse.NONE;
   }
 

@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.StoredNames;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,17 @@ record StoredClass(
   enum KeyUse {
     NONE,
     KEY,
-    SORTED_KEY
+    SORTED_KEY,
+    /**
+     * Only where keys are declared as a type variable or as {@code Object}, which admit any class.
+     */
+    POSSIBLE_KEY;
+
+    KeyUse mergeWith(KeyUse other) {
+      return Collections.max(
+          List.of(this, other),
+          Comparator.comparing(List.of(NONE, POSSIBLE_KEY, KEY, SORTED_KEY)::indexOf));
+    }
   }
 
   /**
@@ -134,7 +145,7 @@ record StoredClass(
         kind,
         rootName,
         declaredTypes,
-        Collections.max(List.of(keyUse, previous.keyUse)),
+        keyUse.mergeWith(previous.keyUse),
         Stream.concat(members.stream(), removed).toList(),
         Status.CURRENT,
         Collections.max(List.of(use, previous.use)));

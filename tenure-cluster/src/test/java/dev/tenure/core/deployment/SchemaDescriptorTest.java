@@ -9,7 +9,9 @@ import dev.tenure.StoredAs;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.SchemaException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
@@ -241,6 +243,29 @@ class SchemaDescriptorTest {
             "Rank.LOW changed its position",
             "SwappedPair.first uses other type parameters",
             "Coin was removed");
+  }
+
+  @Context
+  static class Table<K, V> extends Identified {
+    final Map<K, V> rows = new HashMap<>();
+  }
+
+  @StoredAs("Price")
+  record Price(long cents) {}
+
+  @StoredAs("Price")
+  record RenamedPrice(long amount) {}
+
+  @Test
+  void componentThatOnlyATypeVariableCouldMakeAKeyIsRemovedOnConfirmation() {
+    SchemaDescriptor stored = SchemaDescriptor.decode(describe(Table.class, Price.class).encode());
+    SchemaDescriptor next = describe(Table.class, RenamedPrice.class);
+
+    assertThatThrownBy(() -> stored.evolveTo(next, List.of()))
+        .hasMessageContainingAll("Price.cents was removed", "If no key of that class is stored");
+    assertThat(
+            stored.evolveTo(next, List.of("Price.cents", "RenamedPrice.amount")).getPendingDrops())
+        .hasSize(1);
   }
 
   private static SchemaDescriptor describe(Class<?>... classes) {
