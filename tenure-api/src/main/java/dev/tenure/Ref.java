@@ -43,7 +43,10 @@ public final class Ref<T> {
     return new Ref<>(type, Objects.requireNonNull(id, "id"));
   }
 
-  /** Returns the class that was passed to {@link #of}. It has no influence on equality. */
+  /**
+   * Returns the class that was passed to {@link #of} or, for a reference that was stored or sent,
+   * the class that its field or parameter declares. It has no influence on equality.
+   */
   public Class<? extends T> getType() {
     return type;
   }

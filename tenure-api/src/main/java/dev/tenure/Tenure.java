@@ -21,11 +21,10 @@ public final class Tenure {
    * OwnershipException} unless the event's target owns it, directly or indirectly.
    */
   public static <T> Optional<T> findContext(Class<T> type, String id) {
-    Optional<T> found = findContext(Ref.of(type, id));
-    return found.isPresent() && type.isInstance(found.get()) ? found : Optional.empty();
+    return findContext(Ref.of(type, id));
   }
 
-  /** Returns the context that {@code ref} names, if it exists. */
+  /** Returns the context that {@code ref} names, if it exists and is a {@link Ref#getType}. */
   public static <T> Optional<T> findContext(Ref<T> ref) {
     return CurrentEvent.getRuntime().findContext(ref);
   }

@@ -1,9 +1,7 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ApplicationCode;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +26,7 @@ public final class ApplicationLoader {
    * @throws UncheckedIOException if the file cannot be read
    */
   public static ApplicationCode loadJar(Path jarFile) {
-    return loadJar(readJar(jarFile));
-  }
-
-  /** Loads the application from the contents of a jar file. */
-  public static ApplicationCode loadJar(byte[] jarBytes) {
-    return loadClassFiles(JarReader.readClassFiles(jarBytes));
+    return loadClassFiles(JarReader.readClassFiles(jarFile));
   }
 
   /**
@@ -41,18 +34,10 @@ public final class ApplicationLoader {
    * name.
    */
   public static Map<String, byte[]> selectClassFiles(Path jarFile) {
-    Map<String, byte[]> classFiles = JarReader.readClassFiles(readJar(jarFile));
+    Map<String, byte[]> classFiles = JarReader.readClassFiles(jarFile);
     Set<String> selectedNames = createSelector(classFiles).selectClasses().keySet();
     classFiles.keySet().removeIf(name -> !selectedNames.contains(name.replace('.', '/')));
     return classFiles;
-  }
-
-  private static byte[] readJar(Path jarFile) {
-    try {
-      return Files.readAllBytes(jarFile);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
-    }
   }
 
   /** Loads the application from class files, keyed by binary class name. */
@@ -86,6 +71,8 @@ public final class ApplicationLoader {
     ClassHierarchy hierarchy = new ClassHierarchy(selector.selectClasses());
     ContextLayout layout = new ContextLayout(hierarchy);
     InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
-    return new LoadedApplication(new ApplicationRewriter(hierarchy, layout).rewriteClasses());
+    List<String> initializationOrder = InitializationOrder.sortClasses(hierarchy, layout);
+    return new LoadedApplication(
+        new ApplicationRewriter(hierarchy, layout).rewriteClasses(), initializationOrder);
   }
 }

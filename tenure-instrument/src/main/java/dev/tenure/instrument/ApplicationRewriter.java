@@ -23,7 +23,7 @@ final class ApplicationRewriter {
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
-    hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy, layout)::rewriteClass);
+    hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy)::rewriteClass);
     CollectionRewriter collectionRewriter =
         new CollectionRewriter(hierarchy, layout, identityAnalysis);
     hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);

@@ -41,6 +41,10 @@ final class Bytecode {
     return type.getSort() == Type.OBJECT || type.getSort() == Type.ARRAY;
   }
 
+  static boolean isReturn(AbstractInsnNode instruction) {
+    return instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN;
+  }
+
   static boolean isLinkedBy(AbstractInsnNode instruction, String factory) {
     return instruction instanceof InvokeDynamicInsnNode call && call.bsm.getOwner().equals(factory);
   }

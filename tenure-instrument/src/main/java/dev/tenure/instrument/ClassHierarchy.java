@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,11 @@ final class ClassHierarchy {
       chain.add(node);
     }
     return chain;
+  }
+
+  /** Returns the named type and its supertypes in the application, in the order of resolution. */
+  List<ClassNode> getApplicationSupertypes(String name) {
+    return getSupertypes(name).stream().map(classes::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns the library class to which a call resolves, or null if the application declares it. */

@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.Hooks;
 import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.schema.CollectionModel;
 import dev.tenure.core.value.UnorderedMap;
 import dev.tenure.core.value.UnorderedSet;
 import java.util.Set;
@@ -50,20 +51,18 @@ final class ContextAccessRewriter {
 
   void rewriteClass(ClassNode node) {
     for (MethodNode method : node.methods) {
-      MethodInsnNode delegatingCall =
-          method.name.equals(Bytecode.CONSTRUCTOR) ? Bytecode.findDelegatingCall(method) : null;
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof FieldInsnNode access) {
           rewriteFieldAccess(method, access);
-        } else if (instruction instanceof MethodInsnNode call
-            && call.name.equals(Bytecode.CONSTRUCTOR)) {
-          rewriteConstructorCall(node, method, call, call.equals(delegatingCall));
         } else if (instruction instanceof MethodInsnNode call && isObjectClone(call)) {
           method.instructions.insertBefore(
               call, new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "checkClone").build());
         }
       }
-      if (isContextMethod(layout, node, method)) {
+      if (method.name.equals(Bytecode.CONSTRUCTOR) && layout.isContextOrSuperclass(node.name)) {
+        reportConstruction(method);
+      } else if (isContextMethod(layout, node, method)
+          && !Bytecode.hasFlag(method.access, Opcodes.ACC_PRIVATE)) {
         reportEntryAndExit(node, method);
       }
     }
@@ -78,7 +77,8 @@ final class ContextAccessRewriter {
   private void rewriteFieldAccess(MethodNode method, FieldInsnNode access) {
     ContextLayout.ManagedField field = layout.findField(access);
     if (field != null && !field.isCounter()) {
-      if (isAssignmentOfNewObject(access)) {
+      if (CollectionModel.isTrackedType(field.getType().getClassName())
+          && isAssignmentOfNewObject(access)) {
         method.instructions.insertBefore(
             access,
             new CodeBuilder().add(Opcodes.DUP).call(Hooks.class, "noteUnaliasedValue").build());
@@ -105,37 +105,45 @@ final class ContextAccessRewriter {
         && (call.owner.startsWith("java/util/") || REPLACEMENT_CLASSES.contains(call.owner));
   }
 
-  private void rewriteConstructorCall(
-      ClassNode owner, MethodNode method, MethodInsnNode call, boolean isDelegating) {
+  /** The constructor that {@code constructor} delegates to reports its own exceptions. */
+  private static void reportConstruction(MethodNode constructor) {
+    MethodInsnNode delegatingCall = Bytecode.findDelegatingCall(constructor);
     CodeBuilder code = new CodeBuilder();
-    if (!isDelegating && layout.isContext(call.owner)) {
-      code.add(Opcodes.DUP).call(Hooks.class, "finishConstruction");
-    } else if (isDelegating && layout.isRoot(owner) && call.owner.equals(owner.superName)) {
-      code.loadReference(0)
-          .add(Opcodes.DUP)
-          .call(Hooks.class, "beginConstruction")
-          .add(MemberGenerator.accessState(Opcodes.PUTFIELD, owner));
+    if (delegatingCall.owner.equals(ClassHierarchy.OBJECT)) {
+      code.loadReference(0).call(Hooks.class, "beginConstruction");
     }
-    method.instructions.insert(call, code.build());
+    LabelNode start = new LabelNode();
+    constructor.instructions.insert(delegatingCall, code.add(start).build());
+    addFailureHandler(
+        constructor,
+        start,
+        new CodeBuilder().loadReference(0).call(Hooks.class, "failConstruction"));
+  }
+
+  /**
+   * Makes an exception that would leave {@code method} after {@code start} run {@code code} first.
+   */
+  private static void addFailureHandler(MethodNode method, LabelNode start, CodeBuilder code) {
+    LabelNode handler = new LabelNode();
+    method.instructions.add(handler);
+    method.instructions.add(code.add(Opcodes.ATHROW).build());
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
   }
 
   private static void reportEntryAndExit(ClassNode owner, MethodNode method) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      if (instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN) {
+      if (Bytecode.isReturn(instruction)) {
         method.instructions.insertBefore(instruction, reportExit(owner).build());
       }
     }
     LabelNode start = new LabelNode();
-    LabelNode handler = new LabelNode();
     method.instructions.insert(
         MemberGenerator.loadState(owner)
             .pushConstant(Bytecode.getSimpleName(owner) + "." + method.name)
             .call(ContextState.class, "enterMethod")
             .add(start)
             .build());
-    method.instructions.add(handler);
-    method.instructions.add(reportExit(owner).add(Opcodes.ATHROW).build());
-    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+    addFailureHandler(method, start, reportExit(owner));
   }
 
   private static CodeBuilder reportExit(ClassNode owner) {

@@ -5,16 +5,21 @@ import dev.tenure.core.hook.StableHashes;
 import dev.tenure.core.value.UnorderedMap;
 import dev.tenure.core.value.UnorderedSet;
 import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -25,8 +30,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * identity hash codes, and whether assertions are enabled.
  */
 final class DeterminismRewriter {
-  private static final String HASH_CODE = "hashCode";
-  private static final String HASH_CODE_DESCRIPTOR = "()I";
+  private static final List<Class<?>> HASHED_BY_CONTENT =
+      List.of(Enum.class, List.class, Set.class, Map.class, Map.Entry.class);
   private static final Type OBJECT_ARRAY = Type.getType(Object[].class);
   private static final Map<String, String> ORDERED_CLASSES =
       Map.of(
@@ -54,12 +59,20 @@ final class DeterminismRewriter {
           replaceCollector("groupingBy"),
           replace("java/util/Objects.hashCode", StableHashes.class, "hashNullable"),
           replace("java/util/Objects.hash", StableHashes.class, "hashArray"),
+          replace("java/util/Arrays.deepHashCode", StableHashes.class, "hashNestedArrays"),
           replace("java/util/Arrays.hashCode", StableHashes.class, "hashArray"));
 
   private final ClassHierarchy hierarchy;
+  private final Set<String> hashMapSubclasses;
 
   DeterminismRewriter(ClassHierarchy hierarchy) {
     this.hierarchy = hierarchy;
+    this.hashMapSubclasses =
+        hierarchy.getClasses().stream()
+            .map(node -> node.name)
+            .filter(name ->
+                hierarchy.getSuperclassChain(name).getLast().superName.equals("java/util/HashMap"))
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Makes {@code assert} statements run regardless of the options of the JVM. */
@@ -78,15 +91,16 @@ final class DeterminismRewriter {
   void rewriteClass(ClassNode node) {
     node.superName = getOrderedClass(node.superName);
     for (MethodNode method : node.methods) {
+      method.name = getMethodName(node.name, method.name);
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof MethodInsnNode call) {
+          call.name = getMethodName(call.owner, call.name);
           rewriteCall(method.instructions, call);
+        } else if (instruction instanceof InvokeDynamicInsnNode reference) {
+          renameMethod(reference);
         } else if (instruction instanceof TypeInsnNode allocation
             && allocation.getOpcode() == Opcodes.NEW) {
           allocation.desc = getOrderedClass(allocation.desc);
-        } else if (method.name.equals(HASH_CODE)
-            && Bytecode.isLinkedBy(instruction, Bytecode.RECORD_METHOD_FACTORY)) {
-          replaceInstruction(method.instructions, instruction, hashComponents(node));
         }
       }
     }
@@ -97,15 +111,66 @@ final class DeterminismRewriter {
       rewriteStaticCall(instructions, call);
     } else if (call.name.equals(Bytecode.CONSTRUCTOR)) {
       call.owner = getOrderedClass(call.owner);
-    } else if (call.name.equals(HASH_CODE) && call.desc.equals(HASH_CODE_DESCRIPTOR)) {
-      if (call.getOpcode() != Opcodes.INVOKESPECIAL) {
+    } else {
+      String hookName = findHashHook(call);
+      if (hookName != null) {
         replaceInstruction(
-            instructions, call, new CodeBuilder().call(StableHashes.class, "hashObject"));
-      } else if (ClassHierarchy.OBJECT.equals(
-          hierarchy.findLibraryOwner(call.owner, call.name, call.desc))) {
-        replaceInstruction(
-            instructions, call, new CodeBuilder().call(StableHashes.class, "hashIdentity"));
+            instructions, call, new CodeBuilder().call(StableHashes.class, hookName));
       }
+    }
+  }
+
+  /** Returns the method of {@link StableHashes} that replaces the instance {@code call}, if any. */
+  private @Nullable String findHashHook(MethodInsnNode call) {
+    boolean isHashCode = call.name.equals("hashCode") && call.desc.equals("()I");
+    if (call.getOpcode() != Opcodes.INVOKESPECIAL) {
+      return isHashCode ? "hashObject" : null;
+    } else if (!isHashCode && !(call.name.equals("toString") && call.desc.startsWith("()"))) {
+      return null;
+    }
+    Class<?> owner = findDeclaringLibraryClass(call);
+    if (owner == Object.class) {
+      return isHashCode ? "hashIdentity" : "describeObject";
+    }
+    return isHashCode
+            && owner != null
+            && HASHED_BY_CONTENT.stream().anyMatch(type -> type.isAssignableFrom(owner))
+        ? "hashLibraryObject"
+        : null;
+  }
+
+  /** Returns null if the application declares the method, which is public and has no parameter. */
+  private @Nullable Class<?> findDeclaringLibraryClass(MethodInsnNode call) {
+    return Optional.ofNullable(hierarchy.findLibraryOwner(call.owner, call.name, call.desc))
+        .flatMap(ClassHierarchy::findLibraryClass)
+        .stream()
+        .flatMap(type -> Arrays.stream(type.getMethods()))
+        .filter(method -> method.getName().equals(call.name) && method.getParameterCount() == 0)
+        .map(Method::getDeclaringClass)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the name of a method of {@code owner}. A subclass of {@code HashMap} must not override
+   * the eviction test of the class that takes the place of {@code HashMap}.
+   */
+  private String getMethodName(String owner, String name) {
+    return name.equals("removeEldestEntry") && hashMapSubclasses.contains(owner)
+        ? Bytecode.GENERATED_PREFIX + name
+        : name;
+  }
+
+  private void renameMethod(InvokeDynamicInsnNode reference) {
+    Handle target = Bytecode.findLambdaTarget(reference);
+    if (target != null) {
+      reference.bsmArgs[Bytecode.LAMBDA_TARGET_INDEX] =
+          new Handle(
+              target.getTag(),
+              target.getOwner(),
+              getMethodName(target.getOwner(), target.getName()),
+              target.getDesc(),
+              target.isInterface());
     }
   }
 
@@ -143,31 +208,6 @@ final class DeterminismRewriter {
           .add(Opcodes.SWAP)
           .add(Opcodes.AASTORE);
     }
-  }
-
-  /** Replaces the record on top of the stack, which is {@code this}, with its hash code. */
-  private static CodeBuilder hashComponents(ClassNode record) {
-    CodeBuilder code = new CodeBuilder().add(Opcodes.POP).add(Opcodes.ICONST_0);
-    for (FieldNode field : record.fields) {
-      if (Bytecode.hasFlag(field.access, Opcodes.ACC_STATIC)) {
-        continue;
-      }
-      Type type = Type.getType(field.desc);
-      code.pushConstant(31)
-          .add(Opcodes.IMUL)
-          .loadReference(0)
-          .add(new FieldInsnNode(Opcodes.GETFIELD, record.name, field.name, field.desc));
-      if (Bytecode.isReference(type)) {
-        code.call(StableHashes.class, "hashNullable");
-      } else {
-        code.callStatic(
-            CodeBuilder.getWrapperName(type),
-            HASH_CODE,
-            Type.getMethodDescriptor(Type.INT_TYPE, type));
-      }
-      code.add(Opcodes.IADD);
-    }
-    return code;
   }
 
   private static void replaceInstruction(

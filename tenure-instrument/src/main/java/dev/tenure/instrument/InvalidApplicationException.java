@@ -32,6 +32,10 @@ public final class InvalidApplicationException extends IllegalArgumentException 
             Collectors.joining(
                 "\n  ",
                 "the application cannot be loaded:\n  ",
-                omittedCount > 0 ? "\n  and " + omittedCount + " more" : ""));
+                omittedCount > 0
+                    ? "\n  and "
+                        + omittedCount
+                        + " more. The rules apply to every method of every class that a context refers to, directly or not, so few general-purpose libraries pass; use the JDK's equivalent, or copy the methods that you need"
+                    : ""));
   }
 }

@@ -1,12 +1,17 @@
 package dev.tenure.instrument;
 
-import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipException;
 
 /** Extracts the class files of a jar. */
 final class JarReader {
@@ -14,35 +19,53 @@ final class JarReader {
 
   private static final int MAX_TOTAL_CLASS_MIB = 64;
 
+  /** Fixed, so that every node and command selects the same classes of a multi-release jar. */
+  private static final Runtime.Version JAVA_VERSION = Runtime.Version.parse("25");
+
   private JarReader() {}
 
-  /** Returns the class files by binary class name. */
-  static Map<String, byte[]> readClassFiles(byte[] jarBytes) {
+  /**
+   * Returns the class files by binary class name, as a JVM of {@link #JAVA_VERSION} would find
+   * them. Only the central directory, at the end of the file, says which entries a jar has.
+   */
+  static Map<String, byte[]> readClassFiles(Path jarFile) {
     Map<String, byte[]> classFiles = new TreeMap<>();
     int remainingBytes = MAX_TOTAL_CLASS_MIB << 20;
-    try (ZipInputStream jar = new ZipInputStream(new ByteArrayInputStream(jarBytes))) {
-      for (ZipEntry entry = jar.getNextEntry(); entry != null; entry = jar.getNextEntry()) {
+    try (JarFile jar = new JarFile(jarFile.toFile(), false, JarFile.OPEN_READ, JAVA_VERSION)) {
+      for (JarEntry entry : jar.versionedStream().toList()) {
         if (isClassFile(entry.getName())) {
-          byte[] classFile = jar.readNBytes(remainingBytes + 1);
+          byte[] classFile = readEntry(jar, entry, remainingBytes);
           remainingBytes -= classFile.length;
-          if (remainingBytes < 0) {
-            throw new InvalidApplicationException(
-                List.of(
-                    "the jar's class files exceed "
-                        + MAX_TOTAL_CLASS_MIB
-                        + " MiB; leave out the libraries that contexts do not use"));
-          }
           classFiles.put(removeSuffix(entry.getName()).replace('/', '.'), classFile);
         }
       }
+    } catch (ZipException | EOFException e) {
+      throw new InvalidApplicationException(
+          "the jar is corrupt or truncated, or " + jarFile + " is not a jar: " + e.getMessage(), e);
     } catch (IOException e) {
-      throw new InvalidApplicationException("the jar is corrupt: " + e.getMessage(), e);
+      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
     }
     if (classFiles.isEmpty()) {
-      throw new InvalidApplicationException(
-          List.of("the file is not a jar, or has no class files"));
+      throw new InvalidApplicationException(List.of("the jar has no class files"));
     }
     return classFiles;
+  }
+
+  private static byte[] readEntry(JarFile jar, JarEntry entry, int maxBytes) throws IOException {
+    try (CheckedInputStream input =
+        new CheckedInputStream(jar.getInputStream(entry), new CRC32())) {
+      byte[] content = input.readNBytes(maxBytes + 1);
+      if (content.length > maxBytes) {
+        throw new InvalidApplicationException(
+            List.of(
+                "the jar's class files exceed "
+                    + MAX_TOTAL_CLASS_MIB
+                    + " MiB; leave out the libraries that contexts do not use"));
+      } else if (input.getChecksum().getValue() != entry.getCrc()) {
+        throw new ZipException(entry.getRealName() + " has a wrong checksum");
+      }
+      return content;
+    }
   }
 
   /** Excludes {@code module-info}, {@code package-info} and everything under {@code META-INF}. */

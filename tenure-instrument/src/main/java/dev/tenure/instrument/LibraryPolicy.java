@@ -20,6 +20,8 @@ final class LibraryPolicy {
     CONSTANT,
     /** Takes steps in proportion to the size of its operands. */
     LINEAR,
+    /** Takes at most linear time, and often far less, so only a short run counts its operands. */
+    BOUNDED,
     /** Stays on the event loop if its operands, with all that they contain, are small. */
     METERED,
     /** Is metered, but its time does not depend on the content of its receiver. */

@@ -7,6 +7,7 @@ import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.SchemaException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -21,12 +22,13 @@ final class LoadedApplication implements ApplicationCode {
   private final Schema schema;
   private final Set<String> initializerRuleIds = new TreeSet<>();
 
-  LoadedApplication(NavigableMap<String, byte[]> classFiles) {
+  LoadedApplication(NavigableMap<String, byte[]> classFiles, List<String> initializationOrder) {
     classLoader = new ApplicationClassLoader(classFiles);
     classes =
-        classFiles.keySet().stream()
+        initializationOrder.stream()
             .<Class<?>>map(name -> initializeClass(name, classLoader))
             .filter(type -> !type.isSynthetic())
+            .sorted(Comparator.comparing(Class::getName))
             .toList();
     List<String> violations =
         new ArrayList<>(new StaticStateValidator(classLoader).findViolations(classes));

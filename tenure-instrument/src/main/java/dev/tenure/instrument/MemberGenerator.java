@@ -2,6 +2,7 @@ package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
+import dev.tenure.core.hook.StableHashes;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -30,7 +31,7 @@ final class MemberGenerator {
     this.layout = layout;
   }
 
-  static FieldInsnNode accessState(int opcode, ClassNode owner) {
+  private static FieldInsnNode accessState(int opcode, ClassNode owner) {
     return new FieldInsnNode(opcode, owner.name, STATE_FIELD, STATE_DESCRIPTOR);
   }
 
@@ -56,8 +57,7 @@ final class MemberGenerator {
           && inheritsFromObject(node, "toString", TO_STRING_DESCRIPTOR)) {
         new CodeBuilder()
             .loadReference(0)
-            .call(Object.class, "getClass")
-            .call(Class.class, "getName")
+            .call(StableHashes.class, "describeObject")
             .add(Opcodes.ARETURN)
             .defineMethod(node, Opcodes.ACC_PUBLIC, "toString", TO_STRING_DESCRIPTOR);
       }
@@ -84,11 +84,7 @@ final class MemberGenerator {
     root.interfaces.add(Type.getInternalName(ContextObject.class));
     root.fields.add(
         new FieldNode(
-            Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL | Opcodes.ACC_SYNTHETIC,
-            STATE_FIELD,
-            STATE_DESCRIPTOR,
-            null,
-            null));
+            Opcodes.ACC_PUBLIC | Opcodes.ACC_SYNTHETIC, STATE_FIELD, STATE_DESCRIPTOR, null, null));
     loadState(root)
         .add(Opcodes.ARETURN)
         .defineMethod(
@@ -96,6 +92,16 @@ final class MemberGenerator {
             Opcodes.ACC_PUBLIC,
             Bytecode.GENERATED_PREFIX + "getState",
             "()" + STATE_DESCRIPTOR);
+    new CodeBuilder()
+        .loadReference(0)
+        .loadReference(1)
+        .add(accessState(Opcodes.PUTFIELD, root))
+        .add(Opcodes.RETURN)
+        .defineMethod(
+            root,
+            Opcodes.ACC_PUBLIC,
+            Bytecode.GENERATED_PREFIX + "setState",
+            STATE_CONSTRUCTOR_DESCRIPTOR);
     delegateToState(root, "hashCode", "()I");
     delegateToState(root, "toString", TO_STRING_DESCRIPTOR);
   }

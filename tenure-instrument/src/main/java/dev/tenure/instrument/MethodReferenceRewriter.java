@@ -15,17 +15,15 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * Turns each reference to a library method or to a context's constructor into a reference to a new
- * method that makes the call. The JVM generates the classes of method references, so the other
- * passes could not rewrite the call there.
+ * Turns each reference to a library method into a reference to a new method that makes the call.
+ * The JVM generates the classes of method references, so the other passes could not rewrite the
+ * call there.
  */
 final class MethodReferenceRewriter {
   private final ClassHierarchy hierarchy;
-  private final ContextLayout layout;
 
-  MethodReferenceRewriter(ClassHierarchy hierarchy, ContextLayout layout) {
+  MethodReferenceRewriter(ClassHierarchy hierarchy) {
     this.hierarchy = hierarchy;
-    this.layout = layout;
   }
 
   void rewriteClass(ClassNode node) {
@@ -41,8 +39,8 @@ final class MethodReferenceRewriter {
   }
 
   private boolean needsBridge(Handle target) {
-    return hierarchy.findLibraryOwner(target.getOwner(), target.getName(), target.getDesc()) != null
-        || (target.getTag() == Opcodes.H_NEWINVOKESPECIAL && layout.isContext(target.getOwner()));
+    return hierarchy.findLibraryOwner(target.getOwner(), target.getName(), target.getDesc())
+        != null;
   }
 
   private static Handle addBridge(ClassNode owner, InvokeDynamicInsnNode reference, Handle target) {

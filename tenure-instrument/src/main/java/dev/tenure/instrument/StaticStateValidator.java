@@ -69,7 +69,7 @@ final class StaticStateValidator {
       checkFields(value, path);
     } else if (UNMODIFIABLE_CONTAINER_CLASSES.matcher(type.getName()).matches()) {
       checkElements(value, path);
-    } else if (!IMMUTABLE_CLASSES.matcher(type.getName()).matches()) {
+    } else if (!(value instanceof Enum) && !IMMUTABLE_CLASSES.matcher(type.getName()).matches()) {
       addViolation(path, "is a mutable " + type.getName());
     }
   }

@@ -61,6 +61,7 @@ final class StepRewriter {
   private enum OperandHook {
     NONE,
     COUNT,
+    ESTIMATE,
     SIZE,
     CONTENT
   }
@@ -90,9 +91,15 @@ final class StepRewriter {
     }
     method.maxLocals++;
     Set<LabelNode> loopHeaders = findLoopHeaders();
+    boolean hasCalls =
+        Arrays.stream(instructions.toArray())
+            .anyMatch(
+                each -> each instanceof MethodInsnNode || each instanceof InvokeDynamicInsnNode);
     for (AbstractInsnNode instruction : instructions.toArray()) {
       instructions.insertBefore(instruction, createCostCheck(instruction).build());
-      if (instruction instanceof MethodInsnNode call && isStreamSource(call)) {
+      if (hasCalls && Bytecode.isReturn(instruction)) {
+        instructions.insertBefore(instruction, callScope("exitFrame").build());
+      } else if (instruction instanceof MethodInsnNode call && isStreamSource(call)) {
         CodeBuilder code = new CodeBuilder().loadReference(scopeVariable);
         if (call.owner.startsWith("java/") && STREAM_GENERATOR_NAMES.contains(call.name)) {
           code.call(Hooks.class, "countStreamElements");
@@ -104,7 +111,7 @@ final class StepRewriter {
     }
     loopHeaders.forEach(header -> instructions.insert(header, countStep().build()));
     guardHandlers();
-    instructions.insert(countStep().build());
+    instructions.insert((hasCalls ? callScope("enterFrame") : countStep()).build());
     instructions.insert(scopeLoad.storeReference(scopeVariable).build());
   }
 
@@ -229,6 +236,12 @@ final class StepRewriter {
               call.desc,
               _ -> OperandHook.COUNT,
               hasReceiver ? OperandHook.COUNT : OperandHook.NONE);
+      case BOUNDED ->
+          passArguments(
+              new CodeBuilder(),
+              call.desc,
+              _ -> OperandHook.ESTIMATE,
+              hasReceiver ? OperandHook.ESTIMATE : OperandHook.NONE);
       case METERED -> meterCall(call, libraryOwner, METERED_CALL_STEPS, hasReceiver);
       case APPENDING -> meterCall(call, libraryOwner, 1, false);
       case UNBOUNDED -> operandChecks.checkCall(requireWorker(), call, libraryOwner);
@@ -312,6 +325,7 @@ final class StepRewriter {
     return switch (hook) {
       case NONE -> code;
       case COUNT -> code.call(Hooks.class, "countOperand");
+      case ESTIMATE -> code.call(Hooks.class, "estimateOperand");
       case SIZE -> code.call(OperandMeter.class, "meterSize");
       case CONTENT -> code.call(OperandMeter.class, "meterContent");
     };
@@ -332,6 +346,10 @@ final class StepRewriter {
   }
 
   private CodeBuilder requireWorker() {
-    return new CodeBuilder().loadReference(scopeVariable).call(RunScope.class, "requireWorker");
+    return callScope("requireWorker");
+  }
+
+  private CodeBuilder callScope(String methodName) {
+    return new CodeBuilder().loadReference(scopeVariable).call(RunScope.class, methodName);
   }
 }

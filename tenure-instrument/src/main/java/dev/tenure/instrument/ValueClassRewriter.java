@@ -42,6 +42,10 @@ final class ValueClassRewriter {
     traits.visit(
         "hasExplicitEquals", node.methods.stream().anyMatch(ValueClassRewriter::isExplicitEquals));
     traits.visit(
+        "hasImplicitHashCode",
+        node.methods.stream()
+            .anyMatch(method -> method.name.equals("hashCode") && isImplicit(method)));
+    traits.visit(
         "mayModifyArguments",
         node.methods.stream()
             .filter(method -> method.name.equals(Bytecode.CONSTRUCTOR))
@@ -123,9 +127,12 @@ final class ValueClassRewriter {
   }
 
   private static boolean isExplicitEquals(MethodNode method) {
-    return IdentityAnalysis.isEquals(method.name, method.desc)
-        && Arrays.stream(method.instructions.toArray())
-            .noneMatch(call -> Bytecode.isLinkedBy(call, Bytecode.RECORD_METHOD_FACTORY));
+    return IdentityAnalysis.isEquals(method.name, method.desc) && !isImplicit(method);
+  }
+
+  private static boolean isImplicit(MethodNode method) {
+    return Arrays.stream(method.instructions.toArray())
+        .anyMatch(call -> Bytecode.isLinkedBy(call, Bytecode.RECORD_METHOD_FACTORY));
   }
 
   private static List<String> findComputedComponents(ClassNode record) {

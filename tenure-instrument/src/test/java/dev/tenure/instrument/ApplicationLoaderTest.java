@@ -5,19 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.core.hook.ApplicationCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ApplicationLoaderTest {
   @Context
@@ -36,8 +43,13 @@ class ApplicationLoaderTest {
   private record Book(String title) {}
 
   private static byte[] createJar(Map<String, byte[]> classFiles) throws IOException {
+    return createJar(classFiles, new Manifest());
+  }
+
+  private static byte[] createJar(Map<String, byte[]> classFiles, Manifest manifest)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JarOutputStream jar = new JarOutputStream(bytes)) {
+    try (JarOutputStream jar = new JarOutputStream(bytes, manifest)) {
       for (Map.Entry<String, byte[]> classFile : classFiles.entrySet()) {
         jar.putNextEntry(new ZipEntry(classFile.getKey().replace('.', '/') + ".class"));
         jar.write(classFile.getValue());
@@ -86,16 +98,65 @@ class ApplicationLoaderTest {
   }
 
   @Test
-  void rejectsFilesThatAreNotJarsOfClasses() throws IOException {
+  void rejectsFilesThatAreNotJarsOfClasses(@TempDir Path directory) throws IOException {
     byte[] jarWithBadClass = createJar(Map.of("app.Broken", new byte[] {1, 2, 3}));
-    byte[] truncatedJar =
-        Arrays.copyOf(createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers(""))), 100);
 
-    assertThatThrownBy(() -> ApplicationLoader.loadJar(new byte[] {1, 2, 3}))
+    assertThatThrownBy(() -> loadJar(directory, new byte[] {1, 2, 3}))
         .hasMessageContaining("not a jar");
-    assertThatThrownBy(() -> ApplicationLoader.loadJar(jarWithBadClass))
+    assertThatThrownBy(() -> loadJar(directory, jarWithBadClass))
         .hasMessageContaining("app/Broken.class is not a class file");
-    assertThatThrownBy(() -> ApplicationLoader.loadJar(truncatedJar))
-        .hasMessageContaining("the jar is corrupt");
+  }
+
+  @Test
+  void rejectsAJarThatIsTruncatedAnywhere(@TempDir Path directory) throws IOException {
+    byte[] jar = createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers("")));
+
+    for (int length = 0; length < jar.length; length++) {
+      byte[] truncatedJar = Arrays.copyOf(jar, length);
+      assertThatThrownBy(() -> loadJar(directory, truncatedJar))
+          .hasMessageContaining("the jar is corrupt");
+    }
+  }
+
+  @Test
+  void rejectsAClassWithAWrongChecksum(@TempDir Path directory) throws IOException {
+    byte[] jar = createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers("")));
+    String text = new String(jar, StandardCharsets.ISO_8859_1);
+    // The checksum is 4 bytes into the data descriptor, and 16 into the central directory's header.
+    jar[text.lastIndexOf("PK\7\10") + 4]++;
+    jar[text.lastIndexOf("PK\1\2") + 16]++;
+
+    assertThatThrownBy(() -> loadJar(directory, jar)).hasMessageContaining("the jar is corrupt");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, Version21", "false, Base"})
+  void multiReleaseJarSuppliesTheClassesForJava25(
+      boolean isMultiRelease, String expectedName, @TempDir Path directory) throws IOException {
+    Map<String, byte[]> entries = new TreeMap<>();
+    Map.of(
+            "",
+            "Base",
+            "META-INF/versions/17/",
+            "Version17",
+            "META-INF/versions/21/",
+            "Version21",
+            "META-INF/versions/26/",
+            "Version26")
+        .forEach((prefix, name) ->
+            SourceCompiler.compileSource(
+                    SourceCompiler.wrapMembers(name + " value;") + "record " + name + "() {}")
+                .forEach((className, classFile) -> entries.put(prefix + className, classFile)));
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().put(Attributes.Name.MULTI_RELEASE, String.valueOf(isMultiRelease));
+
+    assertThat(loadJar(directory, createJar(entries, manifest)).getClasses())
+        .extracting(Class::getSimpleName)
+        .containsExactlyInAnyOrder("Subject", expectedName);
+  }
+
+  private static ApplicationCode loadJar(Path directory, byte[] jar) throws IOException {
+    return ApplicationLoader.loadJar(Files.write(directory.resolve("app.jar"), jar));
   }
 }

@@ -1,15 +1,16 @@
 package dev.tenure.instrument;
 
+import static dev.tenure.instrument.EventSteps.assertRejected;
+import static dev.tenure.instrument.EventSteps.assertSameResults;
+import static dev.tenure.instrument.EventSteps.createDriver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.unit.Guard;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A stored collection behaves as in plain Java, or its event is rejected. */
@@ -368,30 +369,112 @@ class CollectionBehaviorTest {
         "var others = new TreeSet<>(String.CASE_INSENSITIVE_ORDER); others.addAll(List.of(\"ann\", \"bob\")); return names.removeAll(others);");
   }
 
-  /** Runs each of {@code steps}, the body of a method, as one event and in plain Java. */
-  private static void assertSameResults(String fields, String... steps) {
-    SubjectDriver driver = createDriver(fields, steps);
-    Object original = driver.createOriginal();
-    for (int index = 0; index < steps.length; index++) {
-      String methodName = "step" + index;
-      assertThat(driver.commitCall(methodName))
-          .as(() -> methodName + " " + driver.describeRejection(methodName))
-          .isEqualTo(driver.callOriginal(original, methodName));
+  @Test
+  void listThatMovesToATrackedFieldStaysOneObject() {
+    assertSameResults(
+        "ArrayList<Integer> spare; List<Integer> numbers;",
+        "spare = new ArrayList<>(); var list = spare; numbers = list; spare = null; return list.add(1);",
+        "return numbers;");
+  }
+
+  @Test
+  void emptyEnumCollectionsKeepTheirEnum() {
+    assertSameResults(
+        """
+        enum Size { SMALL, LARGE }
+        record Offer(Set<Size> sizes) { Offer { sizes = EnumSet.copyOf(sizes); } }
+        final Map<String, Offer> offers = new HashMap<>();
+        final Set<Size> sizes = EnumSet.noneOf(Size.class);
+        final Map<Size, Integer> counts = new EnumMap<>(Size.class);
+        """,
+        "return offers.put(\"a\", new Offer(sizes));",
+        "return new Offer(offers.remove(\"a\").sizes()) + \" \" + new EnumMap<>(counts);");
+  }
+
+  @Test
+  void sortedContextsSurviveATie() {
+    assertSameResults(
+        """
+        @Context static class Team implements Comparable<Team> {
+          @Id final String id; int rank;
+          Team(String id, int rank) { this.id = id; this.rank = rank; }
+          public int compareTo(Team other) { return rank - other.rank; }
+          public String toString() { return id; }
+        }
+        final Team last = new Team("c", 3);
+        final TreeSet<Team> teams = new TreeSet<>(List.of(new Team("a", 1), new Team("b", 2), last));
+        final TreeMap<Team, Integer> wins = new TreeMap<>(Comparator.reverseOrder());
+        """,
+        "teams.forEach(team -> wins.put(team, team.rank)); return wins;",
+        "return last.rank = 2;",
+        "return teams + \" \" + wins;",
+        "teams.add(new Team(\"d\", 0)); return teams.pollLast() + \" \" + wins.pollFirstEntry();",
+        "teams.first().rank = 1; return teams;",
+        "return teams + \" \" + wins;");
+  }
+
+  @Test
+  void immutableListInARecordStaysImmutableAndCanBeShared() {
+    for (String list :
+        List.of("List.of(1)", "Collections.nCopies(2, 1)", "List.of(1, 2, 3).reversed()")) {
+      assertSameResults(
+          "record Row(List<Integer> cells) {} Row first, second, third;",
+          "return first = second = new Row(%s);".formatted(list),
+          "return third = first;",
+          "return third.cells().add(4);");
     }
   }
 
-  private static void assertRejected(String fields, String statements, String messagePart) {
-    String step = "try { " + statements + " } catch (RuntimeException e) {} return null;";
-    assertThat(createDriver(fields, step).describeRejection("step0")).contains(messagePart);
+  @Test
+  void nestedCollectionsKeepTheirOrderAndRefuseNull() {
+    assertSameResults(
+        """
+        enum Size { SMALL, MEDIUM, LARGE }
+        final Set<Set<String>> groups = new HashSet<>();
+        final Map<String, Map<Size, Integer>> stock = new HashMap<>();
+        final Map<String, Integer> sorted = new TreeMap<>();
+        """,
+        "stock.put(\"a\", new EnumMap<>(Map.of(Size.LARGE, 1))); return groups.add(new LinkedHashSet<>(List.of(\"z\", \"a\")));",
+        "stock.get(\"a\").put(Size.MEDIUM, 2); stock.get(\"a\").put(Size.SMALL, 3); return groups + \" \" + stock;",
+        "return sorted.put(null, 1);",
+        "return stock;");
   }
 
-  private static SubjectDriver createDriver(String fields, String... steps) {
-    List<String> members = new ArrayList<>(List.of(fields));
-    IntStream.range(0, steps.length)
-        .mapToObj(index ->
-            "public String step%1$d() { return String.valueOf(run%1$d()); } Object run%1$d() { %2$s }"
-                .formatted(index, steps[index]))
-        .forEach(members::add);
-    return SubjectDriver.ofMembers(String.join("\n", members));
+  @Test
+  void dequeIteratesOverTheElementsThatItHad() {
+    assertSameResults(
+        "final Deque<Integer> queue = new ArrayDeque<>(); void fill(int count) { queue.clear(); while (queue.size() < count) queue.add(queue.size()); }",
+        "fill(2); var seen = new ArrayList<Integer>(); for (int each : queue) seen.add(each + queue.poll()); return seen + \" \" + queue;",
+        "fill(5); var seen = new ArrayList<Integer>(); for (int each : queue) seen.add(each + queue.poll()); return seen + \" \" + queue;",
+        "fill(3); var seen = new ArrayList<Integer>(); for (int each : queue.reversed()) seen.add(each + queue.pollLast()); return seen;",
+        "fill(3); for (int each : queue) queue.pollLast(); return queue;",
+        "fill(7); for (var each = queue.iterator(); each.hasNext(); ) if (each.next() % 2 == 1) each.remove(); return queue;",
+        "fill(7); for (var each = queue.descendingIterator(); each.hasNext(); ) if (each.next() % 3 != 1) each.remove(); return queue;");
+  }
+
+  @Test
+  void runtimeCallsNoMethodOfAHashMapSubclass() {
+    assertSameResults(
+        """
+        static class CountingMap extends HashMap<Integer, Integer> {
+          int callCount;
+          public int size() { callCount++; return super.size(); }
+          protected boolean removeEldestEntry(Map.Entry<Integer, Integer> eldest) { return true; }
+        }
+        """,
+        "var map = new CountingMap(); map.putAll(Map.of(1, 1)); map.containsValue(1); return map.callCount;",
+        "var map = new CountingMap(); map.put(1, 1); Predicate<Map.Entry<Integer, Integer>> test = map::removeEldestEntry; return map + \" \" + map.removeEldestEntry(null) + test.test(null);");
+  }
+
+  @Test
+  void storedArrayKeepsItsClass() {
+    assertSameResults(
+        """
+        interface Shape {} record Circle() implements Shape {} record Square() implements Shape {}
+        Shape[] shapes; Object[] names; Object[][] rows;
+        """,
+        "shapes = new Circle[1]; names = new String[1]; rows = new Circle[1][1]; return null;",
+        "return shapes.getClass() + \" \" + names.getClass() + rows.getClass() + rows[0].getClass();",
+        "return shapes[0] = new Square();");
   }
 }

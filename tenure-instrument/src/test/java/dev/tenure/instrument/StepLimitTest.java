@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.run.RunResult;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,5 +73,72 @@ class StepLimitTest {
     assertThat(DRIVER.runMethod(true, "useCheapCalls"))
         .isInstanceOfSatisfying(
             RunResult.Planned.class, planned -> assertThat(planned.isRejected()).isFalse());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.startsWith(\"ab\", index)",
+        "text.substring(index, index + 1)",
+        "text.equals(\"a\")",
+        "System.arraycopy(numbers, index, numbers, 0, 1)",
+        "Arrays.binarySearch(numbers, index)",
+        "list.addAll(List.of(index))",
+        "list.remove(list.size() - 1)",
+        "Collections.swap(list, 0, index)",
+        "queue.remove()"
+      })
+  void shortCallOnALargeOperandDoesNotExhaustTheSteps(String call) {
+    EventSteps.assertSameResults(
+        "",
+        """
+        String text = "a".repeat(10_000);
+        int[] numbers = new int[10_000];
+        List<Integer> list = new ArrayList<>(Collections.nCopies(10_000, 0));
+        Queue<Integer> queue = new ArrayDeque<>(list);
+        for (int index = 0; index < 10_000; index++) %s;
+        return list.size() + queue.size();
+        """
+            .formatted(call));
+  }
+
+  @Test
+  void privateHelperRecursesBeyondTheLimitOfNestedCalls() {
+    EventSteps.assertSameResults(
+        "private int sum(int depth) { return depth == 0 ? 0 : depth + sum(depth - 1); }",
+        "return sum(1_500);");
+  }
+
+  @Test
+  void stackOverflowAtTheFirstUseOfACallSiteLeavesItUsable() throws Exception {
+    SubjectDriver driver =
+        SubjectDriver.ofMembers(
+            """
+            record Pair(int first, int second) {}
+            static String descend(int depth, boolean prints) {
+              return depth > 0 ? descend(depth - 1, prints) : prints ? new Pair(1, 2).toString() : "";
+            }
+            public String print(int depth, boolean prints) { return descend(depth, prints); }
+            """);
+    FutureTask<String> outcome =
+        new FutureTask<>(() -> {
+          int maxDepth = 0;
+          for (int increment = 1 << 16; increment > 0; increment /= 2) {
+            // The compiler shrinks the frames meanwhile.
+            while (driver.runMethod(false, "print", maxDepth + increment, false)
+                instanceof RunResult.Planned) {
+              maxDepth += increment;
+            }
+          }
+          while (maxDepth > 0
+              && driver.runMethod(false, "print", maxDepth, true)
+                  instanceof RunResult.LimitExceeded) {
+            maxDepth = Math.max(0, maxDepth - 5);
+          }
+          return driver.commitCall("print", 0, true);
+        });
+    Thread.ofPlatform().stackSize(1 << 20).start(outcome);
+
+    assertThat(outcome.get()).isEqualTo("Pair[first=1, second=2]");
   }
 }

@@ -48,7 +48,11 @@ final class SubjectDriver {
 
   /** Runs the events after the subject's creation with a runner from {@code runnerFactory}. */
   SubjectDriver(String source, Function<ApplicationCode, ApplicationRunner> runnerFactory) {
-    Map<String, byte[]> classFiles = SourceCompiler.compileSource(source);
+    this(SourceCompiler.compileSource(source), runnerFactory);
+  }
+
+  SubjectDriver(
+      Map<String, byte[]> classFiles, Function<ApplicationCode, ApplicationRunner> runnerFactory) {
     ApplicationCode code = ApplicationLoader.loadClassFiles(classFiles);
     originalLoader = new ApplicationClassLoader(classFiles);
     model =

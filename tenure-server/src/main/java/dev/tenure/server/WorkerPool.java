@@ -23,6 +23,9 @@ final class WorkerPool implements Workers, AutoCloseable {
   private static final int MAX_SLOW_TASKS = 256;
   private static final long IDLE_TIMEOUT_SECONDS = 30;
 
+  /** The JVM's usual 1 MiB for an event's recursion, and as much again for the run's headroom. */
+  private static final long STACK_BYTES = 2 << 20;
+
   private final Scheduler scheduler;
   private final int parallelism;
   private final ThreadPoolExecutor executor;
@@ -76,7 +79,7 @@ final class WorkerPool implements Workers, AutoCloseable {
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+            Thread.ofPlatform().name(namePrefix, 0).daemon().stackSize(STACK_BYTES).factory());
     created.allowCoreThreadTimeOut(true);
     return created;
   }

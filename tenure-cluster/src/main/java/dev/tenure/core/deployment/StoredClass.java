@@ -59,7 +59,7 @@ record StoredClass(
     KeyUse mergeWith(KeyUse other) {
       return Collections.max(
           List.of(this, other),
-          Comparator.comparing(List.of(NONE, POSSIBLE_KEY, KEY, SORTED_KEY)::indexOf));
+          Comparator.comparingInt(List.of(NONE, POSSIBLE_KEY, KEY, SORTED_KEY)::indexOf));
     }
   }
 

@@ -12,6 +12,9 @@ public interface CollectionHost extends ContextResolver {
    */
   ContextUnits getUnits();
 
+  /** Returns whether the context will not exist after the run. */
+  boolean isDiscarded();
+
   /** Records one more reference to {@code member}, or throws if the context cannot own it. */
   void addMember(ContextKey member);
 

@@ -108,7 +108,7 @@ final class EntryStore {
   }
 
   boolean isDetached() {
-    return detachedUnits != null;
+    return detachedUnits != null || host.isDiscarded();
   }
 
   ContextUnits getUnits() {

@@ -58,12 +58,12 @@ class TrackedDeque extends AbstractCollection<@Nullable Object>
 
   @Override
   public Iterator<@Nullable Object> iterator() {
-    return elements.iterator();
+    return list.createDequeIterator(false);
   }
 
   @Override
   public Iterator<@Nullable Object> descendingIterator() {
-    return elements.reversed().iterator();
+    return list.createDequeIterator(true);
   }
 
   @Override

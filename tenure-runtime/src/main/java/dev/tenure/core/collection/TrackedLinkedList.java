@@ -1,6 +1,7 @@
 package dev.tenure.core.collection;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Predicate;
@@ -15,6 +16,16 @@ final class TrackedLinkedList extends TrackedDeque implements List<@Nullable Obj
   @Override
   @Nullable Object checkElement(@Nullable Object element) {
     return element;
+  }
+
+  @Override
+  public Iterator<@Nullable Object> iterator() {
+    return elements.iterator();
+  }
+
+  @Override
+  public Iterator<@Nullable Object> descendingIterator() {
+    return elements.reversed().iterator();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
@@ -24,6 +25,10 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   TrackedList(ElementSequence sequence) {
     this.sequence = sequence;
     this.store = sequence.getStore();
+  }
+
+  Iterator<@Nullable Object> createDequeIterator(boolean isDescending) {
+    return new DequeIterator(this, sequence, isDescending);
   }
 
   @Override

@@ -35,7 +35,11 @@ final class ContextInstance extends ContextState
   private @Nullable ContextUnits units;
   private @Nullable ContextFields fields;
   private @Nullable String id;
-  private boolean isUnderConstruction;
+  private boolean hasFailedConstruction;
+
+  /** Whether its constructor threw, and another new context has taken its key since. */
+  private boolean isReplaced;
+
   private boolean isDeleted;
   private boolean isExistenceProven;
 
@@ -59,13 +63,13 @@ final class ContextInstance extends ContextState
     this.units = units;
     this.object = object;
     this.status = Status.OWNED;
-    this.isUnderConstruction = true;
     this.earlyMembers = new ArrayList<>();
   }
 
   static ContextInstance of(Object context) {
     if (context instanceof ContextObject object
         && object.tenure$getState() instanceof ContextInstance instance) {
+      instance.checkNotReplaced();
       return instance;
     }
     throw new IllegalArgumentException(context.getClass().getName() + " is not a @Context class");
@@ -91,9 +95,24 @@ final class ContextInstance extends ContextState
     return isDeleted;
   }
 
-  /** Returns, once the code has ended, whether it deleted the context or its constructor threw. */
-  boolean isDiscarded() {
-    return isDeleted || isUnderConstruction;
+  boolean hasFailedConstruction() {
+    return hasFailedConstruction;
+  }
+
+  /** Returns whether the code deleted the context or its constructor threw. */
+  @Override
+  public boolean isDiscarded() {
+    return isDeleted || hasFailedConstruction;
+  }
+
+  boolean isReplaced() {
+    return isReplaced;
+  }
+
+  /** Makes every further use of the object reject the event, since its key names another. */
+  void markReplaced() {
+    isReplaced = true;
+    detachUnits();
   }
 
   void markDeleted() {
@@ -120,7 +139,7 @@ final class ContextInstance extends ContextState
   }
 
   void flushMutableValues(AliasDetector aliases) {
-    if (fields != null || (units != null && units.isNew())) {
+    if (!isDiscarded() && (fields != null || (units != null && units.isNew()))) {
       getFields().flushMutableValues(aliases);
     }
   }
@@ -128,6 +147,7 @@ final class ContextInstance extends ContextState
   @Override
   public ContextUnits getUnits() {
     if (units == null) {
+      checkNotReplaced();
       units = table.openExistingContext(getKey());
     }
     return units;
@@ -161,8 +181,8 @@ final class ContextInstance extends ContextState
   }
 
   @Override
-  public void finishConstruction() {
-    isUnderConstruction = false;
+  public void failConstruction() {
+    hasFailedConstruction = true;
   }
 
   @Override
@@ -242,6 +262,15 @@ final class ContextInstance extends ContextState
       fields = new ContextFields(this, getUnits(), contextClass, table.isViewAtomic());
     }
     return fields;
+  }
+
+  private void checkNotReplaced() {
+    if (isReplaced) {
+      throw getScope()
+          .reject(
+              new IllegalStateException(
+                  this + " was used after its constructor threw and another context took its id"));
+    }
   }
 
   private void checkUse() {

@@ -1,6 +1,7 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.DuplicateContextException;
+import dev.tenure.OwnershipException;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.RunScope;
@@ -37,6 +38,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   private @Nullable ObjectIdentities identities;
   private @Nullable IdentityHashMap<Object, List<UnknownMember>> unknownMembers;
 
+  private boolean isFlushing;
   private boolean isFlushingFinalValues;
 
   /** The references that {@link #flushFinalValues} has yet to add. */
@@ -129,7 +131,9 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     }
   }
 
-  /** Returns the object of the context {@code key}, or null if it does not exist or was deleted. */
+  /**
+   * Returns the object of the context {@code key}, or null if it does not exist or is discarded.
+   */
   @Nullable Object findContext(ContextKey key) {
     ContextUnits units = transaction.openContext(key);
     if (!units.isResident()) {
@@ -138,7 +142,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     }
     ContextInstance instance = getInstance(key);
     instance.setUnits(units);
-    return instance.isDeleted() ? null : instance.getObject();
+    return instance.isDiscarded() ? null : instance.getObject();
   }
 
   ContextUnits openExistingContext(ContextKey key) {
@@ -181,8 +185,13 @@ final class ContextTable implements ContextResolver, AutoCloseable {
               + (id == null ? "is null" : "has " + id.length()));
     }
     ContextKey key = new ContextKey(contextClass.model.getRootId(), id);
-    if (!transaction.bindKey(instance.getUnits(), key)) {
-      ContextInstance existing = instances.findValue(key);
+    ContextInstance existing = instances.findValue(key);
+    if (existing != null
+        && existing.hasFailedConstruction()
+        && beginGraphChange().tryRemoveNewContext(existing.getUnits())) {
+      transaction.transferKey(existing.getUnits(), instance.getUnits());
+      existing.markReplaced();
+    } else if (!transaction.bindKey(instance.getUnits(), key)) {
       boolean isDeleted = existing != null && existing.isDeleted();
       throw new DuplicateContextException(
           catalog.describeContext(key)
@@ -206,14 +215,45 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   void addReference(ContextInstance owner, ContextInstance member) {
     OwnershipGraph changedGraph = beginGraphChange();
     Runnable addition = () -> changedGraph.addReference(owner.getUnits(), member.getUnits());
-    if (!isFlushingFinalValues) {
-      addition.run();
+    if (isFlushingFinalValues) {
+      if (deferredAdditions == null) {
+        deferredAdditions = new ArrayList<>();
+      }
+      deferredAdditions.add(addition);
       return;
     }
-    if (deferredAdditions == null) {
-      deferredAdditions = new ArrayList<>();
+    try {
+      addition.run();
+    } catch (OwnershipException e) {
+      if (isFlushing) {
+        throw e;
+      }
+      flushOtherContexts(owner);
+      addition.run();
     }
-    deferredAdditions.add(addition);
+  }
+
+  /**
+   * Finds the edges that the code has removed in place. {@code owner} is in the middle of an
+   * assignment, and no edge from it is part of a path to it.
+   */
+  private void flushOtherContexts(ContextInstance owner) {
+    isFlushing = true;
+    try {
+      AliasDetector aliases = new AliasDetector(false);
+      for (int index = 0; index < instances.getCount(); index++) {
+        ContextInstance instance = instances.getValue(index);
+        try {
+          if (!instance.equals(owner)) {
+            instance.flushMutableValues(aliases);
+          }
+        } catch (OwnershipException _) {
+          // A cycle that is made in place counts only if it remains when the event ends.
+        }
+      }
+    } finally {
+      isFlushing = false;
+    }
   }
 
   boolean hasGraphChanges() {
@@ -240,9 +280,14 @@ final class ContextTable implements ContextResolver, AutoCloseable {
 
   void flushMutableValues() {
     do {
-      AliasDetector aliases = new AliasDetector();
-      for (int index = 0; index < instances.getCount(); index++) {
-        instances.getValue(index).flushMutableValues(aliases);
+      AliasDetector aliases = new AliasDetector(isFlushingFinalValues);
+      isFlushing = true;
+      try {
+        for (int index = 0; index < instances.getCount(); index++) {
+          instances.getValue(index).flushMutableValues(aliases);
+        }
+      } finally {
+        isFlushing = false;
       }
     } while (identities != null && identities.finishFlush());
   }

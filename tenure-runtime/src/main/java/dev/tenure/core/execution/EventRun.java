@@ -159,8 +159,7 @@ final class EventRun implements RunHandler {
     table.openInstances();
     Object returned = method.invoke(target, arguments);
     if (method.isConstructor()) {
-      ContextInstance.of(Objects.requireNonNull(returned)).finishConstruction();
-      returned = Tenure.getRef(returned);
+      returned = Tenure.getRef(Objects.requireNonNull(returned));
     }
     byte[] encoded = method.encodeResult(returned, table);
     table.flushFinalValues();
@@ -193,7 +192,8 @@ final class EventRun implements RunHandler {
     boolean mayGetMoreSteps =
         abortReason == AbortReason.STEPS_EXHAUSTED
             && input.stepBudget() < EventInput.MAX_FOLLOW_UP_STEPS;
-    if (isFollowUp() && !mayGetMoreSteps && (isRejected || abortReason != null)) {
+    boolean isRetried = mayGetMoreSteps || abortReason == AbortReason.NODE_FAILURE;
+    if (isFollowUp() && !isRetried && (isRejected || abortReason != null)) {
       return planDeadLetter(abortReason != null ? scope.getAbortMessage() : rejectionReason);
     } else if (abortReason != null) {
       return new RunResult.LimitExceeded(

@@ -37,9 +37,10 @@ final class EventServices implements EventRuntime {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A Ref<T> names a context of T's hierarchy.
   public <T> Optional<T> findContext(Ref<T> ref) {
-    return Optional.ofNullable((T) table.findContext(StoredNames.getContextKey(ref)));
+    return Optional.ofNullable(table.findContext(StoredNames.getContextKey(ref)))
+        .filter(ref.getType()::isInstance)
+        .map(ref.getType()::cast);
   }
 
   @Override

@@ -29,7 +29,7 @@ final class GraphCompletion {
     this.graph = table.beginGraphChange();
     for (int index = 0; index < table.getInstances().getCount(); index++) {
       ContextInstance instance = table.getInstances().getValue(index);
-      if (instance.isDiscarded()) {
+      if (instance.isDiscarded() && !instance.isReplaced()) {
         deleted.add(instance.getUnits());
       }
     }

@@ -9,5 +9,7 @@ public enum AbortReason {
   /** The run used up its step budget on a worker. */
   STEPS_EXHAUSTED,
   /** The run exceeded another limit, which {@link RunScope#getAbortMessage} names. */
-  LIMIT_EXCEEDED
+  LIMIT_EXCEEDED,
+  /** The node cannot run the event, whose code is not at fault. A follow-up is retried. */
+  NODE_FAILURE
 }

@@ -5,6 +5,7 @@ import dev.tenure.core.value.UnorderedMap;
 import dev.tenure.core.value.UnorderedSet;
 import dev.tenure.core.value.Wrapper;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ enum ContainerKind {
   SUBCLASS,
   /** A tracked collection, whose size would be a read, or the application's own implementation. */
   SELF_COUNTING,
-  /** A JDK view, which may delegate to a self-counting container. */
+  /** A JDK view or a subclass with its own {@code size()}, which may run application code. */
   VIEW;
 
   private static final Pattern PLAIN_CLASSES =
@@ -42,9 +43,10 @@ enum ContainerKind {
           while (!ClassCatalog.isJdkClass(base)) {
             base = base.getSuperclass();
           }
-          return base == Object.class || Modifier.isAbstract(base.getModifiers())
-              ? SELF_COUNTING
-              : SUBCLASS;
+          if (base == Object.class || Modifier.isAbstract(base.getModifiers())) {
+            return SELF_COUNTING;
+          }
+          return overridesSize(type) ? VIEW : SUBCLASS;
         }
       };
 
@@ -66,5 +68,12 @@ enum ContainerKind {
   static int getUncountedSize(Object container) {
     ContainerKind kind = of(container);
     return kind == PLAIN || kind == SUBCLASS ? getSize(container) : 0;
+  }
+
+  private static boolean overridesSize(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .anyMatch(method ->
+            method.getName().equals("size")
+                && !ClassCatalog.isJdkClass(method.getDeclaringClass()));
   }
 }

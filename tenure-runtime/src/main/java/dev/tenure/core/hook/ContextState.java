@@ -41,7 +41,7 @@ public abstract class ContextState {
   public abstract Counter getCounter(int fieldIndex);
 
   /**
-   * Called before the body of each instance method, but not of constructors or lambdas.
+   * Called before the body of each instance method that is not private, a constructor or a lambda.
    *
    * @param methodName a constant such as {@code "Course.enroll"}
    */
@@ -54,6 +54,6 @@ public abstract class ContextState {
     scope.getCallChain().exitMethod();
   }
 
-  /** Called when the outermost constructor has returned; never if it threw. */
-  public abstract void finishConstruction();
+  /** Called for each constructor of the context that an exception leaves. */
+  public abstract void failConstruction();
 }

@@ -46,7 +46,7 @@ public final class FixedLocale {
         ZoneHooks.noteValue(arguments[index]);
       }
     }
-    return String.format(locale, format, arguments);
+    return String.format(locale, format, StableHashes.replaceFormatArguments(format, arguments));
   }
 
   @Replaces(DateTimeFormatter.class)

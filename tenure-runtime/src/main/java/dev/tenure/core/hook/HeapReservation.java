@@ -72,6 +72,13 @@ final class HeapReservation {
     return hasPriority ? Verdict.CONTINUE : Verdict.RESTART;
   }
 
+  /** Returns, after an {@link OutOfMemoryError}, whether the run got less heap than its limit. */
+  boolean isHeapFilledByOthers() {
+    Runtime runtime = Runtime.getRuntime();
+    long freeBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+    return freeBytes + THREADS.getCurrentThreadAllocatedBytes() - initialThreadBytes < LIMIT_BYTES;
+  }
+
   void release() {
     if (chargedBytes > 0) {
       TOTAL_CHARGED_BYTES.addAndGet(-chargedBytes);

@@ -19,19 +19,31 @@ public final class Hooks {
   /** The JVM stops for several full collections before it fails an allocation that cannot fit. */
   private static final long MAX_ARRAY_BYTES = 64 << 20;
 
+  /** Uncounted work on fewer elements can wait for the deadline's poll after a slice of steps. */
+  private static final int MIN_POLLED_ELEMENTS = 4_096;
+
   private Hooks() {}
 
-  /** Called by the constructor of the topmost class that has fields of a context. */
-  public static ContextState beginConstruction(ContextObject object) {
-    return RunScope.getCurrent().getHandler().beginConstruction(object);
+  /**
+   * Called by the constructor of a context's topmost superclass, which plain objects may extend
+   * too.
+   */
+  public static void beginConstruction(Object object) {
+    if (object instanceof ContextObject context) {
+      context.tenure$setState(RunScope.getCurrent().getHandler().beginConstruction(context));
+    }
   }
 
-  /** Called with the result of each {@code new} expression for a context. */
-  public static void finishConstruction(ContextObject object) {
-    object.tenure$getState().finishConstruction();
+  /** Called when an exception leaves a constructor of a context or of one of its superclasses. */
+  public static void failConstruction(Object object) {
+    if (object instanceof ContextObject context) {
+      context.tenure$getState().failConstruction();
+    }
   }
 
-  /** Precedes the assignment of a new JDK object to a field, if nothing else refers to it. */
+  /**
+   * Precedes the assignment of a new JDK object to a tracked field, if nothing else refers to it.
+   */
   public static void noteUnaliasedValue(Object value) {
     RunScope.getCurrent().setUnaliasedValue(value);
   }
@@ -67,18 +79,32 @@ public final class Hooks {
               + " bytes, and the limit is "
               + MAX_ARRAY_BYTES);
     }
-    countElements(length, elementBytes, scope);
+    countElements(length, elementBytes, true, scope);
   }
 
   /** Counts the steps of a library call whose time is linear in the size of {@code operand}. */
   public static void countOperand(@Nullable Object operand, RunScope scope) {
+    chargeOperand(operand, true, scope);
+  }
+
+  /**
+   * Like {@link #countOperand} for a call that may take far less, so that only a short run pays.
+   */
+  public static void estimateOperand(@Nullable Object operand, RunScope scope) {
+    chargeOperand(operand, false, scope);
+  }
+
+  private static void chargeOperand(@Nullable Object operand, boolean isExact, RunScope scope) {
     if (operand instanceof String text) {
-      countElements(text.length(), Character.BYTES, scope);
+      countElements(text.length(), Character.BYTES, isExact, scope);
     } else if (operand != null && operand.getClass().isArray()) {
       countElements(
-          Array.getLength(operand), operand instanceof byte[] ? Byte.BYTES : Integer.BYTES, scope);
+          Array.getLength(operand),
+          operand instanceof byte[] ? Byte.BYTES : Integer.BYTES,
+          isExact,
+          scope);
     } else if (operand != null && ContainerKind.isContainer(operand)) {
-      countElements(ContainerKind.getUncountedSize(operand), Integer.BYTES, scope);
+      countElements(ContainerKind.getUncountedSize(operand), Integer.BYTES, isExact, scope);
     }
   }
 
@@ -112,9 +138,14 @@ public final class Hooks {
     return true;
   }
 
-  private static void countElements(int elementCount, int elementBytes, RunScope scope) {
+  private static void countElements(
+      int elementCount, int elementBytes, boolean isExact, RunScope scope) {
     if (elementCount >= ELEMENTS_PER_STEP) {
-      scope.countSteps(elementCount / ELEMENTS_PER_STEP);
+      if (isExact || scope.isShort()) {
+        scope.countSteps(elementCount / ELEMENTS_PER_STEP);
+      } else if (elementCount >= MIN_POLLED_ELEMENTS) {
+        scope.checkDeadline();
+      }
       long sizeBytes = (long) elementCount * elementBytes;
       if (sizeBytes >= HeapReservation.CHECK_INTERVAL_BYTES) {
         scope.reserveBytes(sizeBytes);

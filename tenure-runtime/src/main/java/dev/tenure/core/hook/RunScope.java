@@ -5,11 +5,13 @@ import dev.tenure.OwnershipException;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.escrow.TagChannel;
 import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ContainerOrigin;
 import dev.tenure.core.value.InvalidValueException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ public final class RunScope implements AutoCloseable {
 
   /** A worker polls its deadline more often, since one step such as {@code get} can be linear. */
   private static final int WORKER_SLICE_STEPS = 1 << 8;
+
+  /** Causes can form a cycle. */
+  private static final int MAX_CAUSE_DEPTH = 8;
 
   private static final RunHandler NO_EVENT =
       object -> {
@@ -49,6 +54,7 @@ public final class RunScope implements AutoCloseable {
   private final @Nullable RunScope enclosingScope;
   private final TagChannel tagChannel = new TagChannel();
   private final CallChain callChain = new CallChain(this);
+  private final StackHeadroom stackHeadroom = new StackHeadroom();
 
   /** Null in a short run, where the step budget bounds allocation, and outside a run. */
   private final @Nullable HeapReservation heap;
@@ -166,7 +172,7 @@ public final class RunScope implements AutoCloseable {
 
   /**
    * Rejects the event if {@code thrown} reports a value that cannot be encoded or decoded. Aborts
-   * the run if it is a cache miss or an exhausted stack or heap.
+   * the run if it is a cache miss, an exhausted stack or heap, or a lasting effect of that.
    */
   public void noteThrown(Throwable thrown) {
     if (thrown instanceof InvalidValueException || thrown instanceof MalformedDataException) {
@@ -177,9 +183,52 @@ public final class RunScope implements AutoCloseable {
       var _ =
           abortAtLimit(
               "the event overflowed its stack; bound its recursion, or replace it with a loop");
+    } else if (thrown instanceof OutOfMemoryError && heap != null && heap.isHeapFilledByOthers()) {
+      var _ = abort(AbortReason.NODE_FAILURE, "the node that ran the event is out of memory");
     } else if (thrown instanceof OutOfMemoryError) {
       var _ = abortAtLimit("the event ran out of memory");
+    } else if (isStoredJvmFailure(thrown)) {
+      var _ =
+          abort(
+              AbortReason.NODE_FAILURE,
+              "the JVM of the node that ran the event failed to link code, which lasts if its stack or heap was exhausted; restart the node: "
+                  + thrown);
     }
+  }
+
+  /**
+   * The JVM repeats a failed initialization with the original error, or its text, as a cause. It
+   * repeats a call site's failure without one, but the JDK's bootstrap methods accept all compiled
+   * code.
+   */
+  private static boolean isStoredJvmFailure(Throwable thrown) {
+    if (thrown instanceof BootstrapMethodError) {
+      return true;
+    } else if (!(thrown instanceof LinkageError || thrown instanceof InternalError)) {
+      return false;
+    }
+    return Stream.iterate(
+            thrown,
+            cause -> cause != null && ClassCatalog.isJdkClass(cause.getClass()),
+            Throwable::getCause)
+        .limit(MAX_CAUSE_DEPTH)
+        .map(Throwable::toString)
+        .anyMatch(text ->
+            text.contains(StackOverflowError.class.getName())
+                || text.contains(OutOfMemoryError.class.getName()));
+  }
+
+  /**
+   * Counts the step of entering a method that calls others, and checks the {@link StackHeadroom}.
+   */
+  public void enterFrame() {
+    countSteps(1);
+    stackHeadroom.enterFrame();
+  }
+
+  /** Precedes each return of a method that has called {@link #enterFrame}. */
+  public void exitFrame() {
+    stackHeadroom.exitFrame();
   }
 
   /** Takes {@code stepCount} steps from the budget, and aborts the run if that exhausts it. */

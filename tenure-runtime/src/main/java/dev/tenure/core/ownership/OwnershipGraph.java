@@ -68,6 +68,20 @@ public final class OwnershipGraph {
     }
   }
 
+  /**
+   * Removes the edges from {@code created}, a context that this run has created and gives up.
+   *
+   * @return false if it has an owner, in which case nothing has changed
+   */
+  public boolean tryRemoveNewContext(ContextUnits created) {
+    if (!readOwners(created, 1).isEmpty()) {
+      return false;
+    }
+    readMembers(created).forEach(member -> removeReference(created, member));
+    changedMembers.remove(created);
+    return true;
+  }
+
   /** Returns and guards the first {@code limit} owners of {@code member}. */
   public List<ContextKey> readOwners(ContextUnits member, int limit) {
     List<Unit> edges = member.scanUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, limit);

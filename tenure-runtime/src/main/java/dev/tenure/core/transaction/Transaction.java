@@ -156,10 +156,16 @@ public final class Transaction implements AutoCloseable {
         return false;
       }
     }
-    created.bindKey(key, hashShard);
-    getMemory().homeUnits.addValue(key, created);
-    registerUnits(created);
+    registerNewContext(created, key, hashShard);
     return true;
+  }
+
+  /**
+   * Gives the new context {@code created} the key of {@code abandoned}, another new context, which
+   * leaves the footprint.
+   */
+  public void transferKey(ContextUnits abandoned, ContextUnits created) {
+    registerNewContext(created, abandoned.getKey(), abandoned.getShard());
   }
 
   /**
@@ -303,15 +309,21 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Returns whether the run found no context in {@code units} and then created it, with the same
-   * guard.
+   * Returns whether the run found no context in {@code units} or abandoned it, and then created one
+   * with that key and the same guard.
    */
   private boolean isReplacedByNewContext(ContextUnits units) {
-    if (units.isNew() || units.hasStoredHeader()) {
+    if (!units.isNew() && units.hasStoredHeader()) {
       return false;
     }
     ContextUnits current = getMemory().homeUnits.findValue(units.getKey());
-    return current != null && current.isNew();
+    return current != null && current.isNew() && !current.equals(units);
+  }
+
+  private void registerNewContext(ContextUnits created, ContextKey key, int hashShard) {
+    created.bindKey(key, hashShard);
+    getMemory().homeUnits.addValue(key, created);
+    registerUnits(created);
   }
 
   private ContextUnits openAwayFromHome(int shard, ContextKey context, byte @Nullable [] header) {

@@ -161,4 +161,9 @@ final class WarehouseHost extends ItemResolver
     return new Transaction(
         new PlanningView(node, 0), /* isViewAtomic= */ false, scope, new CounterProfiles());
   }
+
+  @Override
+  public boolean isDiscarded() {
+    return false;
+  }
 }

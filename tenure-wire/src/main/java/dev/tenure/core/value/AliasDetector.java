@@ -32,7 +32,24 @@ public final class AliasDetector {
   /** A holder and the earlier ones of the same object, with which it does not conflict. */
   private record Holders(Holder last, @Nullable Holders earlier) {}
 
+  private final boolean isFinalState;
   private @Nullable IdentityHashMap<Object, Holders> holdersByObject;
+
+  public AliasDetector() {
+    this(true);
+  }
+
+  /**
+   * Creates a detector that finds nothing unless {@code isFinalState}, since the code can still
+   * move an object.
+   */
+  public AliasDetector(boolean isFinalState) {
+    this.isFinalState = isFinalState;
+  }
+
+  boolean isFinalState() {
+    return isFinalState;
+  }
 
   /**
    * Records that the field {@code fieldName} holds the mutable {@code object}.
@@ -63,6 +80,9 @@ public final class AliasDetector {
   }
 
   private void registerHolder(Object object, Holder holder) {
+    if (!isFinalState) {
+      return;
+    }
     if (object instanceof FieldView view && !view.isDetached()) {
       throw createAliasException(object, view.getFieldName(), holder.fieldName());
     }

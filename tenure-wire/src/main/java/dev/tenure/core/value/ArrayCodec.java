@@ -1,17 +1,26 @@
 package dev.tenure.core.value;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Stores an array as a list, and a {@code byte[]} as its bytes. */
+/**
+ * Stores an array as a list, and a {@code byte[]} as its bytes. In stored state, an array of a
+ * subtype of the declared class follows a shape: its dimension count and the id of its innermost
+ * class.
+ */
 final class ArrayCodec extends ValueCodec {
   private final ValueCodec elementCodec;
+  private final ValueCodecs codecs;
 
-  ArrayCodec(ValueType type, ValueCodec elementCodec) {
+  ArrayCodec(ValueType type, ValueCodec elementCodec, ValueCodecs codecs) {
     super(type);
     this.elementCodec = elementCodec;
+    this.codecs = codecs;
   }
 
   @Override
@@ -27,6 +36,11 @@ final class ArrayCodec extends ValueCodec {
       writer.output.writeByte(Tag.BYTES).writeBytes(bytes);
       return;
     }
+    if (writer.isStoredState
+        && writer.purpose == ValueWriter.Purpose.VALUE
+        && array.getClass() != getType().rawClass()) {
+      writeArrayClass(array.getClass(), writer);
+    }
     writer.output.writeByte(Tag.LIST).writeVarInt(length);
     for (int index = 0; index < length; index++) {
       writer.writeValue(elementCodec, Array.get(array, index));
@@ -39,17 +53,53 @@ final class ArrayCodec extends ValueCodec {
       requireTag(tag, Tag.BYTES);
       return reader.input.readBytes();
     }
-    requireTag(tag, Tag.LIST);
+    Class<?> storedClass = tag == Tag.SHAPE ? readArrayClass(reader) : getType().rawClass();
+    requireTag(tag == Tag.SHAPE ? reader.input.readByte() : tag, Tag.LIST);
     // Allocating from the count would let nested arrays claim the input's size at every level.
     List<@Nullable Object> elements = new ArrayList<>();
     for (int remaining = reader.input.readCount(); remaining > 0; remaining--) {
       elements.add(reader.readValue(elementCodec));
     }
-    Object array = Array.newInstance(getType().rawClass().getComponentType(), elements.size());
+    // A deployment may have changed the supertypes of the elements.
+    Class<?> componentClass = storedClass.getComponentType();
+    if (tag == Tag.SHAPE
+        && !elements.stream().filter(Objects::nonNull).allMatch(componentClass::isInstance)) {
+      componentClass = getType().rawClass().getComponentType();
+    }
+    Object array = Array.newInstance(componentClass, elements.size());
     for (int index = 0; index < elements.size(); index++) {
       Array.set(array, index, elements.get(index));
     }
     return array;
+  }
+
+  private void writeArrayClass(Class<?> arrayClass, ValueWriter writer) {
+    int dimensionCount = 0;
+    Class<?> innermostClass = arrayClass;
+    for (; innermostClass.isArray() && !codecs.isSelectable(innermostClass); dimensionCount++) {
+      innermostClass = innermostClass.getComponentType();
+    }
+    if (getType().rawClass().isAssignableFrom(arrayClass) && codecs.isSelectable(innermostClass)) {
+      ByteWriter shape =
+          new ByteWriter(1 + Integer.BYTES)
+              .writeByte(dimensionCount)
+              .writeInt(StoredNames.getClassId(innermostClass));
+      writer.output.writeByte(Tag.SHAPE).writeBytes(shape.toByteArray());
+    }
+  }
+
+  /** Returns the declared class if the stored one is no longer a subtype of it. */
+  private Class<?> readArrayClass(ValueReader reader) {
+    ByteReader shape = new ByteReader(reader.input.readBytes());
+    int dimensionCount = shape.readByte();
+    ValueReader.checkDepth(dimensionCount);
+    Class<?> type = codecs.findClass(shape.readInt());
+    for (; type != null && dimensionCount > 0; dimensionCount--) {
+      type = type.arrayType();
+    }
+    return type != null && getType().rawClass().isAssignableFrom(type)
+        ? type
+        : getType().rawClass();
   }
 
   /**

@@ -15,6 +15,9 @@ public @interface ClassTraits {
   /** Whether the source code declares {@code equals}. */
   boolean hasExplicitEquals();
 
+  /** Whether this is a record whose source code does not declare {@code hashCode}. */
+  boolean hasImplicitHashCode();
+
   /** The record components to which the constructor may assign other values than its arguments. */
   String[] computedComponents();
 

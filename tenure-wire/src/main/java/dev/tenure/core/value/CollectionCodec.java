@@ -92,8 +92,17 @@ final class CollectionCodec extends ContainerCodec {
   Object readContent(int tag, ContainerShape shape, ValueReader reader) {
     Collection<@Nullable Object> collection = shape.createCollection(tag != Tag.LIST);
     int count = reader.input.readCount();
+    List<@Nullable Object> sortedElements = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      addElement(collection, reader.readValue(keyCodec));
+      Object element = reader.readValue(keyCodec);
+      addElement(collection, element);
+      if (shape.implementation() == Implementation.TREE) {
+        sortedElements.add(element);
+      }
+    }
+    if (hasMergedKeys(collection.size(), count, reader) && keepsTiedKeys(shape)) {
+      return finishContainer(
+          () -> shape.finishCollection(TiedKeys.createSet(sortedElements, shape.comparator())));
     }
     checkCount(collection.size(), count, reader);
     return finishContainer(() -> shape.finishCollection(collection));

@@ -140,6 +140,9 @@ abstract class ContainerCodec extends ValueCodec {
     Object[] storedKeys = keys.toArray();
     Collection<@Nullable Object> decodedKeys = shape.createCollection(true);
     Collections.addAll(decodedKeys, storedKeys);
+    if (decodedKeys.size() < storedKeys.length && keepsTiedKeys(shape)) {
+      decodedKeys = TiedKeys.createSet(Arrays.asList(storedKeys), shape.comparator());
+    }
     if (!Arrays.equals(decodedKeys.toArray(), storedKeys)) {
       throw new InvalidValueException(
           "a key or element of a "
@@ -185,9 +188,23 @@ abstract class ContainerCodec extends ValueCodec {
     }
   }
 
+  /**
+   * Returns whether a stored container of {@code shape} is decoded by {@link TiedKeys}, if needed.
+   */
+  final boolean keepsTiedKeys(ContainerShape shape) {
+    return shape.implementation() == Implementation.TREE
+        && !shape.isKeySet()
+        && !TypeSurvey.of(keyCodec).getMemberClasses().isEmpty();
+  }
+
+  /** Returns whether decoding has merged stored keys. */
+  static boolean hasMergedKeys(int decodedCount, int encodedCount, ValueReader reader) {
+    return decodedCount != encodedCount && isStoredState(reader.resolver);
+  }
+
   /** Refuses to drop stored keys that a changed class or context has made equal. */
   final void checkCount(int decodedCount, int encodedCount, ValueReader reader) {
-    if (decodedCount != encodedCount && isStoredState(reader.resolver)) {
+    if (hasMergedKeys(decodedCount, encodedCount, reader)) {
       throw new MalformedDataException(
           "only "
               + decodedCount

@@ -11,7 +11,8 @@ public interface FieldView {
   @Nullable ContainerShape findShape();
 
   /**
-   * Returns whether the field has been assigned since, which leaves this an ordinary collection.
+   * Returns whether the field has been assigned since or its context is deleted, which leaves this
+   * an ordinary collection.
    */
   boolean isDetached();
 

@@ -2,9 +2,11 @@ package dev.tenure.core.value;
 
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.value.ContainerShape.Implementation;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
@@ -67,8 +69,20 @@ final class MapCodec extends ContainerCodec {
   Object readContent(int tag, ContainerShape shape, ValueReader reader) {
     Map<@Nullable Object, @Nullable Object> map = shape.createMap();
     int count = reader.input.readCount();
+    List<@Nullable Object> sortedKeys = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      putEntry(map, reader.readValue(keyCodec), reader.readValue(valueCodec));
+      Object key = reader.readValue(keyCodec);
+      Object value = reader.readValue(valueCodec);
+      putEntry(map, key, value);
+      if (shape.implementation() == Implementation.TREE) {
+        sortedKeys.add(key);
+        values.add(value);
+      }
+    }
+    if (hasMergedKeys(map.size(), count, reader) && keepsTiedKeys(shape)) {
+      return finishContainer(
+          () -> shape.finishMap(TiedKeys.createMap(sortedKeys, values, shape.comparator())));
     }
     checkCount(map.size(), count, reader);
     if (reader.isClientInput && map.size() != count) {

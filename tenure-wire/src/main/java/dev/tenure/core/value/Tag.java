@@ -51,7 +51,10 @@ final class Tag {
   /** Only in keys: the rest of the key is a scalar in its order-preserving form. */
   static final int ORDERED_KEY = 18;
 
-  /** A length and a {@link ContainerShape}, then a collection or map. Never in keys or results. */
+  /**
+   * A length and a {@link ContainerShape}, then a collection or map; or the class of an array, then
+   * the array. Never in keys or results.
+   */
   static final int SHAPE = 28;
 
   /** Like {@link #STRUCT}, for an {@link InputConstructor}. Only in arguments from a client. */

@@ -117,7 +117,7 @@ public final class ValueCodecs {
     } else if (rawClass.isEnum()) {
       return new EnumCodec(type);
     } else if (rawClass.isArray()) {
-      return new ArrayCodec(type, getCodec(type.getArgument(0)));
+      return new ArrayCodec(type, getCodec(type.getArgument(0)), this);
     } else if (rawClass == Ref.class) {
       return new RefCodec(type, catalog);
     } else if (rawClass == Optional.class) {

@@ -65,7 +65,7 @@ final class ValueWriter {
 
   /** Returns whether the output is the state that the run's code has left in a field. */
   boolean isFinalEncoding() {
-    return aliases != null;
+    return aliases != null && aliases.isFinalState();
   }
 
   ValueWriter writeValue(ValueCodec codec, @Nullable Object value) {
