@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored collection behaves as in plain Java, or its event is rejected. */
 class CollectionBehaviorTest {
@@ -464,6 +467,34 @@ class CollectionBehaviorTest {
         """,
         "var map = new CountingMap(); map.putAll(Map.of(1, 1)); map.containsValue(1); return map.callCount;",
         "var map = new CountingMap(); map.put(1, 1); Predicate<Map.Entry<Integer, Integer>> test = map::removeEldestEntry; return map + \" \" + map.removeEldestEntry(null) + test.test(null);");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ArrayList", "LinkedList"})
+  void subListBecomesInvalidAsInItsClass(String listClass) {
+    assertSameResults(
+        "final List<Integer> items = new " + listClass + "<>(List.of(3, 2, 1));",
+        Stream.of(
+                "sort(null)",
+                "replaceAll(item -> item + 1)",
+                "addAll(List.of())",
+                "addAll(1, List.of())",
+                "subList(1, 1).clear()",
+                "add(4)")
+            .map(call ->
+                "var page = items.subList(0, 2); items."
+                    + call
+                    + "; try { return page.toString(); } catch (ConcurrentModificationException e) { return items; }")
+            .toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"IntStream.range(0, 5)", "LongStream.rangeClosed(1, 5_000_000)"})
+  void rangeKnowsItsSize(String range) {
+    assertSameResults(
+        "int visitCount;",
+        "return " + range + ".spliterator().getExactSizeIfKnown();",
+        "return " + range + ".peek(_ -> visitCount++).count() + \" \" + visitCount;");
   }
 
   @Test

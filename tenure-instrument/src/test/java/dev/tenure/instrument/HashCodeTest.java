@@ -53,6 +53,12 @@ class HashCodeTest {
   }
 
   @Test
+  void formatPrintsTheStableHashCodeOfATemporalEnum() {
+    assertThat(commitSteps("", "return String.format(\"%h %<tA %<s\", DayOfWeek.MONDAY);"))
+        .containsExactly(Integer.toHexString("MONDAY".hashCode()) + " Monday MONDAY");
+  }
+
+  @Test
   void recordsThatHoldPlainObjectsDoNotCollide() {
     assertSameResults(
         "static class Token {} record Ticket(Token token) {}",

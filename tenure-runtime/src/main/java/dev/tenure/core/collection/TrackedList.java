@@ -1,10 +1,12 @@
 package dev.tenure.core.collection;
 
 import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.value.ContainerShape.Implementation;
 import java.util.AbstractList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +99,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
     boolean isNearHead = index == 0 || Objects.checkIndex(index, size() + 1) < size() / 2;
     List<EntryStore.OwnedValue> values = store.prepareValues(elements);
     if (values.isEmpty()) {
+      countArrayListModification();
       return false;
     }
     modCount++;
@@ -109,6 +113,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   private boolean appendValues(List<EntryStore.OwnedValue> values) {
     if (values.isEmpty()) {
+      countArrayListModification();
       return false;
     }
     modCount++;
@@ -133,14 +138,36 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   protected void removeRange(int fromIndex, int toIndex) {
-    modCount++;
     if (fromIndex >= toIndex) {
+      countArrayListModification();
       return;
     }
+    modCount++;
     if (fromIndex == 0 || fromIndex < size() - toIndex) {
       sequence.removeShiftingHead(sequence.readHead() + fromIndex, toIndex - fromIndex);
     } else {
       sequence.removeShiftingTail(sequence.readHead() + fromIndex, toIndex - fromIndex);
+    }
+  }
+
+  @Override
+  public void sort(@Nullable Comparator<? super @Nullable Object> comparator) {
+    super.sort(comparator);
+    countArrayListModification();
+  }
+
+  @Override
+  public void replaceAll(UnaryOperator<@Nullable Object> operator) {
+    super.replaceAll(operator);
+    countArrayListModification();
+  }
+
+  /**
+   * An {@code ArrayList} also invalidates its sublists and iterators in calls that keep its size.
+   */
+  private void countArrayListModification() {
+    if (store.getShape().implementation() == Implementation.ARRAY_LIST) {
+      modCount++;
     }
   }
 

@@ -5,10 +5,12 @@ import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.escrow.Tag;
 import dev.tenure.core.value.InvalidValueException;
 import java.lang.reflect.Array;
+import java.util.Spliterator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The static methods that rewritten application code calls. Nothing else should call them. */
@@ -108,15 +110,24 @@ public final class Hooks {
     }
   }
 
-  /**
-   * Makes a generated stream, which may be endless, count a step for each element. A filter also
-   * hides the size, for which {@code toArray} would allocate at once.
-   */
+  /** Makes a generated stream, which may be endless, count a step for each element. */
   public static Object countStreamElements(Object stream, RunScope scope) {
     return switch (stream) {
       case Stream<?> objects -> objects.filter(_ -> countElement(scope));
-      case IntStream ints -> ints.filter(_ -> countElement(scope));
-      case LongStream longs -> longs.filter(_ -> countElement(scope));
+      case IntStream ints -> {
+        Spliterator.OfInt source = ints.spliterator();
+        IntStream elements = StreamSupport.intStream(source, false);
+        yield tryKeepSize(source, scope)
+            ? elements.peek(_ -> scope.countSteps(1))
+            : elements.filter(_ -> countElement(scope));
+      }
+      case LongStream longs -> {
+        Spliterator.OfLong source = longs.spliterator();
+        LongStream elements = StreamSupport.longStream(source, false);
+        yield tryKeepSize(source, scope)
+            ? elements.peek(_ -> scope.countSteps(1))
+            : elements.filter(_ -> countElement(scope));
+      }
       default -> ((DoubleStream) stream).filter(_ -> countElement(scope));
     };
   }
@@ -131,6 +142,17 @@ public final class Hooks {
   public static int peekSize(Object collectionOrMap) {
     Counter counter = findSizeCounter(collectionOrMap);
     return counter == null ? ContainerKind.getSize(collectionOrMap) : (int) counter.peekValue();
+  }
+
+  /** A stream that knows its size allocates for all its elements at once, as in {@code toArray}. */
+  private static boolean tryKeepSize(Spliterator<?> source, RunScope scope) {
+    long size = source.getExactSizeIfKnown();
+    if (size > MAX_ARRAY_BYTES / Long.BYTES) {
+      return false;
+    } else if (size >= MIN_POLLED_ELEMENTS) {
+      scope.requireWorker();
+    }
+    return true;
   }
 
   private static boolean countElement(RunScope scope) {

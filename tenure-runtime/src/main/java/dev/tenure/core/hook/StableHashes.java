@@ -5,6 +5,8 @@ import dev.tenure.core.value.RecordObject;
 import java.math.MathContext;
 import java.time.chrono.Chronology;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
+import java.time.temporal.UnsupportedTemporalTypeException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,20 @@ public final class StableHashes {
       };
 
   /** An argument of a format, whose {@code %h} prints the stable hash code. */
-  private record FormatArgument(Object value) {
+  private record FormatArgument(Object value) implements TemporalAccessor {
+    @Override
+    public boolean isSupported(TemporalField field) {
+      return value instanceof TemporalAccessor temporal && temporal.isSupported(field);
+    }
+
+    @Override
+    public long getLong(TemporalField field) {
+      if (value instanceof TemporalAccessor temporal) {
+        return temporal.getLong(field);
+      }
+      throw new UnsupportedTemporalTypeException(value.getClass().getName() + " has no " + field);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof FormatArgument argument && value.equals(argument.value);
@@ -160,7 +175,7 @@ public final class StableHashes {
           argument instanceof Number
               || argument instanceof Boolean
               || argument instanceof Character
-              || argument instanceof TemporalAccessor;
+              || (argument instanceof TemporalAccessor && !(argument instanceof Enum));
       replaced[index] = isKept || argument == null ? argument : new FormatArgument(argument);
     }
     return replaced;
