@@ -48,7 +48,12 @@ final class LiveKeys {
   void addKey(byte[] unitKey, Object key, boolean hasStoredShapes) {
     byte[] encoding = codec.getStoredKeys().encodeKey(key, resolver);
     keysByUnitKey.put(
-        unitKey, new LiveKey(key, codec.encode(key, resolver), encoding, hasStoredShapes));
+        unitKey,
+        new LiveKey(
+            key,
+            codec.getStoredKeys().encodeComparedContent(key, resolver),
+            encoding,
+            hasStoredShapes));
   }
 
   void removeKey(byte[] unitKey) {
@@ -59,7 +64,8 @@ final class LiveKeys {
   void flushKeys(AliasDetector aliases, BiConsumer<byte[], byte[]> writer) {
     for (byte[] unitKey : List.copyOf(keysByUnitKey.keySet())) {
       LiveKey live = Objects.requireNonNull(keysByUnitKey.get(unitKey));
-      if (!Arrays.equals(codec.encode(live.key(), resolver), live.keyEncoding())) {
+      if (!Arrays.equals(
+          codec.getStoredKeys().encodeComparedContent(live.key(), resolver), live.keyEncoding())) {
         throw new InvalidValueException(
             "a key or element of "
                 + field

@@ -62,8 +62,9 @@ final class CollectionCodec extends ContainerCodec {
         || (tag == Tag.SORTED_SET && !isDeclaredAs(HashSet.class))) {
       return Implementation.TREE.getShape();
     }
-    return (tag == Tag.UNORDERED_SET ? Implementation.HASH : Implementation.INSERTION_ORDER)
-        .getShape();
+    // A key has no order of its own, whatever its declared type.
+    boolean isOrdered = tag != Tag.UNORDERED_SET || isDeclaredAs(SequencedCollection.class);
+    return (isOrdered ? Implementation.INSERTION_ORDER : Implementation.HASH).getShape();
   }
 
   private Implementation getImpliedSequence() {

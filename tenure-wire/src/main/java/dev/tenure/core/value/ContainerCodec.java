@@ -89,17 +89,19 @@ abstract class ContainerCodec extends ValueCodec {
         ShapeClassifier.checkComparator(shape);
         yield shape;
       }
-      case KEY -> selectKeyShape(value, shape);
+      case KEY -> selectKeyShape(value, shape, writer);
       case RESULT -> selectResultShape(shape);
     };
   }
 
-  private ContainerShape selectKeyShape(Object value, ContainerShape shape) {
-    if (shape.comparator() != null
-        || !(value instanceof List || value instanceof Set || value instanceof Map)) {
+  private ContainerShape selectKeyShape(Object value, ContainerShape shape, ValueWriter writer) {
+    boolean isUnordered = value instanceof Set || value instanceof Map;
+    boolean isComparedByContent =
+        shape.comparator() == null && (isUnordered || value instanceof List);
+    if (!isComparedByContent && !writer.allowsAnyEquality) {
       throw KeyCodec.createEqualityException(ValueType.of(value.getClass()));
     }
-    return (value instanceof List ? Implementation.ARRAY_LIST : Implementation.HASH).getShape();
+    return (isUnordered ? Implementation.HASH : Implementation.ARRAY_LIST).getShape();
   }
 
   /** A result has no explicit shape, so that clients in any language can decode it. */

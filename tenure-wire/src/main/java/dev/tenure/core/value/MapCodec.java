@@ -46,8 +46,8 @@ final class MapCodec extends ContainerCodec {
         || (tag == Tag.SORTED_MAP && !isDeclaredAs(HashMap.class))) {
       return Implementation.TREE.getShape();
     }
-    return (tag == Tag.LINKED_MAP ? Implementation.INSERTION_ORDER : Implementation.HASH)
-        .getShape();
+    boolean isOrdered = tag == Tag.LINKED_MAP || isDeclaredAs(SequencedMap.class);
+    return (isOrdered ? Implementation.INSERTION_ORDER : Implementation.HASH).getShape();
   }
 
   @Override

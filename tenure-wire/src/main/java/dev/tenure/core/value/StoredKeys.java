@@ -64,6 +64,16 @@ public final class StoredKeys {
         .toByteArray();
   }
 
+  /**
+   * Returns the content that the unit key of {@code key} holds. Format 1 stored keys, such as
+   * deques, that an event can no longer add or look up, but has to be able to iterate over.
+   */
+  public byte[] encodeComparedContent(Object key, ContextResolver resolver) {
+    ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.KEY);
+    writer.allowsAnyEquality = true;
+    return writer.writeValue(codec, key).toByteArray();
+  }
+
   public byte[] encodeKey(Object key, ContextResolver resolver) {
     return codec.encode(key, resolver);
   }

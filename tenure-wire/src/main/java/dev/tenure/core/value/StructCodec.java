@@ -107,7 +107,7 @@ final class StructCodec extends ValueCodec {
   @Override
   void writeValue(Object value, ValueWriter writer) {
     if (writer.purpose == ValueWriter.Purpose.KEY) {
-      if (!hasComponentEquality) {
+      if (!hasComponentEquality && !writer.allowsAnyEquality) {
         throw KeyCodec.createEqualityException(getType());
       }
       getMembers().writeMembers(value, writer);

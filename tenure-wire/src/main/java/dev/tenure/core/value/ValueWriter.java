@@ -27,6 +27,9 @@ final class ValueWriter {
   /** Whether containers keep their whole shape, and are not written as modifiable copies. */
   boolean isStoredState;
 
+  /** Whether a key may have parts whose {@code equals} does not compare their content. */
+  boolean allowsAnyEquality;
+
   private @Nullable AliasDetector aliases;
   private String fieldName = "";
   private @Nullable List<Object> containers;
