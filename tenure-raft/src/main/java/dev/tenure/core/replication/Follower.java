@@ -182,6 +182,6 @@ final class Follower {
             reportedIndex,
             round,
             group.getRecovery().isTermKnown(),
-            !group.store.isVerified() || group.applier.isRestoring()));
+            !group.store.isDurablyVerified() || group.applier.isRestoring()));
   }
 }

@@ -15,6 +15,7 @@ final class ReplicaStore {
   private final HostServices host;
   private LogRecord.State state;
   private long durableTerm;
+  private int unsyncedVerificationCount;
   private boolean isSnapshotDamaged;
 
   ReplicaStore(HostServices host, LogRecord.State state) {
@@ -35,6 +36,11 @@ final class ReplicaStore {
   /** Returns whether this replica is known to hold all that it ever acknowledged. */
   boolean isVerified() {
     return state.isVerified();
+  }
+
+  /** Returns whether this replica would still be verified after its process is killed. */
+  boolean isDurablyVerified() {
+    return isVerified() && unsyncedVerificationCount == 0;
   }
 
   Checkpoint getCheckpoint() {
@@ -73,6 +79,8 @@ final class ReplicaStore {
   void saveVerified() {
     epochs.raiseEpoch(host.getLocalAddress(), epochs.getLocalEpoch());
     saveState(state.withVerification(true));
+    unsyncedVerificationCount++;
+    host.sharedLog().runWhenDurable(() -> unsyncedVerificationCount--);
   }
 
   void saveCheckpoint(Checkpoint checkpoint) {

@@ -3,8 +3,11 @@ package dev.tenure.core.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 import dev.tenure.testkit.simulation.PacketFilter;
+import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,27 @@ final class MembershipChangeTest extends ThreeVoterScenario {
 
     learnerReplies.releasePackets();
     cluster.runUntil(() -> getStatus(leader).voters().contains(third.address));
+  }
+
+  @Test
+  void learnerThatLosesItsUnsyncedVerificationBlocksNoElection() {
+    third.process.crash();
+    List<Address> targetVoters = List.of(leader.address, second.address, spare.address);
+    PacketFilter recoveryReplies = cluster.holdMessages(second, spare, RecoveryReply.class);
+    spare.host.joinGroup(GROUP, targetVoters);
+    leader.host.changeMembers(GROUP, targetVoters, ++goalVersion);
+    cluster.runForMs(1_000);
+    spare.disk.setHealth(SimulatedDisk.Health.STALLED);
+    recoveryReplies.releasePackets();
+    cluster.runUntil(() -> !getStatus(spare).isRecovering());
+    cluster.runForMs(200);
+
+    spare.losePower();
+    spare.disk.setHealth(SimulatedDisk.Health.WORKING);
+    leader.restartProcess();
+    spare.restartProcess();
+
+    cluster.commitValue(GROUP);
   }
 
   @Test
