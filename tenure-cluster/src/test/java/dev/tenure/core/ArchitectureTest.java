@@ -34,7 +34,8 @@ class ArchitectureTest {
           Set.of("admission"),
           Set.of("shard"),
           Set.of("node"),
-          Set.of("deployment"));
+          Set.of("deployment"),
+          Set.of("recovery"));
 
   private static final String IO_AND_THREAD_CLASSES =
       """

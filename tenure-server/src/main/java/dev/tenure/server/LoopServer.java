@@ -114,11 +114,23 @@ final class LoopServer {
     ApplicationDownload.registerCommand(node);
     node.getAdminRegistry()
         .registerCommand(ContextMoveRequest.PARSE_COMMAND, this::parseContextName);
+    node.getAdminRegistry()
+        .registerCommand(ContextMoveRequest.DESCRIBE_COMMAND, this::describeContexts);
   }
 
   private void preconnectToMembers() {
     List<Member> members = Objects.requireNonNull(node.getMap()).members();
     network.preconnectToNodes(members.stream().map(Member::address).toList());
+  }
+
+  private void describeContexts(ByteReader arguments, Consumer<AdminResult> callback) {
+    List<String> names =
+        arguments.readList(ContextKey::readFrom).stream()
+            .map(runner.getApplication().runner()::describeContext)
+            .toList();
+    callback.accept(
+        AdminResult.ofSuccess(
+            writer -> writer.writeList(names, (name, _) -> writer.writeString(name))));
   }
 
   private void parseContextName(ByteReader arguments, Consumer<AdminResult> callback) {

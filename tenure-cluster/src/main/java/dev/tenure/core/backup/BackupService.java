@@ -21,7 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the backup and restore commands for the shards that one node leads. Event loop only.
+ * Serves the backup, restore and recovery commands for the shards that one node leads. Event loop
+ * only.
  *
  * <p>It intercepts the calls between each shard and its replica, so the commit protocol is unaware
  * of it. The first argument of every command is the shard, as four bytes.
@@ -30,7 +31,11 @@ public final class BackupService {
   /** The number of shards that this node leads, and that run no events until a restore ends. */
   public static final String FENCED_SHARDS_GAUGE = "backup.fenced_shards";
 
+  /** The number of shards that this node leads, and that run no events until a recovery ends. */
+  public static final String RECOVERING_SHARDS_GAUGE = "recovery.fenced_shards";
+
   private final Environment environment;
+  private final int shardCount;
   private final Map<Integer, Term> termsByShard = new HashMap<>();
 
   private interface Handler {
@@ -43,8 +48,14 @@ public final class BackupService {
     CONFIRMED
   }
 
-  public BackupService(Environment environment) {
+  public BackupService(Environment environment, int shardCount) {
     this.environment = environment;
+    this.shardCount = shardCount;
+    environment
+        .counters()
+        .registerGauge(
+            RECOVERING_SHARDS_GAUGE,
+            () -> termsByShard.values().stream().filter(term -> term.recovery.isFenced()).count());
     environment.counters().registerGauge(FENCED_SHARDS_GAUGE, this::countFencedShards);
   }
 
@@ -76,6 +87,17 @@ public final class BackupService {
     registry.registerCommand(
         RestoreTarget.STEP,
         createCommand(ReplyMode.CONFIRMED, (term, input) -> term.target.handleStep(input)));
+    Map<String, Handler> recoveryHandlers =
+        Map.of(
+            RecoveryTarget.INSPECT, (term, _) -> term.recovery.handleInspect(),
+            RecoveryTarget.READ, (term, input) -> term.recovery.handleRead(input),
+            RecoveryTarget.WRITE, (term, input) -> term.recovery.handleWrite(input),
+            RecoveryTarget.ERASE, (term, input) -> term.recovery.handleErase(input),
+            RecoveryTarget.DROP_COPIES, (term, input) -> term.recovery.handleDropCopies(input),
+            RecoveryTarget.SCAN, (term, input) -> term.recovery.handleScan(input),
+            RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input));
+    recoveryHandlers.forEach((name, handler) ->
+        registry.registerCommand(name, createCommand(ReplyMode.CONFIRMED, handler)));
   }
 
   private long countFencedShards() {
@@ -106,18 +128,20 @@ public final class BackupService {
     final ShardLog log;
     final BackupSource source;
     final RestoreTarget target;
+    final RecoveryTarget recovery;
     final List<Consumer<AdminResult>> pendingCallbacks = new ArrayList<>();
 
-    Term(ReplicatedStore store, PausableReplica replica) {
+    Term(ReplicatedStore store, PausableReplica replica, int shard, long number) {
       this.replica = replica;
       this.log = store.getLog();
-      this.source = new BackupSource(environment, store, replica);
+      this.recovery = new RecoveryTarget(log, shard, shardCount, number);
+      this.source = new BackupSource(environment, store, replica, recovery.isFenced());
       this.target = new RestoreTarget(log);
     }
 
     void replyAfterConfirmation(AdminResult result, Consumer<AdminResult> callback) {
       pendingCallbacks.add(callback);
-      boolean needsNewTerm = target.needsNewTerm();
+      boolean needsNewTerm = target.needsNewTerm() || recovery.needsNewTerm();
       Runnable reply =
           () -> {
             if (needsNewTerm && pendingCallbacks.contains(callback)) {
@@ -159,7 +183,7 @@ public final class BackupService {
     public void onLeadershipAcquired(Replica replica, long termNumber) {
       PausableReplica pausable = new PausableReplica(replica, environment.scheduler());
       store.onLeadershipAcquired(pausable, termNumber);
-      term = new Term(store, pausable);
+      term = new Term(store, pausable, shard, termNumber);
       termsByShard.put(shard, term);
     }
 

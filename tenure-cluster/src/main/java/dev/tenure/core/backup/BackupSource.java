@@ -40,6 +40,7 @@ final class BackupSource {
   private final ReplicatedStore store;
   private final ShardLog log;
   private final PausableReplica replica;
+  private final boolean isRecovering;
   private long committedCount;
   private @Nullable BackupStream stream;
   private long backupId;
@@ -48,7 +49,12 @@ final class BackupSource {
   private Scheduler.Cancellable idleTimer = () -> {};
   private String closeReason = "the shard changed its leader";
 
-  BackupSource(Environment environment, ReplicatedStore store, PausableReplica replica) {
+  BackupSource(
+      Environment environment,
+      ReplicatedStore store,
+      PausableReplica replica,
+      boolean isRecovering) {
+    this.isRecovering = isRecovering;
     this.environment = environment;
     this.store = store;
     this.log = store.getLog();
@@ -65,6 +71,9 @@ final class BackupSource {
 
   Message handleOpen(ByteReader arguments) {
     long requestedId = arguments.readLong();
+    if (isRecovering) {
+      throw new IllegalArgumentException("its recovery is unfinished; run 'tenure recover' again");
+    }
     requireNoRestore();
     if (stream != null && requestedId != backupId) {
       throw new IllegalArgumentException(

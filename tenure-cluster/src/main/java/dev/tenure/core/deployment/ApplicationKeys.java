@@ -5,20 +5,25 @@ import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The unit keys of {@link SystemContexts#APPLICATION}. */
-final class ApplicationKeys {
+@SuppressWarnings("MutablePublicArray")
+public final class ApplicationKeys {
   /** The shard that stores the descriptor and coordinates the switch to a new version. */
   static final int PRIMARY_SHARD = 0;
 
   /** The {@link ApplicationVersion}. It is equal on all shards on which it is present. */
-  static final byte[] VERSION = UnitKeys.createFieldKey(1);
+  public static final byte[] VERSION = UnitKeys.createFieldKey(1);
 
   /** The digest of the bundle that was last uploaded to this shard. */
   static final byte[] STAGED_DIGEST = UnitKeys.createFieldKey(2);
 
-  /** The {@link SchemaDescriptor}, on the primary shard. */
+  /**
+   * The {@link SchemaDescriptor}. The primary shard uses it, and the shards after it keep copies
+   * for its recovery. If it is absent, it is that of the current application alone.
+   */
   static final byte[] DESCRIPTOR = UnitKeys.createFieldKey(3);
 
   private static final byte[] BUNDLES = UnitKeys.createEntryPrefix(4);
@@ -26,6 +31,15 @@ final class ApplicationKeys {
   private static final byte[] HISTORIES = UnitKeys.createEntryPrefix(5);
 
   private ApplicationKeys() {}
+
+  /** Returns the keys of the units that belong to {@code version}, a value of {@link #VERSION}. */
+  public static List<byte[]> listVersionKeys(byte[] version) {
+    byte[] bundleKey = createBundleKey(ApplicationVersion.decode(version).digest());
+    byte[] historyKey = findHistoryKey(version);
+    return historyKey == null
+        ? List.of(VERSION, DESCRIPTOR, bundleKey)
+        : List.of(VERSION, DESCRIPTOR, bundleKey, historyKey);
+  }
 
   /**
    * Returns the value of {@link #VERSION}: the version and then, unless the {@link VersionHistory}
@@ -41,7 +55,7 @@ final class ApplicationKeys {
    * Returns the key of the history that {@code version}, a value of {@link #VERSION}, names, if
    * any.
    */
-  static byte @Nullable [] findHistoryKey(byte[] version) {
+  public static byte @Nullable [] findHistoryKey(byte[] version) {
     int offset = ApplicationVersion.decode(version).encode().length;
     return offset == version.length
         ? null

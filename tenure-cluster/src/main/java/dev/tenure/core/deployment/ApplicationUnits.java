@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  * that is then current.
  */
 final class ApplicationUnits {
+  /** Bounds the copies of the descriptor together, which one event writes. */
+  private static final int MAX_DESCRIPTOR_COPY_BYTES = 1 << 20;
+
   private final Transaction transaction;
   private final @Nullable Application running;
   private final int ownShard;
   private final ContextUnits own;
 
-  /** {@code running} is the current application if the stored descriptor has format 1. */
+  /**
+   * {@code running} is the current application if the stored descriptor is absent or has format 1.
+   */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
     this.transaction = transaction;
     this.running = running;
@@ -85,7 +90,7 @@ final class ApplicationUnits {
         && rules.equals(recordedRules)) {
       return DeploymentStatus.of(current, stored);
     }
-    own.writeUnit(ApplicationKeys.DESCRIPTOR, evolved.encode());
+    writeDescriptor(evolved);
     writeVersion(next, evolved.createHistory(declared).withRules(rules));
     return DeploymentStatus.of(next, evolved);
   }
@@ -106,7 +111,7 @@ final class ApplicationUnits {
   DeploymentStatus finishPurge(int versionNumber) {
     ApplicationVersion current = readVersion(own);
     if (current.number() == versionNumber) {
-      own.writeUnit(ApplicationKeys.DESCRIPTOR, readDescriptor().finishPurge().encode());
+      writeDescriptor(readDescriptor().finishPurge());
     }
     return DeploymentStatus.of(current);
   }
@@ -139,6 +144,18 @@ final class ApplicationUnits {
     }
   }
 
+  private void writeDescriptor(SchemaDescriptor descriptor) {
+    byte[] bytes = descriptor.encode();
+    int lastShard = Math.max(1, MAX_DESCRIPTOR_COPY_BYTES / bytes.length);
+    for (int shard = 0; shard < transaction.getView().getShardCount(); shard++) {
+      if (shard <= lastShard) {
+        openShard(shard).writeUnit(ApplicationKeys.DESCRIPTOR, bytes);
+      } else {
+        openShard(shard).deleteUnit(ApplicationKeys.DESCRIPTOR);
+      }
+    }
+  }
+
   private byte @Nullable [] findHistoryKey() {
     return ApplicationKeys.findHistoryKey(readInstalledUnit(own, ApplicationKeys.VERSION));
   }
@@ -149,15 +166,18 @@ final class ApplicationUnits {
   }
 
   private SchemaDescriptor readDescriptor() {
-    byte[] bytes = readInstalledUnit(own, ApplicationKeys.DESCRIPTOR);
-    SchemaDescriptor descriptor = SchemaDescriptor.decode(bytes);
-    if (!SchemaDescriptor.isFormatOne(bytes)) {
-      return descriptor;
+    byte[] bytes = own.readUnit(ApplicationKeys.DESCRIPTOR);
+    if (bytes != null && !SchemaDescriptor.isFormatOne(bytes)) {
+      return SchemaDescriptor.decode(bytes);
     } else if (running == null || !running.bundle().getDigest().equals(readVersion(own).digest())) {
       // The view changed since the running application was loaded.
       throw transaction.abortOnMiss();
     }
-    return descriptor.completeFrom(SchemaDescriptor.of(running));
+    SchemaDescriptor declared = SchemaDescriptor.of(running);
+    if (bytes == null && readVersion(own).number() == 1) {
+      return declared;
+    }
+    return (bytes == null ? declared : SchemaDescriptor.decode(bytes)).completeFrom(declared);
   }
 
   private ContextUnits openShard(int shard) {

@@ -13,7 +13,7 @@ import java.util.HexFormat;
 public record ApplicationVersion(int number, String digest) {
   private static final int DISPLAYED_DIGEST_LENGTH = 12;
 
-  static ApplicationVersion decode(byte[] bytes) {
+  public static ApplicationVersion decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new ApplicationVersion(
         reader.readVarInt(), HexFormat.of().formatHex(reader.readBytes()));

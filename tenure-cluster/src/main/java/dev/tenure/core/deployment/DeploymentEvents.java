@@ -142,13 +142,17 @@ final class DeploymentEvents {
     };
   }
 
-  /** Returns the current application if the descriptor has format 1, which lacks part of it. */
+  /**
+   * Returns the current application if the descriptor is absent, or has the incomplete format 1.
+   */
   private @Nullable Application loadIfDescriptorIsIncomplete(StateView view) {
     Function<byte[], byte @Nullable []> readUnit =
         key -> view.readUnit(view.getCoordinatorShard(), SystemContexts.APPLICATION, key);
     byte[] descriptor = readUnit.apply(ApplicationKeys.DESCRIPTOR);
     byte[] version = readUnit.apply(ApplicationKeys.VERSION);
-    if (descriptor == null || version == null || !SchemaDescriptor.isFormatOne(descriptor)) {
+    if (view.getCoordinatorShard() != ApplicationKeys.PRIMARY_SHARD
+        || version == null
+        || (descriptor != null && !SchemaDescriptor.isFormatOne(descriptor))) {
       return null;
     }
     VersionCode code = VersionCode.read(version, readUnit);

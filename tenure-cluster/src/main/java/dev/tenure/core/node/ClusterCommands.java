@@ -3,6 +3,7 @@ package dev.tenure.core.node;
 import dev.tenure.core.admin.AdminRegistry;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.Controller;
 import dev.tenure.core.replication.GroupStatus;
 import java.util.function.Consumer;
@@ -15,15 +16,15 @@ public final class ClusterCommands {
   public static final String GET_MAP = "get-map";
 
   /**
-   * Makes the node's replica of a shard its only voter. The argument is the shard, as four bytes.
-   * It can lose acknowledged events, and is only for a shard that has lost its majority
-   * permanently.
+   * Makes the node's replica of a shard its only voter. The arguments are the shard, as four bytes,
+   * and optionally the newest map of any node, from which the metadata group continues. It can lose
+   * acknowledged events, and is only for a shard that has lost its majority permanently.
    */
   public static final String RECOVER_SHARD = "recover-shard";
 
   /**
    * Replaces the node's replica of a leaderless shard with an empty one, so that it cannot
-   * contradict the replica on which {@link #RECOVER_SHARD} runs next. The argument is the same.
+   * contradict the replica on which {@link #RECOVER_SHARD} runs next. The argument is the shard.
    */
   public static final String RESET_REPLICA = "reset-replica";
 
@@ -84,6 +85,9 @@ public final class ClusterCommands {
         "Recovering shard {} from this node's replica alone, whose log ends at index {}",
         replica.group(),
         replica.lastIndex());
+    if (arguments.hasRemaining()) {
+      services.getPlacement().offerMap(ClusterMap.readFrom(arguments));
+    }
     services.getReplication().forceSoleMembership(replica.group());
     callback.accept(AdminResult.ofSuccess(""));
   }

@@ -25,6 +25,9 @@ public record ContextMoveRequest(ContextKey context, int destinationShard, int m
    */
   public static final String PARSE_COMMAND = "parse-context";
 
+  /** The inverse of {@link #PARSE_COMMAND}, for a list of keys. */
+  public static final String DESCRIBE_COMMAND = "describe-contexts";
+
   public ContextMoveRequest {
     if (destinationShard < 0 || maxDescendants < 0) {
       throw new IllegalArgumentException(

@@ -50,7 +50,7 @@ final class NodeServices implements ReplicationHost.Listener {
             map.getShardCount(),
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
-    this.backups = new BackupService(environment);
+    this.backups = new BackupService(environment, map.getShardCount());
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(

@@ -90,6 +90,13 @@ public final class MapService {
     return store.getInstalledMap();
   }
 
+  /**
+   * Installs {@code map}, which the metadata group has committed, if it is newer than this node's.
+   */
+  public void offerMap(ClusterMap map) {
+    store.offerMap(map);
+  }
+
   /** Returns why the node has no map yet. */
   public String getJoinProblem() {
     return Objects.requireNonNullElse(store.getWriteFailure(), joinProblem);

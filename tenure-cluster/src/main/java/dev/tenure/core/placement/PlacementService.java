@@ -54,6 +54,11 @@ public final class PlacementService {
     reconciler.updateMap(map);
   }
 
+  /** See {@link MapService#offerMap}. */
+  public void offerMap(ClusterMap map) {
+    maps.offerMap(map);
+  }
+
   public void onGroupChanged(int shard) {
     reconciler.reconcileShard(shard);
     if (shard == ClusterMap.METADATA_SHARD) {

@@ -1,14 +1,18 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.placement.ReplicaReport;
+import dev.tenure.core.recovery.RecoveryClient;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.topology.RecoveryPlan;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,25 +52,28 @@ final class RecoverCommand implements Callable<Integer> {
     if (areDisksIntact && isDataLossAccepted) {
       throw new IllegalArgumentException("pass either --disks-intact or --accept-data-loss");
     }
-    if (!areDisksIntact && shard == null) {
-      throw new IllegalArgumentException("pass --shard or --disks-intact");
-    }
     try (AdminSession session = cluster.openAdminSession()) {
       ClusterOperator operator = new ClusterOperator(session);
-      if (areDisksIntact) {
-        declareDisksIntact(operator);
-      } else if (shard != null) {
-        recoverFromOneReplica(operator, shard);
+      ClusterStatus status = operator.fetchStatus();
+      if (shard != null) {
+        status.map().requireShard(shard);
       }
+      if (areDisksIntact) {
+        declareDisksIntact(operator, status);
+      } else if (shard != null
+          && (status.findLeader(shard) == null || !status.hasUnfinishedRecovery())) {
+        recoverFromOneReplica(operator, status, shard);
+      } else if (!status.hasUnfinishedRecovery()) {
+        throw new IllegalArgumentException(
+            "no recovery is unfinished; pass --shard or --disks-intact");
+      }
+      finishRecovery(session, operator);
       return ExitCode.OK;
     }
   }
 
-  private void declareDisksIntact(ClusterOperator operator) throws IOException {
-    ClusterStatus status = operator.fetchStatus();
-    if (shard != null) {
-      status.map().requireShard(shard);
-    }
+  private void declareDisksIntact(ClusterOperator operator, ClusterStatus status)
+      throws IOException {
     List<Integer> leaderlessShards =
         (shard == null ? status.map().getShardIds() : List.of(shard))
             .stream().filter(id -> status.findLeader(id) == null).toList();
@@ -107,8 +114,48 @@ final class RecoverCommand implements Callable<Integer> {
     return isAnyIntact;
   }
 
-  private void recoverFromOneReplica(ClusterOperator operator, int id) throws IOException {
-    RecoveryPlan plan = RecoveryPlan.of(operator.fetchStatus(), id);
+  /** Reconciles the recovered shards with the others, if all have leaders. */
+  private void finishRecovery(AdminSession session, ClusterOperator operator) throws IOException {
+    ClusterStatus status =
+        operator.awaitStatus(
+            "the election",
+            waitOption.getTimeout(),
+            current ->
+                !current.hasUnfinishedRecovery()
+                    || listLeaderlessShards(current).stream().noneMatch(current::hasMajority));
+    if (!status.hasUnfinishedRecovery()) {
+      return;
+    }
+    List<Integer> leaderlessShards = listLeaderlessShards(status);
+    if (!leaderlessShards.isEmpty()) {
+      System.out.printf(
+          "Shards %s have no leader, so no recovered shard serves yet. Recover them too, or start their nodes and then run 'tenure recover'.%n",
+          leaderlessShards);
+      return;
+    }
+    new RecoveryClient(
+            new SessionConnection(session),
+            status.map().getShardCount(),
+            new SecureRandom().nextLong(),
+            (damage, contexts, id) ->
+                operator
+                    .describeContexts(id, contexts)
+                    .forEach(name -> System.out.println(damage.describe(name, id))))
+        .reconcileShards();
+    Deployments.loadStoredVersion(session);
+    System.out.println("Every recovered shard is reconciled with the others, and serves.");
+  }
+
+  private static List<Integer> listLeaderlessShards(ClusterStatus status) {
+    return IntStream.range(0, status.map().getShardCount())
+        .filter(id -> status.findLeader(id) == null)
+        .boxed()
+        .toList();
+  }
+
+  private void recoverFromOneReplica(ClusterOperator operator, ClusterStatus status, int id)
+      throws IOException {
+    RecoveryPlan plan = RecoveryPlan.of(status, id);
     ReplicaReport survivor = plan.survivor();
     System.out.printf(
         "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
@@ -121,9 +168,10 @@ final class RecoverCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "nothing was changed; pass --accept-data-loss to recover, or --disks-intact if a majority of the replicas has only rebooted");
     }
-    operator.recoverShard(plan);
+    operator.recoverShard(plan, status.map());
     operator.awaitStatus(
-        "the recovery", waitOption.getTimeout(), status -> status.findLeader(id) != null);
-    System.out.println("Recovered. Drain any lost nodes, or start them again.");
+        "the recovery", waitOption.getTimeout(), current -> current.findLeader(id) != null);
+    System.out.println(
+        "Recovered. Start any lost nodes again, or add nodes and drain the lost ones.");
   }
 }

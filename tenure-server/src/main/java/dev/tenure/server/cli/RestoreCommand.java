@@ -5,6 +5,7 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
       new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
           .restoreBackup(session.awaitMap());
+      Deployments.loadStoredVersion(session);
     }
     System.out.printf(
         "Restored %d shards in %.1f s.%n",

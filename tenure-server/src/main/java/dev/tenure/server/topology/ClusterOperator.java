@@ -112,15 +112,30 @@ public final class ClusterOperator {
             session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
   }
 
-  /** Carries out {@code plan}, which can lose acknowledged events. */
-  public void recoverShard(RecoveryPlan plan) throws IOException {
+  /** Returns the names of {@code contexts}, such as {@code Course/CS101}. */
+  public List<String> describeContexts(int shard, List<ContextKey> contexts) throws IOException {
+    byte[] names =
+        awaitSuccess(
+            session.sendToLeader(
+                shard,
+                ContextMoveRequest.DESCRIBE_COMMAND,
+                writer -> writer.writeList(contexts, ContextKey::writeTo),
+                COMMAND_TIMEOUT));
+    return new ByteReader(names).readList(ByteReader::readString);
+  }
+
+  /** Carries out {@code plan}, which was made for {@code map} and can lose acknowledged events. */
+  public void recoverShard(RecoveryPlan plan, ClusterMap map) throws IOException {
     Message shard = writer -> writer.writeInt(plan.survivor().shard());
     for (Address node : plan.resetNodes()) {
       awaitSuccess(session.sendToNode(node, ClusterCommands.RESET_REPLICA, shard, COMMAND_TIMEOUT));
     }
     awaitSuccess(
         session.sendToNode(
-            plan.survivor().node(), ClusterCommands.RECOVER_SHARD, shard, COMMAND_TIMEOUT));
+            plan.survivor().node(),
+            ClusterCommands.RECOVER_SHARD,
+            writer -> map.writeTo(writer.writeInt(plan.survivor().shard())),
+            COMMAND_TIMEOUT));
   }
 
   /**

@@ -106,7 +106,21 @@ public record ClusterStatus(
     if (sumGauges().getOrDefault(BackupService.FENCED_SHARDS_GAUGE, 0L) > 0) {
       problems.add("a restore is running or was interrupted; if so, run it again");
     }
+    if (hasUnfinishedRecovery()) {
+      problems.add(
+          "a recovered shard runs no events yet; run 'tenure recover' once every shard has a leader");
+    }
     return problems;
+  }
+
+  /** Returns whether a shard runs no events until it is reconciled after a forced recovery. */
+  public boolean hasUnfinishedRecovery() {
+    return sumGauges().getOrDefault(BackupService.RECOVERING_SHARDS_GAUGE, 0L) > 0;
+  }
+
+  /** Returns whether enough replicas of {@code shard} answer and vote to elect a leader. */
+  public boolean hasMajority(int shard) {
+    return 2 * countCurrentVoters(shard) > map.getAssignment(shard).getHosts().size();
   }
 
   /** Returns the number of reachable replicas of {@code shard} that vote. */

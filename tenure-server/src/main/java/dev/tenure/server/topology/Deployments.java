@@ -47,17 +47,23 @@ public final class Deployments {
             map.getShardCount());
     try {
       ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
-      // This updates the HTTP endpoints at once. A node that does not answer loads the version by
-      // itself.
-      session.runOnNodes(
-          map.members().stream().map(Member::address).toList(),
-          DeploymentService.LOAD_COMMAND,
-          AdminClient.NO_ARGUMENTS,
-          LOAD_TIMEOUT);
+      loadStoredVersion(session);
       return version;
     } catch (CompletionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
+  }
+
+  /**
+   * Makes every node load the version that its replicas store, which updates the HTTP endpoints at
+   * once. A node that does not answer loads it by itself.
+   */
+  public static void loadStoredVersion(AdminSession session) throws IOException {
+    session.runOnNodes(
+        session.awaitMap().members().stream().map(Member::address).toList(),
+        DeploymentService.LOAD_COMMAND,
+        AdminClient.NO_ARGUMENTS,
+        LOAD_TIMEOUT);
   }
 
   private static CompletableFuture<AdminResult> sendToLeader(

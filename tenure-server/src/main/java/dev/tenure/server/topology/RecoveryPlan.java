@@ -33,11 +33,10 @@ public record RecoveryPlan(
           "no replica of shard %s answers; restore a backup, or start an empty node at one of %s to recover the shard without its data"
               .formatted(name, hosts));
     }
-    long voterCount = status.countCurrentVoters(shard);
-    if (2 * voterCount > hosts.size()) {
+    if (status.hasMajority(shard)) {
       throw new IllegalArgumentException(
           "shard %s has not lost its majority: %d of its %d replicas answer and vote"
-              .formatted(name, voterCount, hosts.size()));
+              .formatted(name, status.countCurrentVoters(shard), hosts.size()));
     }
     Comparator<ReplicaReport> recency =
         Comparator.comparingLong(ReplicaReport::lastTerm)

@@ -7,6 +7,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.NodeMemory;
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.ShardMessage;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,12 @@ public final class ShardHost {
 
   private final ShardRouter router;
   private final @Nullable ShardLeader[] leaders;
+
+  /**
+   * By shard, the leaders that a {@link RecoveryMarker} fences. They are not in {@link #leaders}.
+   */
+  private final Map<Integer, ShardLeader> fencedLeaders = new TreeMap<>();
+
   private final Map<Integer, UnitStore> stores = new HashMap<>();
   private final long[] messageCounts;
   private final ClaimCursor cursor = new ClaimCursor();
@@ -132,7 +140,7 @@ public final class ShardHost {
 
   /** Returns the leader of {@code shard} if it is on this node, else null. */
   public @Nullable ShardLeader getLeader(int shard) {
-    return leaders[shard];
+    return leaders[checkShard(shard)];
   }
 
   /**
@@ -171,7 +179,7 @@ public final class ShardHost {
                             outcome.shardCount(),
                             -1,
                             outcome.body())));
-    ShardLeader leader = leaders[shard];
+    ShardLeader leader = getLeader(shard);
     if (leader == null) {
       onOutcome.accept(EventOutcome.ofStatus(Reply.Status.NOT_LEADER));
     } else {
@@ -218,6 +226,9 @@ public final class ShardHost {
       router.suspectLeader(fromShard);
     }
     ShardLeader leader = leaders[toShard];
+    if (leader == null && isResolution(envelope.message())) {
+      leader = fencedLeaders.get(toShard);
+    }
     if (leader == null) {
       environment
           .network()
@@ -228,16 +239,27 @@ public final class ShardHost {
     }
   }
 
+  /** Returns whether {@code message} serves to end an attempt that has logged a record. */
+  private static boolean isResolution(ShardMessage message) {
+    return message instanceof ShardMessage.Inquire
+        || message instanceof ShardMessage.Pin
+        || message instanceof ShardMessage.Answer
+        || message instanceof ShardMessage.Commit
+        || message instanceof ShardMessage.Applied
+        || message instanceof ShardMessage.Release;
+  }
+
   private int checkShard(int shard) {
-    if (shard >= leaders.length) {
+    if (shard < 0 || shard >= leaders.length) {
       throw new MalformedDataException(
-          "shard " + shard + " is not below the shard count " + leaders.length);
+          "expected a shard from 0 to " + (leaders.length - 1) + ", got " + shard);
     }
     return shard;
   }
 
   private void onLeaderChanged(int shard) {
     cacheWarmer.reportCensusesTo(router.getLeader(shard));
+    fencedLeaders.values().forEach(leader -> leader.onLeaderChanged(shard));
     for (ShardLeader leader : leaders) {
       if (leader != null) {
         leader.onLeaderChanged(shard);
@@ -257,6 +279,10 @@ public final class ShardHost {
       if (RestoreMarker.readFrom(log.getStore()).isFenced()) {
         return;
       }
+      if (RecoveryMarker.isFenced(log.getStore(), term)) {
+        fencedLeaders.put(shard, new ShardLeader(ShardHost.this, shard, term, log));
+        return;
+      }
       nodeState.setLedStore(shard, log.getStore());
       leaders[shard] = new ShardLeader(ShardHost.this, shard, term, log);
       cacheWarmer.requestCheck();
@@ -264,6 +290,10 @@ public final class ShardHost {
 
     @Override
     public void onLeadershipLost() {
+      ShardLeader fencedLeader = fencedLeaders.remove(shard);
+      if (fencedLeader != null) {
+        fencedLeader.close();
+      }
       ShardLeader leader = leaders[shard];
       if (leader == null) {
         return; // The term was fenced.

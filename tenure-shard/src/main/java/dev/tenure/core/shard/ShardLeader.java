@@ -10,6 +10,7 @@ import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Participant;
+import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
@@ -46,6 +47,7 @@ import dev.tenure.core.unit.ContextClaims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Wires together the components that lead one shard for one term, and dispatches to them. */
 public final class ShardLeader implements LeaderTerm.Hooks {
@@ -62,7 +64,10 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final ReadAhead readAhead;
   private final EventCoordinator events;
   private final HandedEvents handedEvents;
-  private final FollowUpScheduler followUps;
+
+  /** Null if the term is fenced; see {@link RecoveryMarker}. */
+  private final @Nullable FollowUpScheduler followUps;
+
   private final List<Consumer<EventOutcome>> systemCallbacks = new ArrayList<>();
   private long lastTimeoutCheckNs;
 
@@ -88,7 +93,10 @@ public final class ShardLeader implements LeaderTerm.Hooks {
             host.largeRuns);
     this.admission = new RequestAdmission(leader, coordinator, events);
     this.handedEvents = new HandedEvents(leader, events);
-    this.followUps = new FollowUpScheduler(leader, events, host.longRunSlots);
+    this.followUps =
+        RecoveryMarker.isFenced(log.getStore(), term)
+            ? null
+            : new FollowUpScheduler(leader, events, host.longRunSlots);
     this.lastTimeoutCheckNs = leader.getNowNs();
   }
 
@@ -145,7 +153,9 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   @Override
   public void onOutboxChanged(List<Claim> claims) {
-    followUps.onOutboxChanged(claims);
+    if (followUps != null) {
+      followUps.onOutboxChanged(claims);
+    }
   }
 
   @Override
@@ -213,7 +223,9 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   void close() {
     leader.endTerm();
-    followUps.close();
+    if (followUps != null) {
+      followUps.close();
+    }
     coordinator.close();
     participant.close();
     admission.close();

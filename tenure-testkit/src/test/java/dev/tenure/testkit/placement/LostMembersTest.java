@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
@@ -48,7 +49,10 @@ class LostMembersTest {
     lostNodes.forEach(SimulatedNode::crash);
     cluster.runFor(Duration.ofSeconds(3));
     // The metadata group stays down, so no map tells the client.
-    assertThat(Clusters.recoverShard(cluster, survivor, SHARD).getText()).isEmpty();
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      assertThat(Clusters.recoverShard(cluster, survivor, shard).getText()).isEmpty();
+    }
+    new AdminConnection(cluster).reconcileShards();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.getClient().call(counter, TreeNode::incrementCount);
 
@@ -128,6 +132,7 @@ class LostMembersTest {
       assertThat(Clusters.recoverShard(cluster, survivor, shard).getText()).isEmpty();
       cluster.runUntil(() -> survivor.getReplicaStatus(shard).isLeader(), "the survivor leads");
     }
+    new AdminConnection(cluster).reconcileShards();
   }
 
   /** Checks that the one increment after the recovery is on other replicas than the survivor's. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
@@ -117,6 +118,7 @@ class NodeLossTest {
     for (int shard : survivor.getNode().getReplicationHost().getGroups()) {
       assertThat(Clusters.recoverShard(cluster, survivor, shard).getText()).isEmpty();
     }
+    new AdminConnection(cluster).reconcileShards();
     Clusters.waitUntil(
         cluster,
         "the other nodes hold every shard",

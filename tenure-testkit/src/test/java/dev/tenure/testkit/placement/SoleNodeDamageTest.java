@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
@@ -61,6 +62,7 @@ class SoleNodeDamageTest {
         assertThat(node.getReplicaStatus(group).problem()).contains("no intact copy");
         assertThat(Clusters.recoverShard(cluster, node, group).getText()).isEmpty();
       }
+      new AdminConnection(cluster).reconcileShards();
       Clusters.waitUntil(
           cluster,
           "the node serves after damage to frame " + frameIndex,

@@ -1,0 +1,272 @@
+package dev.tenure.core.backup;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.RecoveryMarker;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.map.Generations;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of the reconciliation that follows a forced recovery, for one term. Both
+ * the recovered shards and the others serve its commands.
+ *
+ * <p>Every command but {@link #INSPECT} and {@link #FINISH} starts with the list of the fenced
+ * shards. It fails if that is wrong about this shard, because another run has then changed it.
+ */
+public final class RecoveryTarget {
+  /** Returns an {@link Inspection}. */
+  public static final String INSPECT = "recovery-inspect";
+
+  /** Takes a list of {@link Location}s, and returns their nullable values. */
+  public static final String READ = "recovery-read";
+
+  /**
+   * Takes a list of {@link Write}s, and applies them atomically if all find their expected value.
+   */
+  public static final String WRITE = "recovery-write";
+
+  /**
+   * Takes a context and the header that it must have. Deletes some of its other units, and returns
+   * whether any are left.
+   */
+  public static final String ERASE = "recovery-erase";
+
+  /** Deletes some standing copies that a recovery affects, and returns whether any are left. */
+  public static final String DROP_COPIES = "recovery-drop-copies";
+
+  /**
+   * Takes a scan's id and the index of a page. Returns whether pages are left, and a list of {@link
+   * Placement}s.
+   */
+  public static final String SCAN = "recovery-scan";
+
+  /** Takes the generation that was reconciled, and ends the fence. */
+  public static final String FINISH = "recovery-finish";
+
+  private static final int MAX_DELETED_UNITS = 1_024;
+  private static final int MAX_DELETED_BYTES = 1 << 20;
+  private static final int CONTEXTS_PER_PAGE = 4_096;
+
+  /**
+   * The state of one shard.
+   *
+   * @param attemptIds those of its logged grants, staged plans and decisions
+   */
+  public record Inspection(boolean isFenced, long generation, List<String> attemptIds)
+      implements Message {
+    public static Inspection readFrom(ByteReader reader) {
+      return new Inspection(
+          reader.readBoolean(), reader.readVarLong(), reader.readList(ByteReader::readString));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeBoolean(isFenced)
+          .writeVarLong(generation)
+          .writeList(attemptIds, (id, _) -> writer.writeString(id));
+    }
+  }
+
+  /** One unit of a shard. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Location(ContextKey context, byte[] key) {
+    static Location readFrom(ByteReader reader) {
+      return new Location(ContextKey.readFrom(reader), reader.readBytes());
+    }
+
+    public void writeTo(ByteWriter writer) {
+      context.writeTo(writer);
+      writer.writeBytes(key);
+    }
+  }
+
+  /** Replaces {@code expectedValue} by {@code value}, where null means that the unit is absent. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Write(Location location, byte @Nullable [] expectedValue, byte @Nullable [] value) {
+    static Write readFrom(ByteReader reader) {
+      return new Write(
+          Location.readFrom(reader), reader.readNullableBytes(), reader.readNullableBytes());
+    }
+
+    public void writeTo(ByteWriter writer) {
+      location.writeTo(writer);
+      writer.writeNullableBytes(expectedValue).writeNullableBytes(value);
+    }
+  }
+
+  /** A header of a context whose hash shard and home shard differ, and one of which is fenced. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Placement(ContextKey context, byte[] header) {
+    public static Placement readFrom(ByteReader reader) {
+      return new Placement(ContextKey.readFrom(reader), reader.readBytes());
+    }
+
+    void writeTo(ByteWriter writer) {
+      context.writeTo(writer);
+      writer.writeBytes(header);
+    }
+  }
+
+  private final ShardLog log;
+  private final UnitStore store;
+  private final int shard;
+  private final int shardCount;
+  private final long term;
+  private final boolean isTermFenced;
+
+  private Iterator<ContextKey> scan = Collections.emptyIterator();
+  private long scanId;
+  private int nextPageIndex;
+
+  RecoveryTarget(ShardLog log, int shard, int shardCount, long term) {
+    this.log = log;
+    this.store = log.getStore();
+    this.shard = shard;
+    this.shardCount = shardCount;
+    this.term = term;
+    this.isTermFenced = RecoveryMarker.isFenced(store, term);
+  }
+
+  boolean isFenced() {
+    return isTermFenced;
+  }
+
+  boolean needsNewTerm() {
+    return isTermFenced && !RecoveryMarker.isFenced(store, term);
+  }
+
+  Message handleInspect() {
+    return new Inspection(
+        isTermFenced,
+        Generations.getGeneration(term),
+        Stream.of(SystemContexts.PREPARES, SystemContexts.DECISIONS)
+            .flatMap(context -> store.getAllUnits(context).stream())
+            .map(record -> HexFormat.of().formatHex(record.key()))
+            .toList());
+  }
+
+  Message handleRead(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Location> locations = arguments.readList(Location::readFrom);
+    return writer -> locations.forEach(location -> writer.writeNullableBytes(getValue(location)));
+  }
+
+  Message handleWrite(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Write> writes = arguments.readList(Write::readFrom);
+    writes.forEach(write -> requireValue(write.location(), write.expectedValue()));
+    for (Write write : writes) {
+      log.writeUnit(write.location().context(), write.location().key(), write.value());
+    }
+    return _ -> {};
+  }
+
+  Message handleErase(ByteReader arguments) {
+    readFencedShards(arguments);
+    ContextKey context = ContextKey.readFrom(arguments);
+    if (!isTermFenced) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " serves, so " + context + " cannot be erased");
+    }
+    requireValue(new Location(context, UnitKeys.HEADER), arguments.readBytes());
+    boolean hasDeleted =
+        deleteSomeUnits(context, UnitKeys.getSuccessor(UnitKeys.HEADER), UnitKeys.MAX);
+    return writer -> writer.writeBoolean(hasDeleted);
+  }
+
+  /**
+   * A lost suffix can hold the record of a copy's holder, the write that the copy shows, or the
+   * copy's recall. A holder record without its copy is harmless.
+   */
+  Message handleDropCopies(ByteReader arguments) {
+    Set<Integer> fencedShards = readFencedShards(arguments);
+    for (int homeShard = 0; homeShard < shardCount; homeShard++) {
+      byte[] prefix = new ByteWriter().writeInt(homeShard).toByteArray();
+      if ((isTermFenced || fencedShards.contains(homeShard))
+          && deleteSomeUnits(
+              SystemContexts.STANDING_COPIES, prefix, UnitKeys.getPrefixEnd(prefix))) {
+        return writer -> writer.writeBoolean(true);
+      }
+    }
+    return writer -> writer.writeBoolean(false);
+  }
+
+  Message handleScan(ByteReader arguments) {
+    Set<Integer> fencedShards = readFencedShards(arguments);
+    long requestedId = arguments.readLong();
+    int pageIndex = arguments.readVarInt();
+    if (pageIndex == 0) {
+      scan = store.getContexts().iterator();
+      scanId = requestedId;
+    } else if (requestedId != scanId || pageIndex != nextPageIndex) {
+      throw new IllegalArgumentException(
+          "the shard changed its leader, or another recovery is running");
+    }
+    nextPageIndex = pageIndex + 1;
+    List<Placement> placements = new ArrayList<>();
+    for (int count = 0; count < CONTEXTS_PER_PAGE && scan.hasNext(); count++) {
+      ContextKey context = scan.next();
+      byte[] header = context.isSystem() ? null : store.getValue(context, UnitKeys.HEADER);
+      if (header != null) {
+        int otherShard = Header.findHomeShard(context.getHashShard(shardCount), header);
+        if (otherShard != shard && (isTermFenced || fencedShards.contains(otherShard))) {
+          placements.add(new Placement(context, header));
+        }
+      }
+    }
+    boolean hasNextPage = scan.hasNext();
+    return writer -> writer.writeBoolean(hasNextPage).writeList(placements, Placement::writeTo);
+  }
+
+  Message handleFinish(ByteReader arguments) {
+    if (arguments.readVarLong() != Generations.getGeneration(term)) {
+      throw new IllegalArgumentException("the shard was recovered again");
+    }
+    if (RecoveryMarker.isFenced(store, term)) {
+      RecoveryMarker.recordReconciliation(log, term);
+    }
+    return _ -> {};
+  }
+
+  private Set<Integer> readFencedShards(ByteReader arguments) {
+    Set<Integer> fencedShards = Set.copyOf(arguments.readList(ByteReader::readInt));
+    if (fencedShards.contains(shard) != RecoveryMarker.isFenced(store, term)) {
+      throw new IllegalArgumentException("another recovery has changed the shard");
+    }
+    return fencedShards;
+  }
+
+  private byte @Nullable [] getValue(Location location) {
+    return store.getValue(location.context(), location.key());
+  }
+
+  private void requireValue(Location location, byte @Nullable [] expectedValue) {
+    if (!Arrays.equals(getValue(location), expectedValue)) {
+      throw new IllegalArgumentException("a unit of " + location.context() + " has changed");
+    }
+  }
+
+  private boolean deleteSomeUnits(ContextKey context, byte[] from, byte[] to) {
+    List<Unit> units =
+        store.scanUnitsUpToBytes(context, from, to, false, MAX_DELETED_UNITS, MAX_DELETED_BYTES);
+    units.forEach(unit -> log.writeUnit(context, unit.key(), null));
+    return !units.isEmpty();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tenure.core.recovery;
+
+import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.backup.RecoveryTarget;
+import dev.tenure.core.backup.RecoveryTarget.Inspection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Reconciles the shards that a forced recovery has fenced with all others, and then lets them
+ * serve. It runs in the calling thread, needs a leader of every shard, and may be interrupted and
+ * repeated.
+ */
+public final class RecoveryClient {
+  private static final int MAX_ATTEMPTS = 3;
+  private static final int MAX_INSPECTIONS = 200;
+  private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(100);
+
+  private final ClusterConnection connection;
+  private final int shardCount;
+  private final long runId;
+  private final Damage.Listener listener;
+
+  /** {@code runId} is a random number that distinguishes this run from others. */
+  public RecoveryClient(
+      ClusterConnection connection, int shardCount, long runId, Damage.Listener listener) {
+    this.connection = connection;
+    this.shardCount = shardCount;
+    this.runId = runId;
+    this.listener = listener;
+  }
+
+  /** Returns once no shard is fenced. A change of leader makes it start again. */
+  public void reconcileShards() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        runAttempt();
+        return;
+      } catch (IOException e) {
+        if (attemptCount == MAX_ATTEMPTS) {
+          throw new IOException(
+              "the recovery is unfinished, so run it again: " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private void runAttempt() throws IOException {
+    SortedMap<Integer, Inspection> fenced = inspectShards();
+    Set<String> attemptIds = collectAttemptIds(fenced);
+    fenced.values().removeIf(inspection -> !inspection.isFenced());
+    if (fenced.isEmpty()) {
+      return;
+    }
+    awaitResolution(attemptIds);
+    RecoverySession session =
+        new RecoverySession(connection, shardCount, List.copyOf(fenced.keySet()));
+    session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
+    new VersionRepair(session).repairVersions();
+    new DirectoryRepair(session, runId, listener).repairDirectory();
+    RecoverySession.runCommand(
+        connection,
+        RecoveryTarget.FINISH,
+        fenced.keySet(),
+        shard ->
+            writer -> writer.writeVarLong(Objects.requireNonNull(fenced.get(shard)).generation()));
+  }
+
+  /**
+   * An attempt that was in flight at the failure can still change versions, copies and the
+   * directory.
+   */
+  private void awaitResolution(Set<String> attemptIds) throws IOException {
+    for (int count = 0; !attemptIds.isEmpty(); count++) {
+      if (count == MAX_INSPECTIONS) {
+        throw new IOException(attemptIds.size() + " events are still undecided");
+      }
+      connection.sleepFor(INSPECTION_INTERVAL);
+      attemptIds.retainAll(collectAttemptIds(inspectShards()));
+    }
+  }
+
+  private SortedMap<Integer, Inspection> inspectShards() throws IOException {
+    SortedMap<Integer, Inspection> inspections = new TreeMap<>();
+    RecoverySession.runCommand(
+            connection,
+            RecoveryTarget.INSPECT,
+            IntStream.range(0, shardCount).boxed().toList(),
+            _ -> _ -> {})
+        .forEach((shard, reply) -> inspections.put(shard, Inspection.readFrom(reply)));
+    return inspections;
+  }
+
+  private static Set<String> collectAttemptIds(Map<Integer, Inspection> inspections) {
+    return inspections.values().stream()
+        .flatMap(inspection -> inspection.attemptIds().stream())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+}

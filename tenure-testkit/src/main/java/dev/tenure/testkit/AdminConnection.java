@@ -1,0 +1,60 @@
+package dev.tenure.testkit;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.recovery.Damage;
+import dev.tenure.core.recovery.RecoveryClient;
+import dev.tenure.core.unit.ContextKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** An administrator's process in a {@link SimulatedCluster}. Waiting runs the simulation. */
+public class AdminConnection implements ClusterConnection {
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+
+  public AdminConnection(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.addClient();
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  @Override
+  public SortedMap<Integer, AdminResult> runCommand(
+      String name, SortedMap<Integer, Message> commands) {
+    SortedMap<Integer, AdminResult> results = new TreeMap<>();
+    commands.forEach((shard, arguments) ->
+        client.sendAdminCommand(shard, name, arguments, result -> results.put(shard, result)));
+    cluster.runUntil(() -> results.size() == commands.size(), name + " has ended");
+    return results;
+  }
+
+  /**
+   * Ends the forced recoveries, as {@code tenure recover} does once every shard has a leader.
+   * Returns the damage that it has found, by context.
+   */
+  public Map<ContextKey, Damage> reconcileShards() {
+    Map<ContextKey, Damage> damages = new TreeMap<>();
+    try {
+      new RecoveryClient(
+              this,
+              cluster.getShardCount(),
+              cluster.getSimulation().splitRandom().nextLong(),
+              (damage, contexts, _) -> contexts.forEach(context -> damages.put(context, damage)))
+          .reconcileShards();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return damages;
+  }
+
+  @Override
+  public void sleepFor(Duration duration) {
+    cluster.runFor(duration);
+  }
+}
