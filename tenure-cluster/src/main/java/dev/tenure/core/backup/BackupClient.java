@@ -27,6 +27,9 @@ public final class BackupClient {
   public static final int DEFAULT_MAX_PAUSE_MS = 50;
   private static final int MAX_CUT_ATTEMPTS = 30;
   private static final int MAX_SHARD_FAILURES = 8;
+  /** Bounds the pages in flight, during whose transfer the other streams must not expire. */
+  private static final int MAX_CONCURRENT_READS = 16;
+
   private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(500);
 
   private final ClusterConnection connection;
@@ -92,7 +95,7 @@ public final class BackupClient {
           "no consistent cut in %d attempts: leaders changed, an event stayed undecided, or a round trip to all of them exceeded the maximum pause of %d ms"
               .formatted(MAX_CUT_ATTEMPTS, maxPauseMs));
     } finally {
-      connection.runCommand(BackupSource.CLOSE, encodeCommands((_, _) -> {}));
+      connection.runCommand(BackupSource.CLOSE, encodeCommands(streams, (_, _) -> {}));
     }
   }
 
@@ -145,9 +148,20 @@ public final class BackupClient {
   /** Writes one page of each open stream, and returns whether all of those pages are complete. */
   private boolean readPages() throws IOException {
     boolean isComplete = true;
+    for (int start = 0; start < streams.size(); start += MAX_CONCURRENT_READS) {
+      if (streams.size() > MAX_CONCURRENT_READS) {
+        runOnOpenStreams(BackupSource.KEEP_ALIVE, (_, _) -> {});
+      }
+      isComplete &= readPages(streams.subList(start, Math.min(streams.size(), start + MAX_CONCURRENT_READS)));
+    }
+    return isComplete;
+  }
+
+  private boolean readPages(List<ShardStream> selected) throws IOException {
+    boolean isComplete = true;
     Map<Integer, ByteReader> replies =
-        runOnOpenStreams(
-            BackupSource.READ, (stream, arguments) -> arguments.writeLong(stream.endPosition));
+        collectReplies(connection.runCommand(
+            BackupSource.READ, encodeCommands(selected, (stream, arguments) -> arguments.writeLong(stream.endPosition))));
     for (Map.Entry<Integer, ByteReader> reply : replies.entrySet()) {
       BackupPage page = BackupPage.readFrom(reply.getValue());
       for (byte[] batch : page.batches()) {
@@ -160,12 +174,12 @@ public final class BackupClient {
 
   private Map<Integer, ByteReader> runOnOpenStreams(
       String name, BiConsumer<ShardStream, ByteWriter> encoder) throws IOException {
-    return collectReplies(connection.runCommand(name, encodeCommands(encoder)));
+    return collectReplies(connection.runCommand(name, encodeCommands(streams, encoder)));
   }
 
-  private SortedMap<Integer, Message> encodeCommands(BiConsumer<ShardStream, ByteWriter> encoder) {
+  private static SortedMap<Integer, Message> encodeCommands(List<ShardStream> selected, BiConsumer<ShardStream, ByteWriter> encoder) {
     SortedMap<Integer, Message> commands = new TreeMap<>();
-    for (ShardStream stream : streams) {
+    for (ShardStream stream : selected) {
       if (stream.isOpen) {
         long sequence = stream.nextSequence++;
         commands.put(

@@ -74,6 +74,9 @@ public final class BackupService {
     registry.registerCommand(
         BackupSource.PAUSE,
         createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handlePause(input)));
+    registry.registerCommand(
+        BackupSource.KEEP_ALIVE,
+        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleKeepAlive(input)));
     // The confirmation proves that no other leader appended during the pause.
     registry.registerCommand(
         BackupSource.RESUME,

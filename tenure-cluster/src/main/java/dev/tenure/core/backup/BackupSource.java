@@ -31,6 +31,9 @@ final class BackupSource {
   /** Returns the position of the pause, or {@link #PAUSE_EXPIRED}. */
   static final String RESUME = "backup-resume";
 
+  /** Only restarts the stream's idle timeout. */
+  static final String KEEP_ALIVE = "backup-keep-alive";
+
   static final String CLOSE = "backup-close";
   static final long PAUSE_EXPIRED = -1;
   static final int MAX_PAUSE_MS = 1_000;
@@ -117,6 +120,11 @@ final class BackupSource {
     long position = replica.isPaused() ? replica.getAppendedCount() : PAUSE_EXPIRED;
     replica.resumeAppends();
     return encodeLong(position);
+  }
+
+  Message handleKeepAlive(ByteReader arguments) {
+    acceptCommand(arguments);
+    return _ -> {};
   }
 
   Message handleClose(ByteReader arguments) {

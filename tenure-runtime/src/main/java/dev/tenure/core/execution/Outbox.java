@@ -223,8 +223,8 @@ final class Outbox {
     return page.stream().map(unit -> DeadLetter.decode(unit).encode(new byte[0])).toList();
   }
 
-  /** Removes a dead letter of the coordinator's shard, and returns whether it was there. */
-  boolean resolveDeadLetter(byte[] key, boolean isRetried) {
+  /** Removes a dead letter of the coordinator's shard, if it is there. */
+  void resolveDeadLetter(byte[] key, boolean isRetried) {
     ContextUnits letters = openLocalContext(SystemContexts.DEAD_LETTERS);
     byte[] letter = letters.readUnit(key);
     letters.deleteUnit(key);
@@ -232,7 +232,7 @@ final class Outbox {
       FollowUp failed = DeadLetter.decodeFollowUp(new Unit(key, letter));
       addFollowUp(0, new FollowUp(failed.invocation(), false, failed.recipients()));
     }
-    return letter != null;
+    
   }
 
   private void addCall(SentCall call) {

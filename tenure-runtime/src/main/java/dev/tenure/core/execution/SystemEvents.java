@@ -59,7 +59,8 @@ public final class SystemEvents {
 
   /**
    * Returns the payload of an event, for the shard that stores the {@link DeadLetter} {@code id},
-   * that removes the letter and, if {@code isRetried}, sends its follow-up again.
+   * that removes the letter and, if {@code isRetried}, sends its follow-up again. It does nothing
+ * if the letter is gone, since several leaders may run it for one command.
    */
   public static byte[] encodeResolveDeadLetter(String id, boolean isRetried) {
     ByteWriter arguments =
@@ -140,11 +141,7 @@ public final class SystemEvents {
         yield new byte[0];
       }
       case RESOLVE_DEAD_LETTER -> {
-        byte[] key = arguments.readBytes();
-        if (!outbox.resolveDeadLetter(key, arguments.readBoolean())) {
-          throw new IllegalArgumentException(
-              "this shard has no dead letter " + HexFormat.of().formatHex(key));
-        }
+        outbox.resolveDeadLetter(arguments.readBytes(), arguments.readBoolean());
         yield new byte[0];
       }
       default ->

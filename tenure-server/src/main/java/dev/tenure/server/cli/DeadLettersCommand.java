@@ -1,5 +1,6 @@
 package dev.tenure.server.cli;
 
+import java.util.Locale;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.execution.SystemEvents;
@@ -59,7 +60,7 @@ final class DeadLettersCommand {
   void retryLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters letter)
       throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
-      runCommand(session, letter.shard, DeadLetterCommands.RETRY, letter.id);
+      resolveLetter(session, letter, DeadLetterCommands.RETRY);
     }
     System.out.println("The follow-up event was sent again.");
   }
@@ -68,9 +69,23 @@ final class DeadLettersCommand {
   void discardLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters letter)
       throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
-      runCommand(session, letter.shard, DeadLetterCommands.DISCARD, letter.id);
+      resolveLetter(session, letter, DeadLetterCommands.DISCARD);
     }
     System.out.println("The dead letter was discarded.");
+  }
+
+  /** The command {@code name} ignores a missing letter, which an earlier leader may have resolved. */
+  private static void resolveLetter(AdminSession session, LetterParameters letter, String name) throws IOException {
+    String id = letter.id.toLowerCase(Locale.ROOT);
+    // Only ids that differ in the last byte lie between this prefix and the letter.
+    List<DeadLetter> page = fetchPage(session, letter.shard, id.substring(0, Math.max(0, id.length() - 2)));
+    while (!page.isEmpty() && page.getLast().id().compareTo(id) < 0) {
+      page = fetchPage(session, letter.shard, page.getLast().id());
+    }
+    if (page.stream().noneMatch(listed -> listed.id().equals(id))) {
+      throw new IOException("shard " + letter.shard + " has no dead letter " + letter.id);
+    }
+    runCommand(session, letter.shard, name, id);
   }
 
   private static List<DeadLetter> fetchPage(AdminSession session, int shard, String previousId)

@@ -1,5 +1,7 @@
 package dev.tenure.testkit.placement;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
@@ -95,6 +97,24 @@ class AdminProtocolTest {
     assertThat(cluster.findHomeShard(context)).isZero();
     assertThat(Clusters.recoverShard(cluster, formerLeader, 0).getText())
         .startsWith("the node has not joined a cluster: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500000, 0", "0, 500000"})
+  void largeCommandsCrossASlowLinkOnceAndDoNotTimeOut(int argumentBytes, int resultBytes) {
+    registry.registerCommand("transfer", (_, callback) -> callback.accept(AdminResult.ofSuccess(new byte[resultBytes])));
+    network.limitBandwidth(500_000);
+    int commandCount = 40;
+    List<AdminResult> results = new ArrayList<>();
+
+    for (int count = 0; count < commandCount; count++) {
+      client.sendToNode(NODE, "transfer", writer -> writer.writeRaw(new byte[argumentBytes]), Duration.ofSeconds(10), results::add);
+    }
+    simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(results).hasSize(commandCount).allMatch(AdminResult::isSuccess);
+    Address operatorAddress = operator.network().getLocalAddress();
+    assertThat(network.getSentBytes(operatorAddress, NODE) + network.getSentBytes(NODE, operatorAddress)).isLessThan(commandCount * 510_000L);
   }
 
   @Test

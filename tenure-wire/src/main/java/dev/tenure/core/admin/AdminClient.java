@@ -1,5 +1,7 @@
 package dev.tenure.core.admin;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -16,9 +18,15 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Sends commands to the {@link AdminRegistry} of nodes, and retransmits each with exponential
- * backoff until it has a result or times out. Every callback runs exactly once. Event loop only.
+ * Sends commands to the {@link AdminRegistry} of nodes. Every callback runs exactly once. Event loop
+ * only.
+ *
+ * <p>A command or its result may be large, and the link slow. So the client probes with exponential
+ * backoff, and retransmits a command only if the probe's answer, which follows both on the
+ * connection, shows that one of them was lost. A timeout restarts while the connection transfers
+ * data that the command may be queued behind.
  */
+
 public final class AdminClient {
   /** The arguments of a command that takes none. */
   public static final Message NO_ARGUMENTS = _ -> {};
@@ -26,16 +34,38 @@ public final class AdminClient {
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Exceeds the probes that a failed connection attempt discards. */
+  private static final int MIN_PROGRESS_BYTES = 16 << 10;
+
   /** Where a command goes. {@code resolver} is called before each transmission. */
   private record Destination(
       String description, boolean followsLeader, Supplier<Address> resolver) {}
 
-  private record Call(
-      AdminRequest request,
-      Destination destination,
-      Duration timeout,
-      long startNs,
-      Consumer<AdminResult> callback) {}
+  private static final class Call {
+    final AdminRequest request;
+    final Destination destination;
+    final Duration timeout;
+    final Consumer<AdminResult> callback;
+    final long startNs;
+    long lastProgressNs;
+
+    /** The node of the last transmission. */
+    @Nullable Address node;
+
+    int transmissionCount;
+    long backlogBytes;
+
+    Call(AdminRequest request, Destination destination, Duration timeout, long startNs, Consumer<AdminResult> callback) {
+      this.request = request;
+      this.destination = destination;
+      this.timeout = timeout;
+      this.callback = callback;
+      this.startNs = startNs;
+      this.lastProgressNs = startNs;
+    }
+  }
+
+  
 
   private final Scheduler scheduler;
   private final Network network;
@@ -47,7 +77,7 @@ public final class AdminClient {
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
-    network.registerHandler(Channel.ADMIN, (_, reader) -> handleReply(reader));
+    network.registerHandler(Channel.ADMIN, this::handleReply);
   }
 
   /** Runs the command called {@code name} on {@code node}. */
@@ -90,43 +120,70 @@ public final class AdminClient {
     AdminRequest request = new AdminRequest(random.nextLong(), name, arguments.encode());
     calls.put(
         request.id(), new Call(request, destination, timeout, scheduler.getNowNs(), callback));
-    transmitRequest(request.id(), MIN_BACKOFF_NS);
+    continueCall(request.id(), MIN_BACKOFF_NS);
   }
 
-  private void transmitRequest(long id, long backoffNs) {
+  private void continueCall(long id, long backoffNs) {
     Call call = calls.get(id);
     if (call == null) {
       return;
     }
-    long remainingNs = call.timeout().toNanos() - (scheduler.getNowNs() - call.startNs());
+    if (call.node != null) {
+      long backlogBytes = network.getBacklogBytes(call.node);
+      if (network.isReceivingFrom(call.node) || call.backlogBytes - backlogBytes >= MIN_PROGRESS_BYTES) {
+        call.lastProgressNs = scheduler.getNowNs();
+      }
+      call.backlogBytes = backlogBytes;
+    }
+    long remainingNs = call.timeout.toNanos() - (scheduler.getNowNs() - call.lastProgressNs);
     if (remainingNs <= 0) {
       calls.remove(id);
-      call.callback()
-          .accept(
-              AdminResult.ofTimeout(
-                  "no answer to '%s' from %s within %d ms"
-                      .formatted(
-                          call.request().name(),
-                          call.destination().description(),
-                          call.timeout().toMillis())));
+      call.callback.accept(
+          AdminResult.ofTimeout(
+              "no answer to '%s' from %s within %d ms"
+                  .formatted(call.request.name(), call.destination.description(), call.timeout.toMillis())));
       return;
     }
-    network.send(call.destination().resolver().get(), Channel.ADMIN, call.request());
+    Address node = call.destination.resolver().get();
+    if (node.equals(call.node)) {
+      network.send(node, Channel.ADMIN, AdminRequest.createProbe(id, call.transmissionCount));
+    } else {
+      transmitRequest(call, node);
+    }
     scheduler.schedule(
         Math.min(backoffNs, remainingNs),
-        () -> transmitRequest(id, Math.min(2 * backoffNs, MAX_BACKOFF_NS)));
+        () -> continueCall(id, Math.min(2 * backoffNs, MAX_BACKOFF_NS)));
   }
 
-  private void handleReply(ByteReader reader) {
+  private void transmitRequest(Call call, Address node) {
+    call.node = node;
+    call.transmissionCount++;
+    network.send(node, Channel.ADMIN, call.request);
+  }
+
+  private void handleReply(Address sender, ByteReader reader) {
     long id = reader.readLong();
-    AdminResult result = AdminResult.readFrom(reader);
     Call call = calls.get(id);
-    if (call == null
-        || (result.status() == AdminResult.Status.NOT_LEADER
-            && call.destination().followsLeader())) {
+    if (call == null) {
+      return;
+    }
+    if (reader.readBoolean()) {
+      if (reader.readInt() == call.transmissionCount) {
+        transmitRequest(call, Objects.requireNonNull(call.node));
+      }
+      return;
+    }
+    AdminResult result = AdminResult.readFrom(reader);
+    if (result.status() == AdminResult.Status.NOT_LEADER && call.destination.followsLeader()) {
       return;
     }
     calls.remove(id);
-    call.callback().accept(result);
+    if (call.request.arguments().length + result.body().length >= MIN_PROGRESS_BYTES) {
+      calls.values().stream()
+          .filter(other -> sender.sharesProcessWith(Objects.requireNonNull(other.node)))
+          .filter(other -> other.startNs - call.startNs < MAX_BACKOFF_NS)
+          .forEach(other -> other.lastProgressNs = scheduler.getNowNs());
+    }
+    call.callback.accept(result);
   }
 }

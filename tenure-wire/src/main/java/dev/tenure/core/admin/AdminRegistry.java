@@ -75,6 +75,12 @@ public final class AdminRegistry {
     AdminRequest request = AdminRequest.readFrom(reader);
     long id = request.id();
     Execution previous = executions.get(id);
+    if (request.isProbe()) {
+      if (previous == null || previous.result != null) {
+        network.send(sender, Channel.ADMIN, writer -> writer.writeLong(id).writeBoolean(true).writeRaw(request.arguments()));
+      }
+      return;
+    }
     if (previous != null) {
       if (previous.result != null) {
         sendResult(sender, id, previous.result);
@@ -105,6 +111,6 @@ public final class AdminRegistry {
   }
 
   private void sendResult(Address destination, long id, AdminResult result) {
-    network.send(destination, Channel.ADMIN, writer -> result.writeTo(writer.writeLong(id)));
+    network.send(destination, Channel.ADMIN, writer -> result.writeTo(writer.writeLong(id).writeBoolean(false)));
   }
 }
