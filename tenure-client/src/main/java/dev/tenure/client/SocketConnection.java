@@ -11,7 +11,6 @@ import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDialer;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
-import dev.tenure.transport.Role;
 import dev.tenure.transport.TcpNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,7 +68,7 @@ final class SocketConnection implements Connection {
     Credentials credentials;
     try {
       descriptor = ClusterDescriptor.read(descriptorFile);
-      credentials = descriptor.loadCredentials(Role.CLIENT);
+      credentials = descriptor.loadEventCredentials();
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -98,6 +98,14 @@ public record ClusterDescriptor(List<NodeEntry> nodes, Path credentialsDirectory
     return Credentials.load(credentialsDirectory, role);
   }
 
+  /** Returns the client's credentials, or the administrator's if the directory has only those. */
+  public Credentials loadEventCredentials() {
+    boolean hasOnlyAdminToken =
+        Files.notExists(credentialsDirectory.resolve(Role.CLIENT.getTokenFileName()))
+            && Files.exists(credentialsDirectory.resolve(Role.ADMIN.getTokenFileName()));
+    return loadCredentials(hasOnlyAdminToken ? Role.ADMIN : Role.CLIENT);
+  }
+
   /** Replaces {@code file} atomically. */
   public void write(Path file) throws IOException {
     ObjectNode root = JsonMapper.shared().createObjectNode();

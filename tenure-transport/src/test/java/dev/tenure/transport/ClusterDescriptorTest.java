@@ -32,6 +32,17 @@ class ClusterDescriptorTest {
   }
 
   @Test
+  void eventsUseTheAdminTokenOnlyIfThereIsNoClientToken() throws IOException {
+    ClusterDescriptor descriptor =
+        parseText("{\"credentials\": \".\", \"nodes\": [{\"address\": \"localhost:7400\"}]}");
+
+    Files.writeString(directory.resolve("admin.token"), "a".repeat(32));
+    assertThat(descriptor.loadEventCredentials().getRole()).isEqualTo(Role.ADMIN);
+    Files.writeString(directory.resolve("client.token"), "c".repeat(32));
+    assertThat(descriptor.loadEventCredentials().getRole()).isEqualTo(Role.CLIENT);
+  }
+
+  @Test
   void readsMinimalDescriptorWithByteOrderMarkAndRelativePath() throws IOException {
     ClusterDescriptor descriptor =
         parseText(

@@ -27,6 +27,7 @@ public final class BackupClient {
   public static final int DEFAULT_MAX_PAUSE_MS = 50;
   private static final int MAX_CUT_ATTEMPTS = 30;
   private static final int MAX_SHARD_FAILURES = 8;
+
   /** Bounds the pages in flight, during whose transfer the other streams must not expire. */
   private static final int MAX_CONCURRENT_READS = 16;
 
@@ -152,7 +153,8 @@ public final class BackupClient {
       if (streams.size() > MAX_CONCURRENT_READS) {
         runOnOpenStreams(BackupSource.KEEP_ALIVE, (_, _) -> {});
       }
-      isComplete &= readPages(streams.subList(start, Math.min(streams.size(), start + MAX_CONCURRENT_READS)));
+      isComplete &=
+          readPages(streams.subList(start, Math.min(streams.size(), start + MAX_CONCURRENT_READS)));
     }
     return isComplete;
   }
@@ -160,8 +162,11 @@ public final class BackupClient {
   private boolean readPages(List<ShardStream> selected) throws IOException {
     boolean isComplete = true;
     Map<Integer, ByteReader> replies =
-        collectReplies(connection.runCommand(
-            BackupSource.READ, encodeCommands(selected, (stream, arguments) -> arguments.writeLong(stream.endPosition))));
+        collectReplies(
+            connection.runCommand(
+                BackupSource.READ,
+                encodeCommands(
+                    selected, (stream, arguments) -> arguments.writeLong(stream.endPosition))));
     for (Map.Entry<Integer, ByteReader> reply : replies.entrySet()) {
       BackupPage page = BackupPage.readFrom(reply.getValue());
       for (byte[] batch : page.batches()) {
@@ -177,7 +182,8 @@ public final class BackupClient {
     return collectReplies(connection.runCommand(name, encodeCommands(streams, encoder)));
   }
 
-  private static SortedMap<Integer, Message> encodeCommands(List<ShardStream> selected, BiConsumer<ShardStream, ByteWriter> encoder) {
+  private static SortedMap<Integer, Message> encodeCommands(
+      List<ShardStream> selected, BiConsumer<ShardStream, ByteWriter> encoder) {
     SortedMap<Integer, Message> commands = new TreeMap<>();
     for (ShardStream stream : selected) {
       if (stream.isOpen) {

@@ -119,7 +119,8 @@ public record NodeConfig(
     }
 
     public Builder setLoadSpreadingEnabled(boolean isEnabled) {
-      return setProtocolOptions(protocolOptions.withLoadSpreading(isEnabled));
+      return setProtocolOptions(
+          protocolOptions.withAutomaticMoves(isEnabled, protocolOptions.colocatesContexts()));
     }
 
     /** Sets the commit protocol's switches and limits. */
@@ -135,7 +136,8 @@ public record NodeConfig(
     }
 
     /**
-     * Sets whether replicas, leaders and data are evened out. Repairs and drains run regardless.
+     * Sets whether replicas, leaders and data are evened out, and contended contexts colocated.
+     * Repairs and drains run regardless.
      */
     public Builder setBalancerEnabled(boolean isBalancerEnabled) {
       this.isBalancerEnabled = isBalancerEnabled;
@@ -169,7 +171,7 @@ public record NodeConfig(
           zone,
           machine,
           ipAddress,
-          protocolOptions,
+          protocolOptions.withAutomaticMoves(protocolOptions.spreadsLoad(), isBalancerEnabled),
           new ControllerOptions(failureTimeout, isBalancerEnabled, splitThresholdBytes),
           replicationOptions);
     }

@@ -24,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that depend on its cluster, and so exist only once it has a map. */
 final class NodeServices implements ReplicationHost.Listener {
+  /** Operators alert on their increase, which a scraper misses if the first sample is above 0. */
+  private static final List<String> ALERT_COUNTERS =
+      List.of(
+          "reply.refused",
+          "routing.no_majority_replies",
+          "disk.damaged_files",
+          "outbox.refused_events");
+
   private final RoutingService routing;
   private final List<Address> seeds;
   private final ShardHost shards;
@@ -40,6 +48,7 @@ final class NodeServices implements ReplicationHost.Listener {
       RoutingService routing) {
     ClusterMap map = Objects.requireNonNull(maps.getMap());
     Environment environment = confineToCluster(nodeEnvironment, map.clusterId());
+    ALERT_COUNTERS.forEach(environment.counters()::getCounter);
     this.routing = routing;
     this.seeds = config.foundingPlan().seeds();
     this.shards =

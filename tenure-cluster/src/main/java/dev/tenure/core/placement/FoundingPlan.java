@@ -1,7 +1,9 @@
 package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -57,6 +59,30 @@ public record FoundingPlan(
 
   public FoundingPlan withApplicationDigest(String digest) {
     return new FoundingPlan(seeds, nodeCount, shardCount, replicationFactor, policy, digest);
+  }
+
+  /**
+   * Returns one phrase for each option that differs from the cluster of {@code map}. A node that
+   * only joins need not repeat the founding options, so its defaults do not count.
+   */
+  List<String> describeMismatches(ClusterMap map) {
+    List<String> mismatches = new ArrayList<>();
+    if (shardCount > 0 && shardCount != map.getShardCount()) {
+      mismatches.add(
+          "--shards is %d, but the cluster has %d".formatted(shardCount, map.getShardCount()));
+    }
+    if (replicationFactor != map.replicationFactor() && (nodeCount > 0 || replicationFactor != 3)) {
+      mismatches.add(
+          "--replicas is %d, but the cluster has %d"
+              .formatted(replicationFactor, map.replicationFactor()));
+    }
+    if (policy != map.policy() && (nodeCount > 0 || policy != PlacementPolicy.OWNERSHIP)) {
+      mismatches.add(
+          "--placement is %s, but the cluster has %s"
+              .formatted(policy, map.policy())
+              .toLowerCase(Locale.ROOT));
+    }
+    return mismatches;
   }
 
   /** Returns one phrase for each setting. The lists are equal exactly for equal plans. */

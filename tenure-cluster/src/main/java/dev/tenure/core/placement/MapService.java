@@ -52,6 +52,7 @@ public final class MapService {
   private List<Address> gossipPeers = List.of();
   private int gossipIndex;
   private boolean isFounding;
+  private boolean hasCheckedPlan;
   private String joinProblem;
 
   /** Creates a service that calls {@code onInstalled} with each new map, once that is durable. */
@@ -205,6 +206,13 @@ public final class MapService {
           String.join(", ", plan.describeSettings()));
       environment.counters().increment("placement.clusters_founded");
       sendToAll(map.members().stream().map(Member::address).toList(), new MapUpdate(map));
+    }
+    if (!hasCheckedPlan && getSelf().address().loop() == 0) {
+      hasCheckedPlan = true;
+      for (String mismatch : plan.describeMismatches(map)) {
+        LOG.warn("Ignoring an option that is fixed when a cluster is founded: {}", mismatch);
+        environment.counters().increment("placement.ignored_options");
+      }
     }
     onInstalled.accept(map);
   }

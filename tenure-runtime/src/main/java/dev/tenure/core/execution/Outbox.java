@@ -232,7 +232,6 @@ final class Outbox {
       FollowUp failed = DeadLetter.decodeFollowUp(new Unit(key, letter));
       addFollowUp(0, new FollowUp(failed.invocation(), false, failed.recipients()));
     }
-    
   }
 
   private void addCall(SentCall call) {

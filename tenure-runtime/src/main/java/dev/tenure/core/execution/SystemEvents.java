@@ -60,7 +60,7 @@ public final class SystemEvents {
   /**
    * Returns the payload of an event, for the shard that stores the {@link DeadLetter} {@code id},
    * that removes the letter and, if {@code isRetried}, sends its follow-up again. It does nothing
- * if the letter is gone, since several leaders may run it for one command.
+   * if the letter is gone, since several leaders may run it for one command.
    */
   public static byte[] encodeResolveDeadLetter(String id, boolean isRetried) {
     ByteWriter arguments =

@@ -1,6 +1,5 @@
 package dev.tenure.server.cli;
 
-import java.util.Locale;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.execution.SystemEvents;
@@ -9,6 +8,7 @@ import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -74,11 +74,15 @@ final class DeadLettersCommand {
     System.out.println("The dead letter was discarded.");
   }
 
-  /** The command {@code name} ignores a missing letter, which an earlier leader may have resolved. */
-  private static void resolveLetter(AdminSession session, LetterParameters letter, String name) throws IOException {
+  /**
+   * The command {@code name} ignores a missing letter, which an earlier leader may have resolved.
+   */
+  private static void resolveLetter(AdminSession session, LetterParameters letter, String name)
+      throws IOException {
     String id = letter.id.toLowerCase(Locale.ROOT);
     // Only ids that differ in the last byte lie between this prefix and the letter.
-    List<DeadLetter> page = fetchPage(session, letter.shard, id.substring(0, Math.max(0, id.length() - 2)));
+    List<DeadLetter> page =
+        fetchPage(session, letter.shard, id.substring(0, Math.max(0, id.length() - 2)));
     while (!page.isEmpty() && page.getLast().id().compareTo(id) < 0) {
       page = fetchPage(session, letter.shard, page.getLast().id());
     }

@@ -7,6 +7,7 @@ import dev.tenure.server.topology.ClusterOperator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,7 +40,13 @@ final class DrainCommand implements Callable<Integer> {
         operator.awaitStatus(
             "the drain",
             waitOption.getTimeout(),
-            status -> nodes.stream().allMatch(node -> status.map().findMember(node) == null));
+            status -> nodes.stream().allMatch(node -> status.map().findMember(node) == null),
+            status ->
+                Stream.concat(
+                        nodes.stream().flatMap(node -> status.describeDrainBlockers(node).stream()),
+                        status.getProblems().stream())
+                    .distinct()
+                    .toList());
         System.out.println(
             "Drained " + nodes + ". It is safe to stop those nodes and delete their data.");
       }

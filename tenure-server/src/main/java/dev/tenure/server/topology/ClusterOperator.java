@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Blocking operations on the members and shards of a running cluster. */
@@ -66,6 +67,16 @@ public final class ClusterOperator {
    */
   public ClusterStatus awaitStatus(
       String description, Duration timeout, Predicate<ClusterStatus> condition) throws IOException {
+    return awaitStatus(description, timeout, condition, ClusterStatus::getProblems);
+  }
+
+  /** Like the other overload, but {@code diagnosis} lists the problems for the exception. */
+  public ClusterStatus awaitStatus(
+      String description,
+      Duration timeout,
+      Predicate<ClusterStatus> condition,
+      Function<ClusterStatus, List<String>> diagnosis)
+      throws IOException {
     long startNs = System.nanoTime();
     while (true) {
       ClusterStatus status = fetchStatus();
@@ -75,7 +86,7 @@ public final class ClusterOperator {
       if (System.nanoTime() - startNs > timeout.toNanos()) {
         throw new IOException(
             "%s has not finished after %d s, and continues in the background; problems: %s"
-                .formatted(description, timeout.toSeconds(), status.getProblems()));
+                .formatted(description, timeout.toSeconds(), diagnosis.apply(status)));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

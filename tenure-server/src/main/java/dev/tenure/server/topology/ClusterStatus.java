@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.ClusterClock;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Member;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ReplicaReport;
 import java.util.ArrayList;
@@ -113,6 +114,25 @@ public record ClusterStatus(
     return problems;
   }
 
+  /**
+   * Returns one line for each replica that {@code node} still has, with what delays its removal.
+   */
+  public List<String> describeDrainBlockers(Address node) {
+    List<String> blockers = new ArrayList<>();
+    if (findLeader(ClusterMap.METADATA_SHARD) == null) {
+      blockers.add("the metadata group has no leader");
+    }
+    for (Member loop : map.getLoops(node)) {
+      for (int shard : map.getHostedShards(loop.address())) {
+        blockers.add(
+            "shard %s on %s %s"
+                .formatted(
+                    getShardName(shard), loop.address(), describeMoveDelay(shard, loop.address())));
+      }
+    }
+    return blockers;
+  }
+
   /** Returns whether a shard runs no events until it is reconciled after a forced recovery. */
   public boolean hasUnfinishedRecovery() {
     return sumGauges().getOrDefault(BackupService.RECOVERING_SHARDS_GAUGE, 0L) > 0;
@@ -147,6 +167,22 @@ public record ClusterStatus(
         .forEach(node ->
             selector.apply(node).forEach((name, value) -> sums.merge(name, value, Long::sum)));
     return sums;
+  }
+
+  private String describeMoveDelay(int shard, Address source) {
+    Assignment assignment = map.getAssignment(shard);
+    if (findLeader(shard) == null) {
+      return "has no leader";
+    } else if (assignment.replicas().contains(source)) {
+      return "has no destination yet: an active node that answers, has storage for it, and is in fewer than two moves";
+    }
+    List<Address> missingVoters = new ArrayList<>(assignment.replicas());
+    getReplicas(shard).stream()
+        .filter(replica -> replica.role() != ReplicaReport.Role.CATCHING_UP)
+        .forEach(replica -> missingVoters.remove(replica.node()));
+    return missingVoters.isEmpty()
+        ? "waits for its leader to remove it"
+        : "waits for " + missingVoters + " to answer and catch up";
   }
 
   /** Returns the number of {@code shard}, or {@code metadata}. */

@@ -20,6 +20,7 @@ import java.util.Set;
  * @param cacheCapacityBytes the largest size of a loop's cache of remote units
  * @param heapBytes the memory from which a node's limits derive; see {@link NodeMemory}
  * @param spreadsLoad whether a shard with too many prepares moves its busy subtrees away
+ * @param colocatesContexts whether contended contexts that events need together move to one shard
  * @param storeLayout the sizes of pages and slabs, which tests reduce
  */
 public record ProtocolOptions(
@@ -30,6 +31,7 @@ public record ProtocolOptions(
     long cacheCapacityBytes,
     long heapBytes,
     boolean spreadsLoad,
+    boolean colocatesContexts,
     StoreLayout storeLayout) {
   public static final ProtocolOptions DEFAULT =
       new ProtocolOptions(
@@ -40,6 +42,7 @@ public record ProtocolOptions(
           1L << 30,
           Runtime.getRuntime().maxMemory(),
           false,
+          true,
           StoreLayout.DEFAULT);
 
   /**
@@ -90,10 +93,12 @@ public record ProtocolOptions(
         cacheCapacityBytes,
         heapBytes,
         spreadsLoad,
+        colocatesContexts,
         storeLayout);
   }
 
-  public ProtocolOptions withLoadSpreading(boolean isEnabled) {
+  public ProtocolOptions withAutomaticMoves(
+      boolean isSpreadingEnabled, boolean isColocationEnabled) {
     return new ProtocolOptions(
         disabledFeatures,
         outcomeEpochNs,
@@ -101,7 +106,8 @@ public record ProtocolOptions(
         maxEventsInFlight,
         cacheCapacityBytes,
         heapBytes,
-        isEnabled,
+        isSpreadingEnabled,
+        isColocationEnabled,
         storeLayout);
   }
 
@@ -115,6 +121,7 @@ public record ProtocolOptions(
         cacheCapacityBytes,
         byteCount,
         spreadsLoad,
+        colocatesContexts,
         storeLayout);
   }
 

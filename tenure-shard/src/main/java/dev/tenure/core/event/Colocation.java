@@ -73,7 +73,8 @@ final class Colocation {
     }
     ContextKey moved = remote.shard() < leader.getShard() ? local : remote.context();
     // An event that was queued before its context moved away must not move others to this shard.
-    if (movingContexts.size() >= MAX_CONCURRENT_MOVES
+    if (!leader.getOptions().colocatesContexts()
+        || movingContexts.size() >= MAX_CONCURRENT_MOVES
         || movingContexts.contains(moved)
         || !new ResidentTree(leader.getStore()).isResident(local)) {
       return;

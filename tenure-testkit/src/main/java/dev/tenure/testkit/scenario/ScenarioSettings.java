@@ -74,6 +74,7 @@ record ScenarioSettings(
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
         ProtocolOptions.DEFAULT.heapBytes(),
         ProtocolOptions.DEFAULT.spreadsLoad(),
+        ProtocolOptions.DEFAULT.colocatesContexts(),
         StoreLayout.SMALL);
   }
 

@@ -1,7 +1,5 @@
 package dev.tenure.testkit.placement;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminProtocolTest {
   private static final Address NODE = new Address("node", 1);
@@ -102,19 +102,28 @@ class AdminProtocolTest {
   @ParameterizedTest
   @CsvSource({"500000, 0", "0, 500000"})
   void largeCommandsCrossASlowLinkOnceAndDoNotTimeOut(int argumentBytes, int resultBytes) {
-    registry.registerCommand("transfer", (_, callback) -> callback.accept(AdminResult.ofSuccess(new byte[resultBytes])));
+    registry.registerCommand(
+        "transfer", (_, callback) -> callback.accept(AdminResult.ofSuccess(new byte[resultBytes])));
     network.limitBandwidth(500_000);
     int commandCount = 40;
     List<AdminResult> results = new ArrayList<>();
 
     for (int count = 0; count < commandCount; count++) {
-      client.sendToNode(NODE, "transfer", writer -> writer.writeRaw(new byte[argumentBytes]), Duration.ofSeconds(10), results::add);
+      client.sendToNode(
+          NODE,
+          "transfer",
+          writer -> writer.writeRaw(new byte[argumentBytes]),
+          Duration.ofSeconds(10),
+          results::add);
     }
     simulation.runFor(Duration.ofSeconds(45));
 
     assertThat(results).hasSize(commandCount).allMatch(AdminResult::isSuccess);
     Address operatorAddress = operator.network().getLocalAddress();
-    assertThat(network.getSentBytes(operatorAddress, NODE) + network.getSentBytes(NODE, operatorAddress)).isLessThan(commandCount * 510_000L);
+    assertThat(
+            network.getSentBytes(operatorAddress, NODE)
+                + network.getSentBytes(NODE, operatorAddress))
+        .isLessThan(commandCount * 510_000L);
   }
 
   @Test

@@ -158,6 +158,7 @@ class CacheWarmingTest {
             /* cacheCapacityBytes= */ 256 << 10,
             defaults.heapBytes(),
             defaults.spreadsLoad(),
+            defaults.colocatesContexts(),
             defaults.storeLayout());
     importTree(
         Clusters.createBuilder(NODE_COUNT)

@@ -8,6 +8,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.transaction.Transaction;
+import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.time.Duration;
@@ -70,6 +71,21 @@ class ColocationTest {
   void contendedSequencesMoveToOneShard(SimulatedCluster cluster) {
     takeNumbers(cluster, 2_000, Duration.ofMillis(1));
     assertThat(cluster.findHomeShard(FIRST)).isEqualTo(cluster.findHomeShard(SECOND));
+  }
+
+  @Test
+  void contendedSequencesStayApartWithoutTheBalancer() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Issuer.class, Sequence.class))
+            .setNodeCount(5)
+            .configureNodes(
+                config -> config.setPlacement(PlacementPolicy.SCATTER).setBalancerEnabled(false))
+            .start();
+    createContexts(cluster);
+
+    submitEvents(cluster, 500, Duration.ofMillis(1)).forEach(cluster::await);
+
+    assertThat(cluster.findHomeShard(FIRST)).isNotEqualTo(cluster.findHomeShard(SECOND));
   }
 
   @Test

@@ -1,16 +1,19 @@
 package dev.tenure.testkit.time;
 
-import dev.tenure.core.admin.AdminResult;
-import java.util.concurrent.CompletableFuture;
-import dev.tenure.core.node.DeadLetterCommands;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.node.DeadLetterCommands;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
-import dev.tenure.client.TenureClient;
 import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 @TenureTest(Recorder.class)
 class DeadLetterRetryTest {
   @Test
@@ -23,10 +26,20 @@ class DeadLetterRetryTest {
     client.create(Recorder::new, target.getId());
     int shard = cluster.findHomeShard(sender);
     SimulatedNode leader = cluster.awaitLeader(shard);
-    cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.ADMIN && packet.sender().equals(leader.getAddress()));
+    cluster
+        .getNetwork()
+        .holdPackets(packet ->
+            packet.channel() == Channel.ADMIN && packet.sender().equals(leader.getAddress()));
     CompletableFuture<AdminResult> result = new CompletableFuture<>();
 
-    cluster.getClients().getFirst().sendAdminCommand(shard, DeadLetterCommands.RETRY, writer -> writer.writeInt(shard).writeString(id), result::complete);
+    cluster
+        .getClients()
+        .getFirst()
+        .sendAdminCommand(
+            shard,
+            DeadLetterCommands.RETRY,
+            writer -> writer.writeInt(shard).writeString(id),
+            result::complete);
     cluster.runFor(Duration.ofMillis(50));
     assertThat(cluster.listDeadLetters()).isEmpty();
     leader.crash();

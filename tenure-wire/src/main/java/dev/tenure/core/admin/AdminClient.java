@@ -1,7 +1,5 @@
 package dev.tenure.core.admin;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -12,21 +10,22 @@ import dev.tenure.core.routing.ShardRouter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends commands to the {@link AdminRegistry} of nodes. Every callback runs exactly once. Event loop
- * only.
+ * Sends commands to the {@link AdminRegistry} of nodes. Every callback runs exactly once. Event
+ * loop only.
  *
  * <p>A command or its result may be large, and the link slow. So the client probes with exponential
  * backoff, and retransmits a command only if the probe's answer, which follows both on the
  * connection, shows that one of them was lost. A timeout restarts while the connection transfers
  * data that the command may be queued behind.
  */
-
 public final class AdminClient {
   /** The arguments of a command that takes none. */
   public static final Message NO_ARGUMENTS = _ -> {};
@@ -55,7 +54,12 @@ public final class AdminClient {
     int transmissionCount;
     long backlogBytes;
 
-    Call(AdminRequest request, Destination destination, Duration timeout, long startNs, Consumer<AdminResult> callback) {
+    Call(
+        AdminRequest request,
+        Destination destination,
+        Duration timeout,
+        long startNs,
+        Consumer<AdminResult> callback) {
       this.request = request;
       this.destination = destination;
       this.timeout = timeout;
@@ -64,8 +68,6 @@ public final class AdminClient {
       this.lastProgressNs = startNs;
     }
   }
-
-  
 
   private final Scheduler scheduler;
   private final Network network;
@@ -130,7 +132,8 @@ public final class AdminClient {
     }
     if (call.node != null) {
       long backlogBytes = network.getBacklogBytes(call.node);
-      if (network.isReceivingFrom(call.node) || call.backlogBytes - backlogBytes >= MIN_PROGRESS_BYTES) {
+      if (network.isReceivingFrom(call.node)
+          || call.backlogBytes - backlogBytes >= MIN_PROGRESS_BYTES) {
         call.lastProgressNs = scheduler.getNowNs();
       }
       call.backlogBytes = backlogBytes;
@@ -141,7 +144,10 @@ public final class AdminClient {
       call.callback.accept(
           AdminResult.ofTimeout(
               "no answer to '%s' from %s within %d ms"
-                  .formatted(call.request.name(), call.destination.description(), call.timeout.toMillis())));
+                  .formatted(
+                      call.request.name(),
+                      call.destination.description(),
+                      call.timeout.toMillis())));
       return;
     }
     Address node = call.destination.resolver().get();

@@ -77,7 +77,10 @@ public final class AdminRegistry {
     Execution previous = executions.get(id);
     if (request.isProbe()) {
       if (previous == null || previous.result != null) {
-        network.send(sender, Channel.ADMIN, writer -> writer.writeLong(id).writeBoolean(true).writeRaw(request.arguments()));
+        network.send(
+            sender,
+            Channel.ADMIN,
+            writer -> writer.writeLong(id).writeBoolean(true).writeRaw(request.arguments()));
       }
       return;
     }
@@ -111,6 +114,9 @@ public final class AdminRegistry {
   }
 
   private void sendResult(Address destination, long id, AdminResult result) {
-    network.send(destination, Channel.ADMIN, writer -> result.writeTo(writer.writeLong(id).writeBoolean(false)));
+    network.send(
+        destination,
+        Channel.ADMIN,
+        writer -> result.writeTo(writer.writeLong(id).writeBoolean(false)));
   }
 }
