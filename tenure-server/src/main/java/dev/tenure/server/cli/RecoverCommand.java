@@ -68,6 +68,7 @@ final class RecoverCommand implements Callable<Integer> {
             "no recovery is unfinished; pass --shard or --disks-intact");
       }
       finishRecovery(session, operator);
+      printLeaderlessShards(operator.fetchStatus(), null);
       return ExitCode.OK;
     }
   }
@@ -126,11 +127,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (!status.hasUnfinishedRecovery()) {
       return;
     }
-    List<Integer> leaderlessShards = listLeaderlessShards(status);
-    if (!leaderlessShards.isEmpty()) {
-      System.out.printf(
-          "Shards %s have no leader, so no recovered shard serves yet. Recover them too, or start their nodes and then run 'tenure recover'.%n",
-          leaderlessShards);
+    if (!listLeaderlessShards(status).isEmpty()) {
+      System.out.println("No recovered shard serves until every shard has a leader.");
       return;
     }
     new RecoveryClient(
@@ -144,6 +142,20 @@ final class RecoverCommand implements Callable<Integer> {
         .reconcileShards();
     Deployments.loadStoredVersion(session);
     System.out.println("Every recovered shard is reconciled with the others, and serves.");
+  }
+
+  /** Names the shards without a leader, including the metadata group, but not {@code excluded}. */
+  private static void printLeaderlessShards(ClusterStatus status, @Nullable Integer excluded) {
+    List<String> names =
+        status.map().getShardIds().stream()
+            .filter(id -> !id.equals(excluded) && status.findLeader(id) == null)
+            .map(ClusterStatus::getShardName)
+            .toList();
+    if (!names.isEmpty()) {
+      System.out.printf(
+          "Other shards without a leader: %s. Run 'tenure recover --shard SHARD' for each, or start their nodes and then run 'tenure recover'.%n",
+          String.join(", ", names));
+    }
   }
 
   private static List<Integer> listLeaderlessShards(ClusterStatus status) {
@@ -165,6 +177,7 @@ final class RecoverCommand implements Callable<Integer> {
       System.out.printf("The replicas on %s are discarded if they return.%n", plan.lostNodes());
     }
     if (!isDataLossAccepted) {
+      printLeaderlessShards(status, id);
       throw new IllegalArgumentException(
           "nothing was changed; pass --accept-data-loss to recover, or --disks-intact if a majority of the replicas has only rebooted");
     }

@@ -109,11 +109,13 @@ class ElasticityIT {
     cluster.getNode(0).wipeData();
     cluster.getNode(1).wipeData();
     // A surviving leader steps down only after a timeout, and until then needs no recovery.
-    awaitStatus(status -> status.findLeader(0) == null && status.findLeader(1) == null);
+    awaitStatus(status ->
+        status.map().getShardIds().stream().allMatch(shard -> status.findLeader(shard) == null));
 
     assertThat(runCommand(1, "recover --shard 0"))
         .contains("nothing was changed", cluster.getNode(2).getAddress().toString());
-    runCommand(0, "recover --shard 0 --accept-data-loss");
+    assertThat(runCommand(0, "recover --shard 0 --accept-data-loss"))
+        .contains("Other shards without a leader: metadata, 1.");
     runCommand(0, "recover --shard 1 --accept-data-loss");
 
     assertThat(sumBalances()).isEqualTo(ACCOUNT_COUNT);
