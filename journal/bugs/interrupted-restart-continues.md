@@ -9,6 +9,9 @@ that it has launched.
 
 **Rejected.** A shell that stays and forwards signals: it cannot forward SIGKILL, and its background job would pass an ignored SIGINT on to the nodes.
 
+**A bug of the fix,** found by CI in the tutorial: `setsid: wait: No such file or directory`. The launcher's background job for the AOT caches was a child of `setsid`,
+which takes the end of any child for a failure. The job now starts from a subshell. `scripts/test-tutorial` covers it.
+
 **Cost.** None.
 
 **Test.** `TenureCommandIT.restartExcludesOtherCommandsUntilItIsInterrupted`.
