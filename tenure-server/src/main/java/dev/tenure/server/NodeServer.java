@@ -19,6 +19,7 @@ import dev.tenure.server.monitor.MetricRoutes;
 import dev.tenure.server.monitor.OtlpTracer;
 import dev.tenure.server.monitor.StatusPageRoutes;
 import dev.tenure.server.monitor.TracingSettings;
+import dev.tenure.server.security.CertificateExpiry;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.Credentials;
@@ -72,6 +73,10 @@ public final class NodeServer implements Closeable {
     List<LoopStorage> storages = openStorages(settings, failureHandler);
     MetricRoutes.registerHeapGauges(storages.getFirst().counters());
     storages.getFirst().counters().registerGauge(PROCESS_ID_GAUGE, ProcessHandle.current()::pid);
+    if (credentials.usesTls()) {
+      CertificateExpiry.read(settings.credentialsDirectory())
+          .startMonitoring(storages.getFirst().loop(), storages.getFirst().counters());
+    }
     workers =
         new WorkerPool(storages.getFirst().loop(), Runtime.getRuntime().availableProcessors());
     LoopServer.SharedParts shared =

@@ -65,11 +65,16 @@ public final class Credentials {
         credentials.tokens.put(tokenRole, readToken(tokenFile));
       }
       Path metricsTokenFile = directory.resolve(METRICS_TOKEN_FILE);
-      if (role == Role.NODE && !Files.notExists(metricsTokenFile)) {
+      if (role == Role.NODE && PrivateFiles.isPresent(metricsTokenFile)) {
         credentials.metricsToken = readToken(metricsTokenFile);
       }
-      if (Files.exists(directory.resolve(CA_CERTIFICATE_FILE))) {
-        credentials.loadCertificates(directory);
+      if (PrivateFiles.isPresent(directory.resolve(CA_CERTIFICATE_FILE))) {
+        try {
+          credentials.loadCertificates(directory);
+        } catch (IllegalArgumentException e) {
+          // This is how Netty reports a file that it cannot read or parse.
+          throw new IOException(e.getMessage(), e);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(

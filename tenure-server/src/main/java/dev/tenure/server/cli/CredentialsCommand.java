@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
 final class CredentialsCommand {
   @Command(
       name = "create",
-      description = "Creates a cluster's tokens and certificates. Existing ones stay valid.")
+      description =
+          "Creates a cluster's tokens and certificates. A rerun adds hosts, and renews node.crt.")
   static final class Create implements Callable<Integer> {
     @Parameters(paramLabel = "DIRECTORY", description = "The credentials directory.")
     Path directory;

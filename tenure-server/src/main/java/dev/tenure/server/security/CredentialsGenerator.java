@@ -5,12 +5,15 @@ import dev.tenure.transport.Credentials;
 import dev.tenure.transport.PrivateFiles;
 import dev.tenure.transport.Role;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the files that {@link Credentials} loads. */
 public final class CredentialsGenerator {
@@ -18,57 +21,95 @@ public final class CredentialsGenerator {
 
   private static final int TOKEN_BYTES = 32;
 
-  private CredentialsGenerator() {}
-
-  /**
-   * Creates the tokens that {@code directory} lacks. Unless {@code hosts} is empty, also creates a
-   * CA if there is none, and replaces the node certificate with one for {@code hosts}. Credentials
-   * from earlier calls stay valid.
-   */
-  public static void createCredentials(Path directory, List<String> hosts) throws IOException {
-    PrivateFiles.createDirectories(directory);
-    for (Role role : Role.values()) {
-      createTokenIfAbsent(directory.resolve(role.getTokenFileName()));
+  /** The files of a certificate and its key. */
+  private record IdentityFiles(Path certificateFile, Path keyFile) {
+    /** Returns null if both files are absent. */
+    @Nullable Identity readIdentity() throws IOException {
+      boolean hasCertificate = PrivateFiles.isPresent(certificateFile);
+      if (hasCertificate != PrivateFiles.isPresent(keyFile)) {
+        throw new IOException(
+            "%s exists, but %s does not; put it back, or delete the first if nothing needs it"
+                .formatted(
+                    hasCertificate ? certificateFile : keyFile,
+                    hasCertificate ? keyFile : certificateFile));
+      }
+      return hasCertificate ? Identity.read(certificateFile, keyFile) : null;
     }
-    createTokenIfAbsent(directory.resolve(Credentials.METRICS_TOKEN_FILE));
-    if (!hosts.isEmpty()) {
-      try {
-        createCertificates(directory, hosts);
-      } catch (GeneralSecurityException e) {
-        throw new IOException("cannot create certificates in " + directory + ": " + e, e);
+
+    void addChanges(@Nullable Identity stored, Identity updated, Map<Path, String> contents)
+        throws IOException {
+      if (stored == null) {
+        contents.put(keyFile, updated.encodeKey());
+      }
+      if (!updated.equals(stored)) {
+        contents.put(certificateFile, updated.encodeCertificate());
       }
     }
   }
 
-  private static void createTokenIfAbsent(Path file) throws IOException {
-    if (Files.notExists(file)) {
+  private CredentialsGenerator() {}
+
+  /**
+   * Creates the tokens that {@code directory} lacks. Unless {@code hosts} is empty, also creates a
+   * CA if there is none, and issues the node certificate for {@code hosts} and those that it named
+   * before. No token or key is replaced, and certificates from earlier calls stay valid.
+   */
+  public static void createCredentials(Path directory, List<String> hosts) throws IOException {
+    PrivateFiles.createDirectories(directory);
+    // Nothing is written until every existing file has been read.
+    Map<Path, String> contents = new LinkedHashMap<>();
+    for (Role role : Role.values()) {
+      addTokenIfAbsent(directory.resolve(role.getTokenFileName()), contents);
+    }
+    addTokenIfAbsent(directory.resolve(Credentials.METRICS_TOKEN_FILE), contents);
+    if (!hosts.isEmpty()) {
+      try {
+        addCertificates(directory, hosts, contents);
+      } catch (GeneralSecurityException e) {
+        throw new IOException(
+            "cannot create certificates in " + directory + ": " + e.getMessage(), e);
+      }
+    }
+    for (Map.Entry<Path, String> file : contents.entrySet()) {
+      PrivateFiles.replaceFile(file.getKey(), file.getValue());
+    }
+  }
+
+  private static void addTokenIfAbsent(Path file, Map<Path, String> contents) throws IOException {
+    if (!PrivateFiles.isPresent(file)) {
       byte[] token = new byte[TOKEN_BYTES];
       new SecureRandom().nextBytes(token);
-      PrivateFiles.replaceFile(file, HexFormat.of().formatHex(token) + "\n");
+      contents.put(file, HexFormat.of().formatHex(token) + "\n");
     }
   }
 
-  private static void createCertificates(Path directory, List<String> hosts)
+  private static void addCertificates(
+      Path directory, List<String> hosts, Map<Path, String> contents)
       throws IOException, GeneralSecurityException {
-    Path certificateFile = directory.resolve(Credentials.CA_CERTIFICATE_FILE);
-    Path keyFile = directory.resolve(CA_KEY_FILE);
-    boolean hasAuthority = Files.exists(certificateFile);
+    IdentityFiles authorityFiles =
+        new IdentityFiles(
+            directory.resolve(Credentials.CA_CERTIFICATE_FILE), directory.resolve(CA_KEY_FILE));
+    IdentityFiles nodeFiles =
+        new IdentityFiles(
+            directory.resolve(Credentials.NODE_CERTIFICATE_FILE),
+            directory.resolve(Credentials.NODE_KEY_FILE));
+    Identity oldAuthority = authorityFiles.readIdentity();
+    Identity oldNode = nodeFiles.readIdentity();
+    CertificateAuthority issuer = new CertificateAuthority(Instant.now());
     Identity authority =
-        hasAuthority
-            ? Identity.read(certificateFile, keyFile)
-            : CertificateAuthority.createAuthority();
-    writeIdentity(
-        CertificateAuthority.issueNodeIdentity(authority, hosts),
-        directory.resolve(Credentials.NODE_CERTIFICATE_FILE),
-        directory.resolve(Credentials.NODE_KEY_FILE));
-    if (!hasAuthority) {
-      writeIdentity(authority, certificateFile, keyFile);
+        oldAuthority == null ? issuer.createAuthority() : issuer.renewIfExpiring(oldAuthority);
+    if (oldNode != null && !oldNode.isIssuedBy(authority)) {
+      throw new IOException(
+          "%s was not issued by %s; put its CA back, or move it and its key away"
+              .formatted(nodeFiles.certificateFile(), authorityFiles.certificateFile()));
     }
-  }
-
-  private static void writeIdentity(Identity identity, Path certificateFile, Path keyFile)
-      throws IOException {
-    PrivateFiles.replaceFile(keyFile, identity.encodeKey());
-    PrivateFiles.replaceFile(certificateFile, identity.encodeCertificate());
+    Identity node = issuer.issueNodeIdentity(authority, oldNode, hosts);
+    if (!node.isIssuedBy(authority)) {
+      throw new IOException(
+          authorityFiles.keyFile() + " is not the key of " + authorityFiles.certificateFile());
+    }
+    nodeFiles.addChanges(oldNode, node, contents);
+    // The CA's certificate switches TLS on, so it comes last.
+    authorityFiles.addChanges(oldAuthority, authority, contents);
   }
 }

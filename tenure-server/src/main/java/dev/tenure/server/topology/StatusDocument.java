@@ -7,6 +7,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ReplicaReport;
+import dev.tenure.server.security.CertificateExpiry;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -71,7 +72,12 @@ public record StatusDocument(
         map.version(),
         formatEnum(map.policy()),
         map.replicationFactor(),
-        Stream.concat(status.getProblems().stream(), findFullNodes(status)).toList(),
+        Stream.of(
+                status.getProblems().stream(),
+                findFullNodes(status),
+                findExpiringCertificates(status))
+            .flatMap(problems -> problems)
+            .toList(),
         map.members().stream()
             .filter(member -> member.address().loop() == 0)
             .sorted(Comparator.comparing(Member::address))
@@ -98,6 +104,16 @@ public record StatusDocument(
             node.gauges().getOrDefault("store.used_bytes", 0L)
                 >= node.gauges().getOrDefault("store.limit_bytes", Long.MAX_VALUE))
         .map(node -> "node " + node.address() + ": its storage is full")
+        .sorted();
+  }
+
+  private static Stream<String> findExpiringCertificates(ClusterStatus status) {
+    return status.nodes().values().stream()
+        .flatMap(node ->
+            CertificateExpiry.findProblem(
+                node.gauges().getOrDefault(CertificateExpiry.GAUGE, Long.MAX_VALUE))
+                .map(problem -> "node " + node.address() + ": " + problem)
+                .stream())
         .sorted();
   }
 

@@ -97,6 +97,8 @@ class TlsTest {
 
   @Test
   void clientRejectsCertificateForAnotherHost() throws Exception {
+    Files.delete(clusterFiles.resolve("node.crt"));
+    Files.delete(clusterFiles.resolve("node.key"));
     CredentialsGenerator.createCredentials(clusterFiles, List.of("other.invalid"));
     copyToCaller("client.token", "ca.crt");
     assertThat(callNode(Role.CLIENT)).contains("No subject alternative names matching");
