@@ -33,7 +33,7 @@ public final class CheckCommand implements Callable<Integer> {
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
   @Option(names = "--seconds", description = "The duration of the load.")
-  int seconds = 90;
+  int seconds = 180;
 
   @Option(names = "--nodes", description = "The node count, at least 4.")
   int nodeCount = 5;

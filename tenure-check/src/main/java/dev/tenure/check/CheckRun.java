@@ -1,9 +1,9 @@
 package dev.tenure.check;
 
-import dev.tenure.check.NodeFaults.Fault;
 import dev.tenure.check.application.Cell;
 import dev.tenure.check.application.Table;
 import dev.tenure.check.history.Answer;
+import dev.tenure.check.history.Fault;
 import dev.tenure.check.history.History;
 import dev.tenure.check.history.HistoryChecker;
 import dev.tenure.check.history.Interval;
@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One run: rounds of faults under load, a crash of all nodes, restores, and the verdict. */
 final class CheckRun {
@@ -80,6 +82,7 @@ final class CheckRun {
         LaunchSettings.of(nodeCount, firstJar)
             .withNodeOption("--shards", Integer.toString(settings.getShardCount()))
             .withNodeOption("--placement", settings.placement())
+            .withNodeOption("--fault-injection", "true")
             // The longer faults then make the cluster rebuild replicas.
             .withNodeOption("--failure-timeout-seconds", "6")
             // Nodes restart every few seconds, so the optimizing compiler would only consume CPU.
@@ -134,11 +137,12 @@ final class CheckRun {
       List<Fault> roundFaults = drawFaults(round, roundRandom);
       recorder.logEvent("round " + round + ": " + roundFaults);
       administrator.startOperations(roundRandom, statusJson);
-      if (roundFaults.isEmpty()) {
-        Threads.sleepFor(LONG_ROUND_DURATION);
-      }
+      long minEndNs = System.nanoTime() + LONG_ROUND_DURATION.toNanos();
       faults.injectFaults(
           roundFaults, round % 3 == 2 ? LONG_ROUND_DURATION : SHORT_ROUND_DURATION, roundRandom);
+      if (roundFaults.equals(List.of(Fault.CLOCK_JUMP))) {
+        Threads.sleepFor(Duration.ofNanos(minEndNs - System.nanoTime()));
+      }
       statusJson = awaitHealth(cluster);
       faults.requireRunningNodes();
       if (roundRandom.nextInt(3) == 0) {
@@ -150,19 +154,26 @@ final class CheckRun {
     administrator.awaitOperations();
   }
 
-  /** Of six rounds, one fails every node, and one none, so that it excuses no unknown outcome. */
+  /**
+   * Of eight rounds, one fails every node, and one has only a clock jump, so that it excuses no
+   * unknown outcome. Two have no fault of a process, so that partitions meet shards that serve.
+   */
   private List<Fault> drawFaults(int round, SplittableRandom roundRandom) {
-    if (round % 6 == 3) {
-      return List.of();
-    }
-    List<Fault> faults = new ArrayList<>();
-    faults.add(DISK_FAULTS.get(round == 0 ? 0 : roundRandom.nextInt(DISK_FAULTS.size())));
-    faults.add(Fault.PAUSE);
-    int faultCount = round % 6 == 4 ? settings.nodeCount() : round % 6 == 1 ? 2 : 3;
-    while (faults.size() < faultCount) {
-      faults.add(PROCESS_FAULTS.get(roundRandom.nextInt(PROCESS_FAULTS.size())));
-    }
-    return faults;
+    Fault disk = DISK_FAULTS.get(round == 0 ? 0 : roundRandom.nextInt(DISK_FAULTS.size()));
+    Supplier<Fault> process = () -> PROCESS_FAULTS.get(roundRandom.nextInt(PROCESS_FAULTS.size()));
+    return switch (round % 8) {
+      case 0 -> List.of(disk, Fault.PAUSE, process.get());
+      case 1 -> List.of(Fault.FULL_PARTITION, Fault.CUT_LINK, Fault.CLOCK_JUMP);
+      case 2 -> List.of(disk, Fault.PAUSE, Fault.ONE_WAY_PARTITION, Fault.CLOCK_JUMP);
+      case 3 -> List.of(Fault.CLOCK_JUMP);
+      case 4 ->
+          Stream.concat(Stream.of(disk, Fault.PAUSE), Stream.generate(process))
+              .limit(settings.nodeCount())
+              .toList();
+      case 5 -> List.of(disk, Fault.PAUSE, process.get(), Fault.CUT_LINK);
+      case 6 -> List.of(Fault.ONE_WAY_PARTITION, Fault.CUT_LINK, Fault.CLOCK_JUMP);
+      default -> List.of(disk, process.get(), Fault.FULL_PARTITION);
+    };
   }
 
   private static String awaitHealth(LocalCluster cluster) throws IOException {

@@ -23,8 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Makes one call or look-up over HTTP, and describes its outcome. */
 final class HttpCaller implements AutoCloseable {
-  /** Longer than the deadline, so that a missing answer counts as a late one. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(12);
+  /** Longer than the deadline plus a pause, so that a missing answer counts as a late one. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(25);
 
   private static final JsonMapper JSON = JsonMapper.shared();
 
@@ -102,7 +102,7 @@ final class HttpCaller implements AutoCloseable {
       case "504 unknown" -> Status.UNKNOWN;
       case "410 expired" -> Status.EXPIRED;
       case "422 key_mismatch" -> Status.KEY_MISMATCH;
-      case "429", "502" -> Status.NO_RESPONSE;
+      case "429", "502" -> Status.NOT_SENT;
       default -> Status.ERROR;
     };
   }

@@ -64,11 +64,19 @@ final class LoadDriver implements AutoCloseable {
     if (random.nextInt(10) < 3) {
       runKeyedRequest(command, random);
     } else if (!command.hasWrite() && random.nextInt(4) == 0) {
-      addRequest(command, null, false)
-          .answers()
-          .add(http.sendCommand(drawNode(random), command, null));
+      runUnkeyedHttpRead(command, random);
     } else {
       runUnkeyedRequest(command, random);
+    }
+  }
+
+  private void runUnkeyedHttpRead(Command command, SplittableRandom random) {
+    Request request = addRequest(command, null, false);
+    Answer answer = http.sendCommand(drawNode(random), command, null);
+    request.answers().add(answer);
+    String requestId = answer.requestId();
+    if (requestId != null && (answer.status() == Status.UNKNOWN || random.nextInt(3) == 0)) {
+      resolveOutcome(request, () -> lookUpById(requestId, random));
     }
   }
 
@@ -129,7 +137,7 @@ final class LoadDriver implements AutoCloseable {
         () -> {
           Answer answer = attempt.get();
           request.answers().add(answer);
-          return answer.status() != Status.UNKNOWN && answer.status() != Status.NO_RESPONSE;
+          return !answer.status().isRetryable();
         });
   }
 

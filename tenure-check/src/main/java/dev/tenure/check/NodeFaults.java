@@ -1,10 +1,13 @@
 package dev.tenure.check;
 
+import dev.tenure.check.history.Fault;
 import dev.tenure.check.history.History.Outage;
 import dev.tenure.check.history.Interval;
+import dev.tenure.core.environment.Address;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,37 +26,29 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Fails several nodes at once. Any number may pause, crash or reboot, but only one loses data
- * before the cluster is healthy again, because the promises cover the loss of a minority of three
- * replicas.
+ * Fails several nodes at once. Any number may pause, crash, reboot or be cut off, but only one
+ * loses data before the cluster is healthy again, because the promises cover the loss of a minority
+ * of three replicas.
  */
 final class NodeFaults {
   private static final int MAX_START_DELAY_MS = 2500;
   private static final int MIN_DURATION_MS = 500;
 
-  enum Fault {
-    PAUSE,
-    KILL,
-    TERMINATE,
-    REBOOT,
-    EMPTY_DISK,
-    OLD_DISK,
-    DAMAGED_FILE
-  }
-
-  private record Injection(LocalNode node, Fault fault, long startUs) {}
+  private record Injection(LocalNode node, Fault fault, Interval activeInterval) {}
 
   private final LocalCluster cluster;
   private final Recorder recorder;
+  private final EnvironmentFaults environmentFaults;
   private final Map<LocalNode, Map<Path, byte[]>> diskCopies = new ConcurrentHashMap<>();
   private final List<Injection> openInjections = new CopyOnWriteArrayList<>();
 
   NodeFaults(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
     this.recorder = recorder;
+    this.environmentFaults = new EnvironmentFaults(cluster, recorder);
   }
 
-  /** Injects each fault into another node, and returns when all nodes have been launched again. */
+  /** Injects each fault into another node, and returns when all nodes listen again. */
   void injectFaults(List<Fault> faults, Duration maxDuration, SplittableRandom random) {
     List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, random);
@@ -95,8 +90,9 @@ final class NodeFaults {
       recorder.outages.add(
           new Outage(
               injection.node().getId(),
-              injection.fault().name(),
-              Interval.measureSince(injection.startUs())));
+              injection.fault(),
+              Interval.measureSince(injection.activeInterval().startUs()),
+              injection.activeInterval()));
     }
     openInjections.clear();
   }
@@ -118,8 +114,25 @@ final class NodeFaults {
       throws IOException {
     Threads.sleepFor(delay);
     requireRunning(node);
-    openInjections.add(new Injection(node, fault, Interval.getNowUs()));
+    long startUs = Interval.getNowUs();
     recorder.logEvent(fault + " of " + node + " for " + duration.toMillis() + " ms");
+    try {
+      startFault(node, fault, random);
+      Threads.sleepFor(duration);
+      if (fault == Fault.PAUSE) {
+        node.resume();
+      } else if (fault.stopsProcess()) {
+        launchNode(node);
+        awaitHttpPort(node);
+      } else {
+        environmentFaults.removeFaults(node);
+      }
+    } finally {
+      openInjections.add(new Injection(node, fault, Interval.measureSince(startUs)));
+    }
+  }
+
+  private void startFault(LocalNode node, Fault fault, SplittableRandom random) throws IOException {
     switch (fault) {
       case PAUSE -> node.pause();
       case KILL -> node.kill();
@@ -128,13 +141,26 @@ final class NodeFaults {
       case EMPTY_DISK -> node.wipeData();
       case OLD_DISK -> restoreDisk(node);
       case DAMAGED_FILE -> damageFile(node, random);
+      case FULL_PARTITION -> environmentFaults.isolateNode(node, random);
+      case ONE_WAY_PARTITION -> environmentFaults.dropOneDirection(node, random);
+      case CUT_LINK -> environmentFaults.cutLink(node, random);
+      case CLOCK_JUMP -> environmentFaults.offsetClock(node, random);
     }
-    Threads.sleepFor(duration);
-    if (fault == Fault.PAUSE) {
-      node.resume();
-    } else {
-      launchNode(node);
-    }
+  }
+
+  /** From then on the node must answer every request, although it may not have joined. */
+  private static void awaitHttpPort(LocalNode node) throws IOException {
+    Address address = node.getHttpAddress();
+    Threads.retryUntil(
+        CommandLineTool.RECOVERY_TIMEOUT,
+        () -> {
+          try (var _ = new Socket(address.host(), address.port())) {
+            return true;
+          } catch (IOException _) {
+            return !node.isRunning();
+          }
+        });
+    requireRunning(node);
   }
 
   private void restoreDisk(LocalNode node) throws IOException {

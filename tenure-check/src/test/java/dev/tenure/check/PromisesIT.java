@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.check.history.Answer;
 import dev.tenure.check.history.Answer.Status;
+import dev.tenure.check.history.Fault;
 import dev.tenure.check.history.History;
 import dev.tenure.check.history.HistoryChecker;
 import dev.tenure.check.history.Request;
@@ -27,7 +28,9 @@ class PromisesIT {
 
     History history = report.history();
     assertThat(report.violations()).isEmpty();
-    assertThat(history.outages()).extracting(History.Outage::fault).contains("OLD_DISK", "PAUSE");
+    assertThat(history.outages())
+        .extracting(History.Outage::fault)
+        .contains(Fault.OLD_DISK, Fault.PAUSE);
     assertThat(history.deployments()).isNotEmpty();
     assertThat(history.snapshots()).hasSize(2);
     assertThat(HistoryChecker.findViolations(refuseFirstWrite(history)))

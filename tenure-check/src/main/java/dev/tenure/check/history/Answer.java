@@ -20,7 +20,7 @@ public record Answer(
     @Nullable String requestId) {
   public static final int JAVA_CLIENT = -1;
 
-  /** The documented outcomes, and two failures to get one. */
+  /** The documented outcomes, and three failures to get one. */
   public enum Status {
     COMMITTED,
     REJECTED,
@@ -28,13 +28,19 @@ public record Answer(
     KEY_MISMATCH,
     UNKNOWN,
     EXPIRED,
-    /** The connection failed or timed out, or the node reported that it sent no event. */
+    /** The node reported that it sent no event. */
+    NOT_SENT,
+    /** The connection failed or timed out. */
     NO_RESPONSE,
     /** A response that the manual does not allow for a valid request. */
     ERROR;
 
     public boolean isFinal() {
       return this == COMMITTED || this == REJECTED || this == REFUSED || this == KEY_MISMATCH;
+    }
+
+    public boolean isRetryable() {
+      return this == UNKNOWN || this == NOT_SENT || this == NO_RESPONSE;
     }
   }
 }

@@ -26,7 +26,10 @@ final class AnswerChecker {
       request.answers().forEach(answer -> checkAnswer(request, answer));
       checkAgreement(request);
       // An HTTP read without a key has no request id if its connection is lost.
-      boolean needsOutcome = request.command().hasWrite() || request.idempotencyKey() != null;
+      boolean needsOutcome =
+          request.command().hasWrite()
+              || request.idempotencyKey() != null
+              || request.hasStatus(Status.UNKNOWN);
       boolean lacksResult =
           request.command().hasWrite()
               && request.hasStatus(Status.COMMITTED)
@@ -40,11 +43,20 @@ final class AnswerChecker {
   private void checkAnswer(Request request, Answer answer) {
     List<History.Outage> outages =
         history.outages().stream()
+            .filter(outage -> outage.fault() != Fault.CLOCK_JUMP)
             .filter(outage -> outage.interval().overlaps(answer.interval()))
             .toList();
-    boolean isNodeExcused = outages.stream().anyMatch(outage -> outage.node() == answer.httpNode());
-    boolean isLate = answer.interval().getDurationUs() > DEADLINE_US;
-    if (!isNodeExcused && isLate) {
+    List<History.Outage> ownOutages =
+        outages.stream()
+            .filter(outage -> outage.node() == answer.httpNode())
+            .filter(outage -> outage.activeInterval().overlaps(answer.interval()))
+            .toList();
+    long pausedUs =
+        ownOutages.stream()
+            .filter(outage -> outage.fault() == Fault.PAUSE)
+            .mapToLong(outage -> outage.activeInterval().computeOverlapUs(answer.interval()))
+            .sum();
+    if (answer.interval().getDurationUs() - pausedUs > DEADLINE_US) {
       report(Promise.DEADLINE, "no answer within 10 s at " + answer.interval(), request);
     }
     if (answer.status() == Status.UNKNOWN && outages.isEmpty()) {
@@ -53,7 +65,8 @@ final class AnswerChecker {
     boolean isDocumented =
         switch (answer.status()) {
           case ERROR -> false;
-          case NO_RESPONSE -> !outages.isEmpty();
+          case NOT_SENT -> !outages.isEmpty();
+          case NO_RESPONSE -> ownOutages.stream().anyMatch(outage -> outage.fault().stopsProcess());
           case KEY_MISMATCH -> request.isKeyReused();
           case COMMITTED -> request.command().action() != Command.Action.ABORT;
           case REJECTED -> answer.isLookUp() || isRejectionPossible(request.command(), answer);
@@ -82,11 +95,6 @@ final class AnswerChecker {
     if (request.isKeyReused()
         && (statuses.contains(Status.COMMITTED) || statuses.contains(Status.REJECTED))) {
       report(Promise.ONE_OUTCOME, "a key gave an outcome to other arguments", request);
-    }
-    // Without a key, an event that changed nothing is not stored, and a look-up may refuse it.
-    boolean hasEffect = request.command().hasWrite() && statuses.contains(Status.COMMITTED);
-    if (request.idempotencyKey() == null && !hasEffect) {
-      return;
     }
     long resultCount =
         request.answers().stream().map(Answer::result).filter(Objects::nonNull).distinct().count();

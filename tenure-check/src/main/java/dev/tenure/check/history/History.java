@@ -12,6 +12,11 @@ public record History(
     List<Outage> outages,
     List<Interval> deployments,
     List<Snapshot> snapshots) {
-  /** A fault of one node, from its injection until the cluster reported no problem. */
-  public record Outage(int node, String fault, Interval interval) {}
+  /**
+   * A fault of one node or its links.
+   *
+   * @param interval from its injection until the cluster reported no problem
+   * @param activeInterval from its injection until its removal, or until the new process listened
+   */
+  public record Outage(int node, Fault fault, Interval interval, Interval activeInterval) {}
 }

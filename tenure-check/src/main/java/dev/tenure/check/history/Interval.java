@@ -22,6 +22,10 @@ public record Interval(long startUs, long endUs) {
     return startUs <= other.endUs && other.startUs <= endUs;
   }
 
+  public long computeOverlapUs(Interval other) {
+    return Math.max(0, Math.min(endUs, other.endUs) - Math.max(startUs, other.startUs));
+  }
+
   @Override
   public String toString() {
     return String.format(Locale.ROOT, "%.3f..%.3f s", startUs / 1e6, endUs / 1e6);

@@ -4,6 +4,7 @@ import static dev.tenure.check.history.Answer.Status.COMMITTED;
 import static dev.tenure.check.history.Answer.Status.ERROR;
 import static dev.tenure.check.history.Answer.Status.EXPIRED;
 import static dev.tenure.check.history.Answer.Status.KEY_MISMATCH;
+import static dev.tenure.check.history.Answer.Status.NOT_SENT;
 import static dev.tenure.check.history.Answer.Status.NO_RESPONSE;
 import static dev.tenure.check.history.Answer.Status.REFUSED;
 import static dev.tenure.check.history.Answer.Status.REJECTED;
@@ -97,23 +98,46 @@ class HistoryCheckerTest {
 
   @Test
   void detectsLateAnswerDespiteOutage() {
-    outages.add(new History.Outage(0, "PAUSE", createInterval(0, 20)));
+    addOutage(Fault.PAUSE, 0, 20);
     addRequest(READ_X).add(createAnswer(0, 10, REFUSED));
-    addRequest(READ_X).add(createHttpTimeout(0));
+    addRequest(READ_X).add(createHttpAnswer(0, 30, REFUSED));
     assertValid();
     addRequest(READ_X).add(createAnswer(0, 11, REFUSED));
     assertBroken(Promise.DEADLINE);
     requests.removeLast();
-    addRequest(READ_X).add(createHttpTimeout(1));
+    addRequest(READ_X).add(createHttpAnswer(1, 11, REFUSED));
     assertBroken(Promise.DEADLINE);
+    requests.removeLast();
+    addRequest(READ_X).add(createHttpAnswer(0, 31, REFUSED));
+    assertBroken(Promise.DEADLINE);
+  }
+
+  @Test
+  void detectsLateAnswerOfANodeThatIsStartingOrCutOff() {
+    addOutage(Fault.KILL, 0, 20);
+    addOutage(Fault.FULL_PARTITION, 0, 20);
+    addRequest(READ_X).add(createHttpAnswer(0, 11, NOT_SENT));
+    assertBroken(Promise.DEADLINE);
+  }
+
+  @Test
+  void detectsLostConnectionToANodeThatRuns() {
+    addOutage(Fault.FULL_PARTITION, 0, 20);
+    addRequest(READ_X).add(createHttpAnswer(0, 1, NO_RESPONSE));
+    assertBroken(Promise.DOCUMENTED_ANSWER);
+    addOutage(Fault.KILL, 0, 20);
+    assertValid();
+    addRequest(READ_X).add(createHttpAnswer(1, 1, NO_RESPONSE));
+    assertBroken(Promise.DOCUMENTED_ANSWER);
   }
 
   @Test
   void detectsUnknownWithoutOutage() {
     addRequest(WRITE_X).addAll(List.of(createAnswer(0, 8, UNKNOWN), createAnswer(9, 10, REFUSED)));
-    outages.add(new History.Outage(0, "KILL", createInterval(9, 10)));
+    addOutage(Fault.KILL, 9, 10);
+    addOutage(Fault.CLOCK_JUMP, 1, 2);
     assertBroken(Promise.UNKNOWN_ONLY_IN_OUTAGE);
-    outages.add(new History.Outage(0, "KILL", createInterval(1, 2)));
+    addOutage(Fault.KILL, 1, 2);
     assertValid();
   }
 
@@ -124,10 +148,23 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsRefusalOfCommittedWrite() {
-    addRequest(READ_X)
-        .addAll(List.of(createAnswer(0, 1, COMMITTED, 0), createAnswer(2, 3, REFUSED)));
+  void detectsUnresolvedRead() {
+    addOutage(Fault.KILL, 0, 1);
+    addRequest(READ_X).addAll(List.of(createAnswer(0, 1, UNKNOWN), createAnswer(2, 3, EXPIRED)));
+    assertBroken(Promise.RESOLVABLE_OUTCOME);
+  }
+
+  @Test
+  void detectsRefusalOfCommittedRead() {
+    List<Answer> answers = addRequest(READ_X);
+    answers.addAll(List.of(createAnswer(0, 1, COMMITTED, 0), createAnswer(2, 3, EXPIRED)));
     assertValid();
+    answers.add(createAnswer(4, 5, REFUSED));
+    assertBroken(Promise.ONE_OUTCOME);
+  }
+
+  @Test
+  void detectsRefusalOfCommittedWrite() {
     addRequest(WRITE_X)
         .addAll(List.of(createAnswer(0, 1, COMMITTED, 0), createAnswer(2, 3, REFUSED)));
     assertBroken(Promise.ONE_OUTCOME);
@@ -157,7 +194,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsUndocumentedAnswers() {
-    for (Status status : List.of(ERROR, NO_RESPONSE, REJECTED, KEY_MISMATCH)) {
+    for (Status status : List.of(ERROR, NOT_SENT, NO_RESPONSE, REJECTED, KEY_MISMATCH)) {
       requests.clear();
       addRequest(READ_X).add(createAnswer(0, 1, status));
       assertBroken(Promise.DOCUMENTED_ANSWER);
@@ -315,8 +352,14 @@ class HistoryCheckerTest {
         null);
   }
 
-  private static Answer createHttpTimeout(int node) {
-    return new Answer(createInterval(0, 12), node, false, NO_RESPONSE, null, "", null);
+  private static Answer createHttpAnswer(int node, int endSeconds, Status status) {
+    return new Answer(createInterval(0, endSeconds), node, false, status, null, "", null);
+  }
+
+  /** Adds a fault of node 0. */
+  private void addOutage(Fault fault, int startSeconds, int endSeconds) {
+    Interval interval = createInterval(startSeconds, endSeconds);
+    outages.add(new History.Outage(0, fault, interval, interval));
   }
 
   private static Interval createInterval(int startSeconds, int endSeconds) {

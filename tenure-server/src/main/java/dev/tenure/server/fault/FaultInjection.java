@@ -1,6 +1,7 @@
 package dev.tenure.server.fault;
 
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
@@ -29,6 +30,7 @@ public final class FaultInjection {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjection.class);
 
   private final Set<NodeFault> faults = EnumSet.noneOf(NodeFault.class);
+  private List<Address> affectedPeers = List.of();
   private final FaultyNetwork network;
   private final FaultyWorkers workers;
   private final FaultyDisk disk;
@@ -51,7 +53,15 @@ public final class FaultInjection {
   }
 
   public static Message encodeFaults(Collection<NodeFault> faults) {
-    return writer -> writer.writeList(faults, (fault, _) -> writer.writeString(fault.name()));
+    return encodeFaults(faults, List.of());
+  }
+
+  /** Unless {@code peers} is empty, messages of other nodes than those are not dropped. */
+  public static Message encodeFaults(Collection<NodeFault> faults, Collection<Address> peers) {
+    return writer ->
+        writer
+            .writeList(faults, (fault, _) -> writer.writeString(fault.name()))
+            .writeList(peers, Address::writeTo);
   }
 
   public Environment getEnvironment() {
@@ -72,9 +82,13 @@ public final class FaultInjection {
         arguments -> {
           List<NodeFault> newFaults =
               arguments.readList(reader -> NodeFault.valueOf(reader.readString()));
-          LOG.warn("The injected faults are now {}", newFaults);
+          List<Address> peers = arguments.readList(Address::readFrom);
+          LOG.warn(
+              "The injected faults are now {}{}",
+              newFaults,
+              peers.isEmpty() ? "" : " for " + peers);
           return loops
-              .runOnLoops(loop -> injections.get(loop.address().loop()).setFaults(newFaults))
+              .runOnLoops(loop -> injections.get(loop.address().loop()).setFaults(newFaults, peers))
               .thenApply(_ -> AdminResult.ofSuccess(""));
         });
     NodeInspection.registerCommands(loops);
@@ -84,11 +98,16 @@ public final class FaultInjection {
     return faults.contains(fault);
   }
 
+  boolean affectsPeer(Address peer) {
+    return affectedPeers.isEmpty() || affectedPeers.contains(peer.getProcess());
+  }
+
   void incrementCounter(String name) {
     environment.counters().increment(name);
   }
 
-  private void setFaults(List<NodeFault> newFaults) {
+  private void setFaults(List<NodeFault> newFaults, List<Address> peers) {
+    affectedPeers = peers;
     boolean addsFault = !faults.containsAll(newFaults);
     faults.clear();
     faults.addAll(newFaults);

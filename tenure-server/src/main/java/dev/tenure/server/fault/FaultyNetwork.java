@@ -82,6 +82,7 @@ final class FaultyNetwork extends ForwardingNetwork {
       Address peer, Channel channel, NodeFault nodeFault, NodeFault clientFault) {
     boolean isClient = peer.port() == 0;
     return faults.isActive(isClient ? clientFault : nodeFault)
+        && (isClient || faults.affectsPeer(peer))
         && channel != Channel.ADMIN
         && !peer.sharesProcessWith(getLocalAddress());
   }
