@@ -13,3 +13,6 @@ returned empty, cut off from the rest. They elected a second leader: a read lack
 
 **Test.** `ReplacedDiskTest.emptyReplicasDoNotReviveTheMembershipOfAFormerMember` and `foundersThatVotedButStoredNoEntryResumeAfterAPowerLoss`.
 With the fix, the tester's script saw no stale answer, and kept all 80 rows.
+
+**A regression, found by CI.** A sole node whose damaged frame held a term's record, but none of its entries, passed for a wiped one and stopped the shard. A replica now counts as
+created empty only if its term is still 0 after the replay. `SoleNodeDamageTest` shows it.

@@ -47,12 +47,12 @@ final class Recovery {
   private final RaftGroup group;
   private final Address self;
   private final long incarnation;
-  private final boolean isCreatedEmpty;
   private final Set<Address> contacts = new TreeSet<>();
 
   /** The last query of each sender whose answer waits for the {@link EpochTable}'s sync. */
   private final Map<Address, RecoveryQuery> deferredQueries = new TreeMap<>();
 
+  private boolean isCreatedEmpty;
   private RecoveryRound round;
   private RecoveryRound previousRound;
   private int roundTicks;
@@ -76,6 +76,13 @@ final class Recovery {
     isCreatedEmpty = group.store.getTerm() == 0;
     round = new RecoveryRound(self);
     previousRound = new RecoveryRound(self);
+  }
+
+  /**
+   * Call it once the log is replayed. Damage may have taken a term's record, and left its entries.
+   */
+  void onReplicaLoaded() {
+    isCreatedEmpty = group.store.getTerm() == 0;
   }
 
   /** Returns whether the replica's term is at least any that it ever voted or acknowledged in. */

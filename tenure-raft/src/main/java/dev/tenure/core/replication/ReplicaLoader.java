@@ -116,6 +116,7 @@ final class ReplicaLoader {
       host.incrementCounter("replication.unverified_restarts");
       group.store.assumeUnverified(group.log.getEntries().getLastPosition().term());
     }
+    group.getRecovery().onReplicaLoaded();
     group.repair.recordLoss(
         recovered.hasGap() && !replica.isEndKnown()
             ? LogPosition.UNBOUNDED
