@@ -143,6 +143,7 @@ public final class Controller {
         commitMap(map.withRecovery(replica.shard(), generation, replica.node()));
       }
     }
+    commitMap(MapEdits.adoptReplicas(map, report));
     ClusterMap installedMap = Objects.requireNonNull(maps.getMap());
     if (report.mapVersion() != installedMap.version()) {
       maps.sendMessage(report.member().address(), new MapVersion(installedMap.version()));

@@ -6,6 +6,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.Member.State;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -104,6 +105,45 @@ public final class MapEdits {
       if (loop.address().loop() >= loopCount) {
         editedMap = editedMap.withMember(loop.withState(State.DRAINING));
       }
+    }
+    return editedMap;
+  }
+
+  /**
+   * Lists as retiring each replica in {@code report} that {@code map} omits, if the metadata group
+   * was ever recovered. Its shard can then be found, and the replica is dropped only once the shard
+   * has committed a membership without it. A node that the map omits becomes a member again: an
+   * active one if it has a voter with a leader, which no drained node has, and else a draining one.
+   */
+  static ClusterMap adoptReplicas(ClusterMap map, ClusterMessage.Report report) {
+    Member member = report.member();
+    List<ReplicaReport> omitted =
+        report.replicas().stream()
+            .filter(replica ->
+                map.hasShard(replica.shard())
+                    && !map.getAssignment(replica.shard()).isHostedBy(member.address())
+                    && report.mapVersion() >= map.getAssignment(replica.shard()).version())
+            .toList();
+    if (map.getMetadataGeneration() == 0 || omitted.isEmpty()) {
+      return map;
+    }
+    ClusterMap editedMap = map;
+    if (map.findMember(member.address()) == null) {
+      boolean isServing =
+          omitted.stream()
+              .anyMatch(
+                  replica -> replica.isLeader() || replica.role() == ReplicaReport.Role.FOLLOWER);
+      Member adopted = member.withState(isServing ? State.ACTIVE : State.DRAINING);
+      for (Member loop : adopted.createLoops(report.loopCount())) {
+        if (map.findMember(loop.address()) == null) {
+          editedMap = editedMap.withMember(loop);
+        }
+      }
+    }
+    for (ReplicaReport replica : omitted) {
+      editedMap =
+          editedMap.withAssignment(
+              replica.shard(), map.getAssignment(replica.shard()).withRetiring(member.address()));
     }
     return editedMap;
   }

@@ -38,6 +38,11 @@ import org.slf4j.LoggerFactory;
 public final class MapService {
   private static final Logger LOG = LoggerFactory.getLogger(MapService.class);
   private static final int STARTUP_SAMPLE_SIZE = 3;
+  private static final int MIN_UNPOLLED_ROUNDS = 5;
+
+  /** A third of what the {@link Controller} polls per round when it is idle. */
+  private static final int MEMBERS_PER_UNPOLLED_ROUND = 4;
+
   private static final long JOIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long GOSSIP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -51,6 +56,7 @@ public final class MapService {
   private BiConsumer<Address, ClusterMessage> placementHandler = (_, _) -> {};
   private List<Address> gossipPeers = List.of();
   private int gossipIndex;
+  private int unpolledRoundCount;
   private boolean isFounding;
   private boolean hasCheckedPlan;
   private String joinProblem;
@@ -165,6 +171,14 @@ public final class MapService {
     } else if (!seedCheck.isPassed()) {
       seedCheck.startRound(map);
       sendToAll(getStartupContacts(map), new MapVersion(map.version()));
+    } else if (++unpolledRoundCount
+        > MIN_UNPOLLED_ROUNDS + map.members().size() / MEMBERS_PER_UNPOLLED_ROUND) {
+      // The metadata group may need this node's map, or have been recovered with one that lacks
+      // this node and all its peers.
+      unpolledRoundCount = 0;
+      SortedSet<Address> contacts = getStartupContacts(map);
+      contacts.addAll(getMetadataHosts(map));
+      sendToAll(contacts, new MapVersion(map.version()));
     } else if (!gossipPeers.isEmpty()) {
       gossipIndex = (gossipIndex + 1) % gossipPeers.size();
       sendMessage(gossipPeers.get(gossipIndex), new MapVersion(map.version()));
@@ -276,6 +290,9 @@ public final class MapService {
   }
 
   private void handleWithMap(ClusterMap map, Address sender, ClusterMessage message) {
+    if (message instanceof ClusterMessage.Poll) {
+      unpolledRoundCount = 0;
+    }
     switch (message) {
       case MapVersion(long version) -> {
         if (version != map.version()) {

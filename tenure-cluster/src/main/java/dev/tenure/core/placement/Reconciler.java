@@ -89,12 +89,13 @@ final class Reconciler {
     List<Integer> hostedShards = map.getHostedShards(self);
     for (int shard : List.copyOf(replication.getGroups())) {
       if (!hostedShards.contains(shard)) {
-        deleteUnassignedReplica(shard);
+        deleteUnassignedReplica(shard, previousMap);
       }
     }
     for (int shard : hostedShards) {
       Assignment assignment = map.getAssignment(shard);
-      if (assignment.isFounding()) {
+      // A recovered map can be older than the shard's start, and than a move of all its replicas.
+      if (assignment.isFounding() && map.getMetadataGeneration() == 0) {
         replication.createGroup(shard, assignment.replicas());
       } else {
         replication.joinGroup(shard, assignment.getHosts());
@@ -215,6 +216,10 @@ final class Reconciler {
     hotShards.sampleRates(replication.getGroups(), environment.scheduler().getNowNs());
     replication.getGroups().forEach(this::reconcileShard);
     reportDominantShard();
+    if (map.findMember(self) == null && !replication.getGroups().isEmpty()) {
+      // A recovered map can lack this node, which the controller then does not poll.
+      maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
+    }
     environment.scheduler().schedule(INTERVAL_NS, this::reconcilePeriodically);
   }
 
@@ -241,10 +246,16 @@ final class Reconciler {
   /**
    * The map drops a replica only once the shard has committed a membership without it, so only a
    * later assignment can make it a voter again. Before it votes, its own log records that version.
+   * A recovered map may instead never have listed the replica, and must first adopt it; see {@link
+   * MapEdits#adoptReplicas}.
    */
-  private void deleteUnassignedReplica(int shard) {
+  private void deleteUnassignedReplica(int shard, ClusterMap previousMap) {
     GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
-    if (isStale(map.getAssignment(shard), status)) {
+    boolean isDropConfirmed =
+        map.getMetadataGeneration() == 0
+            || (previousMap.getMetadataGeneration() == map.getMetadataGeneration()
+                && previousMap.getAssignment(shard).isHostedBy(self));
+    if (isStale(map.getAssignment(shard), status) || !isDropConfirmed) {
       environment.counters().increment("placement.stale_deletions_ignored");
       return;
     }

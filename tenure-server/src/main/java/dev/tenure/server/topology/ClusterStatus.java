@@ -138,9 +138,23 @@ public record ClusterStatus(
     return sumGauges().getOrDefault(BackupService.RECOVERING_SHARDS_GAUGE, 0L) > 0;
   }
 
-  /** Returns whether enough replicas of {@code shard} answer and vote to elect a leader. */
+  /**
+   * Returns whether enough replicas of {@code shard} answer and vote to elect a leader, whether or
+   * not its retiring replicas are still members. A removed replica may not know of its removal.
+   */
   public boolean hasMajority(int shard) {
-    return 2 * countCurrentVoters(shard) > map.getAssignment(shard).getHosts().size();
+    Assignment assignment = map.getAssignment(shard);
+    return hasMajorityAmong(shard, assignment.getHosts())
+        && hasMajorityAmong(shard, assignment.replicas());
+  }
+
+  private boolean hasMajorityAmong(int shard, List<Address> hosts) {
+    long voterCount =
+        getReplicas(shard).stream()
+            .filter(replica ->
+                hosts.contains(replica.node()) && replica.role() != ReplicaReport.Role.CATCHING_UP)
+            .count();
+    return 2 * voterCount > hosts.size();
   }
 
   /** Returns the number of reachable replicas of {@code shard} that vote. */

@@ -75,6 +75,12 @@ public record Assignment(
     return new Assignment(newReplicas, newRetiring, version, handoverVersion, generation);
   }
 
+  public Assignment withRetiring(Address node) {
+    List<Address> newRetiring = new ArrayList<>(retiring);
+    newRetiring.add(node);
+    return new Assignment(replicas, newRetiring, version, handoverVersion, generation);
+  }
+
   public Assignment withoutRetiring() {
     return new Assignment(replicas, List.of(), version, handoverVersion, generation);
   }

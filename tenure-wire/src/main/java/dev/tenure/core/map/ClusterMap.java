@@ -134,6 +134,11 @@ public record ClusterMap(
     return current == null || (clusterId == current.clusterId && version > current.version);
   }
 
+  /** Returns the generation of the last forced recovery of the metadata group, or 0. */
+  public long getMetadataGeneration() {
+    return getAssignment(METADATA_SHARD).generation();
+  }
+
   public ClusterMap withNextVersion() {
     return new ClusterMap(clusterId, version + 1, policy, replicationFactor, members, assignments);
   }

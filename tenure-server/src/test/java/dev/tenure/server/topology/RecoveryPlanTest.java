@@ -1,0 +1,64 @@
+package dev.tenure.server.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.placement.ReplicaReport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A leaderless shard has the replicas 1 to 3, and the retiring replicas 4 and 5. */
+class RecoveryPlanTest {
+  @Test
+  void removedReplicasMakeNoMajority() {
+    assertThat(RecoveryPlan.of(createStatus(1, 4, 5), 0).lostNodes())
+        .isEqualTo(createAddresses(2, 3));
+  }
+
+  @Test
+  void shardWithAMajorityIsRefused() {
+    assertThatThrownBy(() -> RecoveryPlan.of(createStatus(1, 2, 4), 0))
+        .hasMessageContaining("has not lost its majority");
+  }
+
+  private static ClusterStatus createStatus(Integer... reachablePorts) {
+    Assignment assignment =
+        new Assignment(createAddresses(1, 2, 3), createAddresses(4, 5), 2, 2, 0);
+    return new ClusterStatus(
+        new ClusterMap(
+            1, 2, PlacementPolicy.OWNERSHIP, 3, List.of(), List.of(assignment, assignment)),
+        createAddresses(reachablePorts).stream()
+            .collect(Collectors.toMap(node -> node, RecoveryPlanTest::createNodeStatus)),
+        Map.of());
+  }
+
+  private static NodeStatus createNodeStatus(Address node) {
+    ReplicaReport replica =
+        new ReplicaReport(
+            node, 0, ReplicaReport.Role.LEADERLESS, 1, 1, 1, 1, 2, false, 0, 0, 0, new TreeMap<>());
+    return new NodeStatus(
+        node,
+        "",
+        "",
+        1,
+        2,
+        List.of(replica),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new LatencyHistogram().takeSnapshot());
+  }
+
+  private static List<Address> createAddresses(Integer... ports) {
+    return Stream.of(ports).map(port -> new Address("localhost", port)).toList();
+  }
+}
