@@ -174,10 +174,12 @@ final class ApplicationUnits {
       throw transaction.abortOnMiss();
     }
     SchemaDescriptor declared = SchemaDescriptor.of(running);
-    if (bytes == null && readVersion(own).number() == 1) {
+    int versionNumber = readVersion(own).number();
+    if (bytes == null && versionNumber == 1) {
       return declared;
     }
-    return (bytes == null ? declared : SchemaDescriptor.decode(bytes)).completeFrom(declared);
+    return (bytes == null ? declared : SchemaDescriptor.decode(bytes))
+        .completeFrom(declared, versionNumber);
   }
 
   private ContextUnits openShard(int shard) {

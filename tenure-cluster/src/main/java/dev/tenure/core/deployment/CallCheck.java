@@ -37,6 +37,7 @@ final class CallCheck {
         && call.support() != FormerCall.Support.NONE
         && next.isConcreteContext(call.className())) {
       problems.reportUnlessDropped(
+          call.className(),
           call.displayName(),
           problem + " Timers or follow-up events may be pending for it.",
           "To let them become dead letters");

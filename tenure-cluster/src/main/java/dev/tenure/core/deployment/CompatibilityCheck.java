@@ -56,12 +56,14 @@ final class CompatibilityCheck {
     boolean isConcreteContext = stored.kind() == StoredClass.Kind.CONTEXT;
     if (successor == null) {
       if (isConcreteContext || (!stored.isContext() && !lostTypes.isEmpty())) {
-        reportRemoval(stored.displayName(), stored.storedName(), "instances may be stored");
+        reportRemoval(stored, stored.displayName(), stored.storedName(), "instances may be stored");
       }
     } else if (isConcreteContext && successor.kind() == StoredClass.Kind.ABSTRACT_CONTEXT) {
-      reportUnlessDropped(stored.displayName(), "became abstract, but instances may be stored.");
+      reportUnlessDropped(
+          stored, stored.displayName(), "became abstract, but instances may be stored.");
     } else if (!lostTypes.isEmpty()) {
       reportUnlessDropped(
+          stored,
           stored.displayName(),
           "is no longer a " + lostTypes.getFirst() + ", but may be stored as one.");
     }
@@ -107,11 +109,13 @@ final class CompatibilityCheck {
   private void checkAddition(StoredMember member, StoredClass stored) {
     if (stored.keyUse() != StoredClass.KeyUse.NONE) {
       problems.reportUnlessDropped(
+          stored.storedName(),
           member.displayName(),
           "was added, but its class is part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
           "If no key of that class is stored");
     } else if (member.hasInitializer()) {
       problems.reportUnlessDropped(
+          stored.storedName(),
           member.displayName(),
           "was added with an initial value, which existing instances would not get. Give the field a meaning for which 0, false or null is right.",
           "To let them read 0, false or null");
@@ -157,10 +161,12 @@ final class CompatibilityCheck {
         successor.listMembersMissingFrom(stored).stream().map(StoredMember::displayName).toList();
     if (stored.kind() == StoredClass.Kind.ENUM) {
       if (stored.use() != StoredClass.Use.RESULT || !addedNames.isEmpty()) {
-        reportRemoval(member.displayName(), member.storedName(), "it may be stored or sent");
+        reportRemoval(
+            stored, member.displayName(), member.storedName(), "it may be stored or sent");
       }
     } else if (stored.keyUse() == StoredClass.KeyUse.POSSIBLE_KEY) {
       problems.reportUnlessDropped(
+          stored.storedName(),
           member.displayName(),
           "was removed, but its class may be part of map keys or set elements, since some are declared as a type variable or as Object."
               + describeRename(member.storedName()),
@@ -172,15 +178,19 @@ final class CompatibilityCheck {
               + describeRename(member.storedName()));
     } else if (member.isOwning() && stored.use() == StoredClass.Use.STATE) {
       reportRemoval(
-          member.displayName(), member.storedName(), "the contexts in it would stay owned");
+          stored, member.displayName(), member.storedName(), "the contexts in it would stay owned");
     } else if (!addedNames.isEmpty()) {
       reportRemoval(
+          stored,
           member.displayName(),
           member.storedName(),
           "the new " + String.join(", ", addedNames) + " would start empty");
     } else if (stored.use() == StoredClass.Use.RESULT && !next.isInCallShape(stored.storedName())) {
       reportRemoval(
-          member.displayName(), member.storedName(), "older clients would read it as empty");
+          stored,
+          member.displayName(),
+          member.storedName(),
+          "older clients would read it as empty");
     }
   }
 
@@ -199,17 +209,18 @@ final class CompatibilityCheck {
                     + " changed its position, which orders the keys of a sorted collection. Add constants only at the end."));
   }
 
-  private void reportRemoval(String displayName, String storedName, String consequence) {
+  private void reportRemoval(
+      StoredClass stored, String displayName, String storedName, String consequence) {
     reportUnlessDropped(
-        displayName, "was removed, but " + consequence + "." + describeRename(storedName));
+        stored, displayName, "was removed, but " + consequence + "." + describeRename(storedName));
   }
 
   private static String describeRename(String storedName) {
     return " If it was renamed, annotate it with @StoredAs(\"" + storedName + "\").";
   }
 
-  private void reportUnlessDropped(String displayName, String problem) {
-    problems.reportUnlessDropped(displayName, problem, "To give up its state");
+  private void reportUnlessDropped(StoredClass stored, String displayName, String problem) {
+    problems.reportUnlessDropped(stored.storedName(), displayName, problem, "To give up its state");
   }
 
   private void reportUnfinishedDrop(String displayName) {

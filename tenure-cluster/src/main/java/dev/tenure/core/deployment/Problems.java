@@ -1,7 +1,6 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.schema.SchemaException;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,12 +9,12 @@ import java.util.Set;
  * The reasons to refuse a deployment, less those that the operator confirmed with {@code --drop}.
  */
 final class Problems {
-  private final Collection<String> droppedNames;
+  private final DroppedNames droppedNames;
 
   /** A set, because every subclass reports the problems of an inherited member. */
   private final Set<String> messages = new LinkedHashSet<>();
 
-  Problems(Collection<String> droppedNames) {
+  Problems(DroppedNames droppedNames) {
     this.droppedNames = droppedNames;
   }
 
@@ -23,9 +22,12 @@ final class Problems {
     messages.add(message);
   }
 
-  /** {@code purpose} says what dropping {@code displayName} does, as in "To give up its state". */
-  void reportUnlessDropped(String displayName, String problem, String purpose) {
-    if (!droppedNames.contains(displayName)) {
+  /**
+   * Reports a change to the class with the stored name {@code className}. {@code purpose} says what
+   * dropping {@code displayName} does, as in "To give up its state".
+   */
+  void reportUnlessDropped(String className, String displayName, String problem, String purpose) {
+    if (!droppedNames.matchName(className, displayName)) {
       report(
           displayName
               + " "

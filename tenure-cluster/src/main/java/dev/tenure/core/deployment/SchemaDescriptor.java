@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,9 @@ final class SchemaDescriptor {
 
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
+
+  /** The fields of contexts that were ever dropped, each as a {@link Drop.Kind#ERASED_FIELD}. */
+  private final Set<Drop> erasedFields = new LinkedHashSet<>();
 
   SchemaDescriptor(
       Collection<StoredClass> classes, Collection<StoredCall> calls, boolean usesPriorityQueue) {
@@ -77,6 +81,7 @@ final class SchemaDescriptor {
     SchemaDescriptor descriptor =
         new SchemaDescriptor(classes, reader.readList(StoredCall::readFrom), reader.readBoolean());
     descriptor.pendingDrops.addAll(reader.readList(Drop::readFrom));
+    descriptor.erasedFields.addAll(reader.readList(Drop::readFrom));
     return descriptor;
   }
 
@@ -87,20 +92,24 @@ final class SchemaDescriptor {
         .writeList(calls.values(), StoredCall::writeTo)
         .writeBoolean(usesPriorityQueue)
         .writeList(pendingDrops, Drop::writeTo)
+        .writeList(erasedFields, Drop::writeTo)
         .toByteArray();
   }
 
-  /** Returns this descriptor of format 1, completed by that of the {@code running} application. */
-  SchemaDescriptor completeFrom(SchemaDescriptor running) {
+  /**
+   * Returns this descriptor of format 1, completed by that of the {@code running} application,
+   * which is version {@code versionNumber}.
+   */
+  SchemaDescriptor completeFrom(SchemaDescriptor running, int versionNumber) {
     // A version before the running one may have scheduled a timer for any method.
     Stream<StoredCall> followUps =
-        running.calls.values().stream().map(StoredCall::withoutFingerprint);
+        running.calls.values().stream().map(call -> call.withoutFingerprint(versionNumber > 1));
     SchemaDescriptor completed =
         new SchemaDescriptor(
             running.classes.values(),
             Stream.concat(running.calls.values().stream(), followUps).toList(),
             running.usesPriorityQueue);
-    completed.mergeClasses(this, List.of());
+    completed.mergeClasses(this, new DroppedNames(List.of(), this));
     return completed;
   }
 
@@ -112,7 +121,8 @@ final class SchemaDescriptor {
    * @throws SchemaException if stored state or a pending follow-up event would change its meaning
    */
   SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
-    Problems problems = new Problems(droppedNames);
+    DroppedNames drops = new DroppedNames(droppedNames, this);
+    Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
     CallCheck callCheck = new CallCheck(this, next, problems);
     SchemaDescriptor evolved =
@@ -122,21 +132,24 @@ final class SchemaDescriptor {
             usesPriorityQueue || next.usesPriorityQueue);
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
+    evolved.mergeClasses(this, drops);
+    drops.describeAmbiguities().forEach(problems::report);
     problems.throwIfAny();
-    evolved.mergeClasses(this, droppedNames);
+    evolved.erasedFields.addAll(erasedFields);
     Set<Drop> purged =
         listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
     evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
     return evolved;
   }
 
-  private void mergeClasses(SchemaDescriptor previous, Collection<String> droppedNames) {
+  private void mergeClasses(SchemaDescriptor previous, DroppedNames droppedNames) {
     for (StoredClass stored : previous.classes.values()) {
       StoredClass successor = classes.get(stored.storedName());
       boolean isDropped =
           stored.kind() == StoredClass.Kind.CONTEXT
               && !isConcreteContext(stored.storedName())
-              && droppedNames.contains(stored.displayName());
+              && stored.status() != Status.DROPPED
+              && droppedNames.matchName(stored.storedName(), stored.displayName());
       if (successor != null && stored.status() != Status.DROPPED) {
         StoredClass merged = successor.mergeHistory(stored, droppedNames);
         classes.put(stored.storedName(), isDropped ? merged.toRemoved(true) : merged);
@@ -162,7 +175,13 @@ final class SchemaDescriptor {
             .filter(type -> type.status() != Status.DROPPED || !isPurging(type) || mayBeHeld(type))
             .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
             .toList();
-    return new SchemaDescriptor(kept, calls.values(), usesPriorityQueue);
+    SchemaDescriptor purged = new SchemaDescriptor(kept, calls.values(), usesPriorityQueue);
+    purged.erasedFields.addAll(erasedFields);
+    pendingDrops.stream()
+        .filter(drop -> drop.kind() == Drop.Kind.FIELD)
+        .map(drop -> new Drop(Drop.Kind.ERASED_FIELD, drop.classId(), drop.memberId()))
+        .forEach(purged.erasedFields::add);
+    return purged;
   }
 
   /** Returns whether the class {@code type} is dropped, and its purge has not finished. */
@@ -190,8 +209,10 @@ final class SchemaDescriptor {
             .map(StoredCall::toFormerCall)
             .toList();
     List<Drop> drops =
-        listDrops()
-            .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop))
+        Stream.concat(
+                listDrops()
+                    .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop)),
+                erasedFields.stream())
             .toList();
     return new VersionHistory(formerCalls, drops, RegionalRules.NONE);
   }

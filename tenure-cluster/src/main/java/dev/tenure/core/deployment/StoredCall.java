@@ -80,8 +80,11 @@ record StoredCall(
     return signature.substring(0, signature.indexOf('('));
   }
 
-  /** Returns this call as the follow-up events that are stored without a fingerprint encode it. */
-  StoredCall withoutFingerprint() {
+  /**
+   * Returns this call as the follow-up events that are stored without a fingerprint encode it. If
+   * {@code hasUnknownSenders}, such events may be pending for any method.
+   */
+  StoredCall withoutFingerprint(boolean hasUnknownSenders) {
     return new StoredCall(
         className,
         methodId,
@@ -90,7 +93,7 @@ record StoredCall(
         displayName,
         parameterNames,
         shape,
-        isFollowUpTarget,
+        isFollowUpTarget || (hasUnknownSenders && !getStoredName().equals("new")),
         support,
         successorId);
   }

@@ -4,7 +4,6 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.StoredNames;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -126,19 +125,18 @@ record StoredClass(
         .toList();
   }
 
-  /**
-   * Returns this class with the members that only {@code previous} has added as removed.
-   *
-   * @param droppedNames the display names of the members whose values are given up
-   */
-  StoredClass mergeHistory(StoredClass previous, Collection<String> droppedNames) {
+  /** Returns this class with the members that only {@code previous} has added as removed. */
+  StoredClass mergeHistory(StoredClass previous, DroppedNames droppedNames) {
     // Nothing stores a class that is only sent, and each StoredCall has the members of its own
     // version.
     Stream<StoredMember> removed =
         previous.members.stream()
             .filter(member -> previous.use == Use.STATE && findMember(member.storedName()) == null)
             .map(member ->
-                member.toRemoved(kind != Kind.ENUM && droppedNames.contains(member.displayName())));
+                member.toRemoved(
+                    kind != Kind.ENUM
+                        && member.status() != Status.DROPPED
+                        && droppedNames.matchName(storedName, member.displayName())));
     return new StoredClass(
         storedName,
         displayName,

@@ -1,6 +1,7 @@
 package dev.tenure.core.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
@@ -21,6 +22,22 @@ import org.junit.jupiter.api.Test;
 class SchemaDescriptorTest {
   static class Identified {
     @Id final String id = "";
+  }
+
+  @Context
+  @StoredAs("Reminder")
+  public static class Reminder extends Identified {
+    public Reminder() {}
+
+    public void remind(int count) {}
+  }
+
+  @Context
+  @StoredAs("Reminder")
+  public static class RetypedReminder extends Identified {
+    public RetypedReminder(int count) {}
+
+    public void remind(String text) {}
   }
 
   interface Asset {}
@@ -266,6 +283,22 @@ class SchemaDescriptorTest {
     assertThat(
             stored.evolveTo(next, List.of("Price.cents", "RenamedPrice.amount")).getPendingDrops())
         .hasSize(1);
+  }
+
+  /** Format 1 does not record which methods the versions before the running one have scheduled. */
+  @Test
+  void timerOfAVersionBeforeTheUpgradeIsChecked() {
+    SchemaDescriptor running = describe(Reminder.class);
+    SchemaDescriptor upgraded = running.completeFrom(running, 2);
+
+    assertThatThrownBy(() -> evolve(evolve(upgraded, Reminder.class), RetypedReminder.class))
+        .hasMessageContaining("--drop Reminder.remind")
+        .hasMessageNotContaining("Reminder.new");
+    assertThatCode(
+            () -> upgraded.evolveTo(describe(RetypedReminder.class), List.of("Reminder.remind")))
+        .doesNotThrowAnyException();
+    assertThatCode(() -> evolve(running.completeFrom(running, 1), RetypedReminder.class))
+        .doesNotThrowAnyException();
   }
 
   private static SchemaDescriptor describe(Class<?>... classes) {

@@ -50,6 +50,10 @@ final class ContextClass {
                 Drop.hasDroppedMembers(field, drops)
                     ? field.withUndeclaredMembers(code.getSchema().getCodecs())
                     : field)
+            .map(field ->
+                drops.contains(new Drop(Drop.Kind.ERASED_FIELD, model.getId(), field.getId()))
+                    ? field.withoutFinal(code.getSchema().getCodecs())
+                    : field)
             .toArray(FieldModel[]::new);
     this.initialLevel = initialLevel;
     this.mayHaveMembers = Arrays.stream(fields).anyMatch(FieldModel::mayHoldContexts);

@@ -18,7 +18,9 @@ public record Drop(Kind kind, int classId, int memberId) {
   public enum Kind {
     CLASS,
     FIELD,
-    MEMBER
+    MEMBER,
+    /** A {@code FIELD} whose purge has finished. Caches may still have its values. */
+    ERASED_FIELD
   }
 
   /** Returns whether a value of {@code field} can contain a member that {@code drops} name. */

@@ -6,6 +6,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 import dev.tenure.core.ownership.OwnershipGraph;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
@@ -63,6 +64,9 @@ public final class StatePurge {
   private final GraphCompletion completion;
   private final Map<Integer, List<Range>> rangesByClassId = new HashMap<>();
 
+  /** The size of the units that this event has scanned. At a page's size it defers the rest. */
+  private long scannedBytes;
+
   StatePurge(ContextTable table) {
     this.catalog = table.getCatalog();
     this.table = table;
@@ -110,13 +114,17 @@ public final class StatePurge {
         continue;
       }
       byte[] from = Collections.max(List.of(task.startKey(), range.keys().from()), UnitKeys.ORDER);
-      List<Unit> units = context.scanUnits(from, range.keys().to(), false, remainingUnits);
+      if (scannedBytes >= StateView.MAX_PAGE_BYTES) {
+        return from;
+      }
+      List<Unit> units = context.scanPage(from, range.keys().to(), false, remainingUnits);
+      scannedBytes += Unit.countBytes(units);
       units.forEach(unit -> Members.findMembers(unit, context::prefetchContext));
       units.forEach(unit -> purgeUnit(context, unit, range.field()));
-      remainingUnits -= units.size();
-      if (remainingUnits == 0) {
+      if (!StateView.isLastPage(units, remainingUnits)) {
         return UnitKeys.getSuccessor(units.getLast().key());
       }
+      remainingUnits -= units.size();
     }
     // A context that a field still holds stays without state, so that no reference dangles.
     if (isClassDropped(classId) && graph.readOwners(context, 1).isEmpty()) {

@@ -103,10 +103,14 @@ final class CompiledVersion {
 
   /** Starts a cluster of this version with the context {@code Account/a}. */
   SimulatedCluster startCluster(long seed) {
+    return startCluster(seed, PlacementPolicy.SCATTER);
+  }
+
+  SimulatedCluster startCluster(long seed, PlacementPolicy placement) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(() -> ApplicationJars.createRunner(bundle))
             .setSeed(seed)
-            .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
+            .configureNodes(config -> config.setPlacement(placement))
             .start();
     evaluate(cluster, "client.create(Account::new, \"a\")");
     return cluster;

@@ -1,10 +1,12 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import dev.tenure.client.Outcome;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.Deployer;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
@@ -12,9 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code --drop} erases, and what it leaves. */
@@ -57,6 +61,131 @@ class DroppedStateTest {
         .isInstanceOf(Outcome.Committed.class);
     first.deploy(cluster);
     assertThat(first.call(cluster, "describe")).isEqualTo("null0null0[]");
+  }
+
+  @Test
+  void nameThatSeveralClassesShareMustBeQualified() {
+    String members =
+        """
+        Buyer.Note buyerNote = new Buyer.Note(); Seller.Note sellerNote = new Seller.Note();
+        Buyer.Status buyerStatus; Seller.Status sellerStatus;
+        public void fill() { sellerNote.text = "kept"; }
+        """;
+    String declarations =
+        """
+        class Buyer { enum Status { CLOSED, OPEN } static class Note { String text; } }
+        class Seller { enum Status { CLOSED, OPEN } static class Note { String text; } }
+        """;
+    CompiledVersion first =
+        compile(members + "public String read() { return sellerNote.text; }", declarations);
+    CompiledVersion second =
+        compile(
+            members.replace("sellerNote.text = \"kept\";", ""),
+            declarations.replace(", OPEN", "").replace("String text;", ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+
+    assertThat(second.tryDeploy(cluster, "Status.OPEN"))
+        .contains("--drop Status.OPEN is ambiguous");
+    assertThat(second.tryDeploy(cluster, "app.Buyer$Status.OPEN"))
+        .contains("Status.OPEN was removed");
+    assertThat(
+            second.tryDeploy(
+                cluster, "app.Buyer$Status.OPEN", "app.Seller$Status.OPEN", "Note.text"))
+        .contains("[app.Buyer$Note.text, app.Seller$Note.text]");
+    second.deploy(
+        cluster, "app.Buyer$Status.OPEN", "app.Seller$Status.OPEN", "app.Buyer$Note.text");
+
+    CompiledVersion third =
+        compile(
+            members + "public String read() { return sellerNote.text; }",
+            declarations.replaceFirst("String text;", ""));
+    third.deploy(cluster);
+    assertThat(third.call(cluster, "read")).isEqualTo("kept");
+  }
+
+  /** The coordinator of {@code Account/a} has cached the old values of the badges' fields. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          final String role | "registrar" | final String role | null
+          String role | "registrar" | final String role | null
+          final long role | 7 | final long role | 0
+          final List<String> role | new LinkedList<>(List.of("x")) | final List<String> role | []
+          Set<String> role | new LinkedHashSet<>(List.of("x")) | final Set<String> role | []
+          Set<String> role | Set.of("x") | Set<String> role | []
+          Set<String> role | null | Set<String> role | []
+          """)
+  void finalFieldThatReusesADroppedNameStartsEmpty(
+      String oldField, String value, String newField, String expected) {
+    String badges = "final List<Badge> badges = new ArrayList<>();";
+    String members =
+        badges
+            + """
+            public void fill() { for (int index = 0; index < 12; index++) { badges.add(new Badge("b" + index, %s)); } }
+            public String read(int index) { return badges.get(index).describe(); }
+            """
+                .formatted(value);
+    String badge =
+        "@Context class Badge { @Id final String id; %s; Badge(String id, %s) { this.id = id; this.role = role; } String describe() { return \"\" + role; } }";
+    CompiledVersion first = compile(members, badge.formatted(oldField, oldField));
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+    String readRoles =
+        "java.util.stream.IntStream.range(0, 12).mapToObj(index -> client.call(Ref.of(Account.class, \"a\"), Account::read, index)).distinct().toList()";
+    assertThat(first.evaluate(cluster, readRoles)).asInstanceOf(LIST).doesNotContain(expected);
+
+    compile(badges, "@Context class Badge { @Id final String id = \"\"; }")
+        .deploy(cluster, "Badge.role");
+    CompiledVersion third = compile(members, badge.formatted(newField, newField));
+    third.deploy(cluster);
+    compile(members + "int count;", badge.formatted(newField, newField)).deploy(cluster);
+    // Only a node that has loaded the version runs events on its loop, where constants are cached.
+    // An idle node would refresh its cache.
+    for (int count = 0; count < 40; count++) {
+      third.call(cluster, "read, 0");
+      cluster.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(third.evaluate(cluster, readRoles)).isEqualTo(List.of(expected));
+  }
+
+  /** The boxes live on their owner's shard, while the purge runs on their hash shards. */
+  @ParameterizedTest
+  @CsvSource({"1, Box.pages", "40, Box.pages", "1, Page.text", "40, Page.text"})
+  void largeValuesAreErased(int contextCount, String droppedName) {
+    String members =
+        "final Map<Integer, Box> boxes = new HashMap<>(); public int count() { return boxes.size(); }";
+    String box = "@Context class Box { @Id final String id; Box(String id) { this.id = id; } %s }";
+    String pages = "final Map<Integer, Page> pages = new HashMap<>();";
+    CompiledVersion first =
+        compile(
+            members
+                + "public void fill(int boxId, int key) { if (!boxes.containsKey(boxId)) { boxes.put(boxId, new Box(\"b\" + boxId)); } boxes.get(boxId).put(key); }",
+            box.formatted(
+                    pages
+                        + "void put(int key) { pages.put(key, new Page(new byte[1_000_000], new byte[1_000_000])); }")
+                + "record Page(byte[] image, byte[] text) {}");
+    SimulatedCluster cluster = first.startCluster(1, PlacementPolicy.OWNERSHIP);
+    String fill =
+        "client.call(Ref.of(Account.class, \"a\"), Account::fill, key %% %d, key)"
+            .formatted(contextCount);
+    first.evaluate(
+        cluster, "java.util.stream.IntStream.range(0, 40).peek(key -> " + fill + ").sum()");
+    boolean isField = droppedName.equals("Box.pages");
+
+    compile(members, box.formatted(isField ? "" : pages) + "record Page(byte[] image) {}")
+        .deploy(cluster, droppedName);
+
+    checkInvariants(cluster);
+    long storedBytes =
+        IntStream.range(0, cluster.getShardCount())
+            .mapToLong(shard ->
+                cluster.awaitLeader(shard).getNode().getShardHost().getStore(shard).getByteCount())
+            .sum();
+    assertThat(storedBytes / 1_000_000).isEqualTo(isField ? 0 : 40);
   }
 
   @Test

@@ -29,15 +29,20 @@ public final class FieldModel {
 
   /** Throws {@link InvalidValueException} if {@code type} cannot be stored. */
   FieldModel(Field field, ValueType type, int index, ValueCodecs codecs) {
-    this(field, type, index, codecs, false);
+    this(field, type, index, codecs, false, Modifier.isFinal(field.getModifiers()));
   }
 
   private FieldModel(
-      Field field, ValueType type, int index, ValueCodecs codecs, boolean hasUndeclaredMembers) {
+      Field field,
+      ValueType type,
+      int index,
+      ValueCodecs codecs,
+      boolean hasUndeclaredMembers,
+      boolean isFinal) {
     this.field = field;
     this.qualifiedName = StoredNames.describeField(field);
     this.index = index;
-    this.isFinal = Modifier.isFinal(field.getModifiers());
+    this.isFinal = isFinal;
     this.id = StoredNames.computeId(StoredNames.getStoredName(field));
     this.unitKey = UnitKeys.createFieldKey(id);
     this.codec = codecs.getCodec(type);
@@ -59,7 +64,12 @@ public final class FieldModel {
    * Returns this field as one whose stored values may hold contexts that its type does not declare.
    */
   public FieldModel withUndeclaredMembers(ValueCodecs codecs) {
-    return new FieldModel(field, codec.getType(), index, codecs, true);
+    return new FieldModel(field, codec.getType(), index, codecs, true, isFinal);
+  }
+
+  /** Returns this field as one that may have had another value, so that its reads are guarded. */
+  public FieldModel withoutFinal(ValueCodecs codecs) {
+    return new FieldModel(field, codec.getType(), index, codecs, mayHoldContexts, false);
   }
 
   public Field getField() {

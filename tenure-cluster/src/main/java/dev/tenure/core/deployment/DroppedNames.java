@@ -1,0 +1,60 @@
+package dev.tenure.core.deployment;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The names that the operator passed to {@code --drop}. A name starts with the simple name of a
+ * class or, if that would apply to several classes, with its stored name.
+ */
+final class DroppedNames {
+  private final Collection<String> names;
+  private final SchemaDescriptor stored;
+  private final Map<String, SortedSet<String>> qualifiedNamesByName = new TreeMap<>();
+
+  DroppedNames(Collection<String> names, SchemaDescriptor stored) {
+    this.names = names;
+    this.stored = stored;
+  }
+
+  /**
+   * Returns whether a name drops {@code displayName}, which is the class with the stored name
+   * {@code className} or one of its members, and records the match.
+   */
+  boolean matchName(String className, String displayName) {
+    String qualifiedName = qualifyName(className, displayName);
+    if (!names.contains(displayName)) {
+      return names.contains(qualifiedName);
+    }
+    qualifiedNamesByName.computeIfAbsent(displayName, _ -> new TreeSet<>()).add(qualifiedName);
+    return true;
+  }
+
+  /** Returns a message for each name that has matched in several classes. */
+  List<String> describeAmbiguities() {
+    return qualifiedNamesByName.entrySet().stream()
+        .filter(entry -> entry.getValue().size() > 1)
+        .map(entry ->
+            "--drop %s is ambiguous. Pass those of %s that you mean."
+                .formatted(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** An inherited member has the name of its declaring class, which may not be described. */
+  private String qualifyName(String className, String displayName) {
+    int dotIndex = displayName.indexOf('.');
+    String simpleName = dotIndex < 0 ? displayName : displayName.substring(0, dotIndex);
+    StoredClass type = stored.findClass(className);
+    for (String name : type == null ? List.<String>of() : type.declaredTypes()) {
+      StoredClass declaring = stored.findClass(name);
+      if (declaring != null && declaring.displayName().equals(simpleName)) {
+        return name + displayName.substring(simpleName.length());
+      }
+    }
+    return displayName;
+  }
+}
