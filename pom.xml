@@ -341,6 +341,8 @@
           </environmentVariables>
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
+            <!-- A failed test keeps its nodes' logs. -->
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
             <tenure.home>${maven.multiModuleProjectDirectory}</tenure.home>
           </systemPropertyVariables>
         </configuration>

@@ -157,7 +157,8 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     flushers.add(flusher);
   }
 
-  boolean isStopped() {
+  /** Returns whether the loop has failed or is closed. */
+  public boolean isStopped() {
     return isStopped;
   }
 

@@ -73,7 +73,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
       throw new IOException(outputPath + " already exists");
     }
     Path parent = Objects.requireNonNull(outputPath.toAbsolutePath().getParent());
-    try (EventLoop loop = new EventLoop("tenure-copy", Throwable::printStackTrace);
+    try (EventLoop loop = new EventLoop("tenure-read", Throwable::printStackTrace);
         FileDisk source = new FileDisk(sourcePath, address, loop, new Counters())) {
       DirectoryIdentity identity = DirectoryIdentity.readAndVerify(source, address);
       ClusterMap map = identity.findMap();
@@ -83,13 +83,13 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
       AddressChange change = new AddressChange(map, newAddresses);
       int loopCount = LoopDirectories.countStoredLoops(sourcePath, identity);
       Path partialPath = Files.createTempDirectory(parent, ".change-address-partial-");
-      copyLoop(loop, source, address, partialPath, change, loopCount);
+      copyLoop(source, address, partialPath, change, loopCount);
       for (int index = 1; index < loopCount; index++) {
         Address loopAddress = address.withLoop(index);
         Path loopPath = LoopDirectories.resolveDirectory(sourcePath, index);
         if (PrivateFiles.isPresent(loopPath)) {
           try (FileDisk loopSource = new FileDisk(loopPath, loopAddress, loop, new Counters())) {
-            copyLoop(loop, loopSource, loopAddress, partialPath, change, loopCount);
+            copyLoop(loopSource, loopAddress, partialPath, change, loopCount);
           }
         }
       }
@@ -101,12 +101,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
 
   /** A loop that has not joined yet has nothing to copy. */
   private static void copyLoop(
-      EventLoop loop,
-      FileDisk source,
-      Address address,
-      Path outputRoot,
-      AddressChange change,
-      int loopCount)
+      FileDisk source, Address address, Path outputRoot, AddressChange change, int loopCount)
       throws IOException {
     ClusterMap map = DirectoryIdentity.readAndVerify(source, address).findMap();
     if (map == null) {
@@ -118,9 +113,13 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
     Path outputPath = LoopDirectories.resolveDirectory(outputRoot, address.loop());
     // The copy must not replace a node's boot marker.
     Address markerAddress = new Address("copy-" + UUID.randomUUID(), 0);
-    try (FileDisk output = new FileDisk(outputPath, markerAddress, loop, new Counters())) {
+    EventLoop loop = new EventLoop("tenure-copy", Throwable::printStackTrace);
+    // The loop is closed first, since the log's timers use the disk.
+    try (FileDisk output = new FileDisk(outputPath, markerAddress, loop, new Counters());
+        loop) {
       new DirectoryRewriter(loop, source, output, map, change).copyFiles(address, loopCount);
     } finally {
+      loop.close();
       BootMarker.delete(markerAddress);
     }
   }
@@ -192,6 +191,9 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
           loop.callAndWait(() ->
               Optional.ofNullable(
                   log.getHealth() == DiskHealth.FAILED ? log.describeFailure() : null));
+      if (loop.isStopped()) {
+        throw new IllegalStateException("the log of the copy has failed");
+      }
       if (failure.isPresent()) {
         throw new UncheckedIOException(failure.get(), new IOException(failure.get()));
       }

@@ -6,15 +6,11 @@ import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.server.Account;
 import dev.tenure.server.storage.BootMarker;
-import dev.tenure.server.topology.AdminSession;
-import dev.tenure.server.topology.ClusterOperator;
-import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -139,16 +135,10 @@ class DiskRecoveryIT {
 
   private static void awaitProblem(ManualCluster cluster, String text, int nodeCount)
       throws IOException {
-    try (AdminSession session =
-        new AdminSession(ClusterDescriptor.read(cluster.getDescriptorFile()))) {
-      new ClusterOperator(session)
-          .awaitStatus(
-              "the report of " + text,
-              Duration.ofMinutes(1),
-              status ->
-                  status.getProblems().stream().filter(line -> line.contains(text)).count()
-                      == nodeCount);
-    }
+    cluster.awaitStatus(
+        "the report of " + text,
+        status ->
+            status.getProblems().stream().filter(line -> line.contains(text)).count() == nodeCount);
   }
 
   private static List<Path> listFiles(Path data) throws IOException {

@@ -121,6 +121,23 @@ class LoopsIT {
     }
   }
 
+  @Test
+  void addressChangeOutlastsTheTimersOfTheFirstLoopsLog() throws Exception {
+    try (ManualCluster cluster = new ManualCluster(directory, 1)) {
+      cluster.writeDescriptor(cluster.addresses);
+      cluster.startNode(0, Map.of("--loops", "8"));
+      cluster.runCommand(0, "found");
+      cluster.awaitHealth();
+      cluster.killNode(0);
+
+      Address address = cluster.addresses.getFirst();
+      String arguments =
+          "change-address --address %s --data node-0 --output moved %s=127.0.0.1:1"
+              .formatted(address, address);
+      assertThat(Launcher.runCommand(directory, 0, arguments)).doesNotContain("Exception");
+    }
+  }
+
   private static void createAccounts(TenureClient client) {
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       client.call(client.create(Account::new, "a" + index), Account::deposit, (long) index);

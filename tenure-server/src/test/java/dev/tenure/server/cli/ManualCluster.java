@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -124,7 +125,27 @@ final class ManualCluster implements AutoCloseable {
 
   void awaitStatus(String description, Predicate<ClusterStatus> condition) throws IOException {
     try (AdminSession session = new AdminSession(ClusterDescriptor.read(getDescriptorFile()))) {
-      new ClusterOperator(session).awaitStatus(description, Duration.ofMinutes(1), condition);
+      long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      awaitFirstAnswer(session, deadlineNs);
+      new ClusterOperator(session)
+          .awaitStatus(description, Duration.ofNanos(deadlineNs - System.nanoTime()), condition);
+    }
+  }
+
+  /** A session waits 10 s for a node, and starting one can take longer on a busy machine. */
+  private void awaitFirstAnswer(AdminSession session, long deadlineNs) throws IOException {
+    while (true) {
+      try {
+        session.awaitMap();
+        return;
+      } catch (IOException e) {
+        boolean isStarting =
+            e.getCause().getCause() instanceof TimeoutException
+                && processes.values().stream().anyMatch(Process::isAlive);
+        if (!isStarting || System.nanoTime() - deadlineNs > 0) {
+          throw new IOException("no node has answered; their logs are in " + directory, e);
+        }
+      }
     }
   }
 

@@ -42,6 +42,10 @@ final class CacheWarmer {
   private final ShardHost host;
   private final Scheduler scheduler;
   private final UnitCache cache;
+
+  /** The memory for the keys that the censuses of this loop's leaders retain. */
+  private final long maxInventoryBytes;
+
   private final Counters.Counter contextCounter;
   private final Map<Integer, Census> censuses = new HashMap<>();
 
@@ -60,6 +64,8 @@ final class CacheWarmer {
     this.host = host;
     this.scheduler = host.environment.scheduler();
     this.cache = host.nodeState.getCache();
+    this.maxInventoryBytes =
+        host.options.computeCacheBytes(host.environment.process().getLoopCount()) / 2;
     this.lastCensusNs = scheduler.getNowNs() - CENSUS_DELAY_NS;
     this.contextCounter = host.environment.counters().getCounter("cache.warmed_contexts");
   }
@@ -132,7 +138,8 @@ final class CacheWarmer {
   private void runIdleStep(List<ShardLeader> leaders) {
     if (leaders.isEmpty()) {
       page = null;
-    } else if (leaders.stream().anyMatch(leader -> leader.censusPublisher.runStep())) {
+    } else if (leaders.stream()
+        .anyMatch(leader -> leader.censusPublisher.runStep(maxInventoryBytes / leaders.size()))) {
       scheduleStep(STEP_INTERVAL_NS);
     } else if (scheduler.getNowNs() - lastCensusNs < CENSUS_DELAY_NS) {
       scheduleStep(IDLE_INTERVAL_NS);

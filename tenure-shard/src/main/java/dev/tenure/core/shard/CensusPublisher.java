@@ -35,14 +35,19 @@ final class CensusPublisher {
     this.maxClassSize = maxClassSize;
   }
 
-  /** Takes one bounded step while the node is idle, and returns whether more are needed. */
-  boolean runStep() {
+  /**
+   * Takes one bounded step while the node is idle, and returns whether more are needed. A new scan
+   * retains at most {@code maxKeyBytes}.
+   */
+  boolean runStep(long maxKeyBytes) {
     long writeCount = leader.getLog().getContextWriteCount();
     if (scanningInventory == null
         && (census == null
             || (writeCount - census.writeCount()) * CONTEXTS_PER_WRITE > census.countContexts())) {
+      inventory = null;
       scanningInventory =
-          new ShardInventory(leader.getStore(), leader.getTerm(), writeCount, maxClassSize);
+          new ShardInventory(
+              leader.getStore(), leader.getTerm(), writeCount, maxClassSize, maxKeyBytes);
     }
     if (scanningInventory != null) {
       if (scanningInventory.advanceScan()) {

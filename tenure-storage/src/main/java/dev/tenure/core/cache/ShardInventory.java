@@ -5,6 +5,8 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +21,15 @@ public final class ShardInventory {
   static final int CONTEXTS_PER_STEP = 256;
   static final int CONTEXTS_PER_PAGE = 256;
 
+  /** The memory of a {@link ContextKey} in a list, apart from its id. */
+  private static final long KEY_OVERHEAD_BYTES = 64;
+
   private static final class ClassContexts {
     long count;
+    long keyBytes;
+    boolean isCountedOnly;
 
-    /** Empty once the class is too numerous to be selected. */
+    /** Empty once the class is too numerous to be selected, or its keys take too much memory. */
     List<ContextKey> keys = new ArrayList<>();
   }
 
@@ -30,15 +37,19 @@ public final class ShardInventory {
   private final long term;
   private final long writeCount;
   private final long maxClassSize;
+  private long freeKeyBytes;
   private final Iterator<ContextKey> unscanned;
   private final Map<Integer, ClassContexts> classes = new TreeMap<>();
   private boolean isEmpty = true;
 
   /**
    * Starts a scan of {@code store}. {@code term} and {@code writeCount} are those of the census. A
-   * class with more than {@code maxClassSize} contexts is only counted.
+   * class with more than {@code maxClassSize} contexts is only counted, and so are the largest
+   * classes once the keys exceed {@code maxKeyBytes}.
    */
-  public ShardInventory(UnitStore store, long term, long writeCount, long maxClassSize) {
+  public ShardInventory(
+      UnitStore store, long term, long writeCount, long maxClassSize, long maxKeyBytes) {
+    this.freeKeyBytes = maxKeyBytes;
     this.maxClassSize = maxClassSize;
     this.store = store;
     this.term = term;
@@ -54,14 +65,32 @@ public final class ShardInventory {
       if (!context.isSystem() && Header.isResident(store.getValue(context, UnitKeys.HEADER))) {
         ClassContexts contexts =
             classes.computeIfAbsent(context.getClassId(), _ -> new ClassContexts());
-        if (++contexts.count <= maxClassSize) {
-          contexts.keys.add(context);
-        } else {
-          contexts.keys = List.of();
+        if (++contexts.count > maxClassSize) {
+          discardKeys(contexts);
+        } else if (!contexts.isCountedOnly) {
+          addKey(contexts, context);
         }
       }
     }
     return unscanned.hasNext();
+  }
+
+  private void addKey(ClassContexts contexts, ContextKey context) {
+    long byteCount = KEY_OVERHEAD_BYTES + context.getByteCount();
+    contexts.keys.add(context);
+    contexts.keyBytes += byteCount;
+    freeKeyBytes -= byteCount;
+    if (freeKeyBytes < 0) {
+      discardKeys(
+          Collections.max(classes.values(), Comparator.comparingLong(each -> each.keyBytes)));
+    }
+  }
+
+  private void discardKeys(ClassContexts contexts) {
+    freeKeyBytes += contexts.keyBytes;
+    contexts.keyBytes = 0;
+    contexts.keys = List.of();
+    contexts.isCountedOnly = true;
   }
 
   /** Returns whether the scan has found neither a context nor a directory entry. */

@@ -23,7 +23,7 @@ class ShardInventoryTest {
     createContexts(1001, 5);
     store.putValue(new ContextKey(1001, "moved"), UnitKeys.HEADER, new Header.Forward(3).encode());
     store.putValue(SystemContexts.OUTCOMES, UnitKeys.HEADER, new byte[1]);
-    ShardInventory inventory = new ShardInventory(store, 1, 0, MAX_CLASS_SIZE);
+    ShardInventory inventory = new ShardInventory(store, 1, 0, MAX_CLASS_SIZE, Long.MAX_VALUE);
 
     assertThat(inventory.advanceScan()).isTrue();
     assertThat(inventory.advanceScan()).isTrue();
@@ -34,12 +34,25 @@ class ShardInventoryTest {
   }
 
   @Test
+  void largestClassesAreOnlyCountedBeyondTheByteLimit() {
+    createContexts(1000, 200);
+    createContexts(1001, 10);
+    ShardInventory inventory = new ShardInventory(store, 1, 0, MAX_CLASS_SIZE, 5_000);
+    assertThat(inventory.advanceScan()).isFalse();
+
+    List<Slice> summaries = new ArrayList<>();
+    assertThat(inventory.readPage(List.of(1000, 1001), 0, summaries)).isZero();
+    assertThat(summaries).hasSize(10);
+    assertThat(inventory.createCensus().countContexts()).isEqualTo(210);
+  }
+
+  @Test
   void pagesContainEachContextOfTheRequestedSmallClassesOnce() {
     List<ContextKey> expected = createContexts(1000, 300);
     createContexts(1001, 10);
     createContexts(1003, MAX_CLASS_SIZE + 1);
     expected.addAll(createContexts(1002, MAX_CLASS_SIZE));
-    ShardInventory inventory = new ShardInventory(store, 1, 0, MAX_CLASS_SIZE);
+    ShardInventory inventory = new ShardInventory(store, 1, 0, MAX_CLASS_SIZE, Long.MAX_VALUE);
     boolean isScanning = true;
     while (isScanning) {
       isScanning = inventory.advanceScan();
