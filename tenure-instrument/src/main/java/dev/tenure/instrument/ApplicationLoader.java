@@ -1,11 +1,15 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.instrument.ApplicationRewriter.MethodName;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Type;
 
 /**
@@ -42,7 +46,7 @@ public final class ApplicationLoader {
 
   /** Loads the application from class files, keyed by binary class name. */
   public static ApplicationCode loadClassFiles(Map<String, byte[]> classFiles) {
-    return loadSelection(createSelector(classFiles));
+    return loadSelection(() -> createSelector(classFiles));
   }
 
   private static ClassSelector createSelector(Map<String, byte[]> classFiles) {
@@ -53,26 +57,52 @@ public final class ApplicationLoader {
 
   /** Loads the given classes, or the context classes nested in them, from the class path. */
   public static ApplicationCode loadClasses(Class<?>... classes) {
-    ClassSelector selector = new ClassSelector(new ClassPath(List.of(classes))::findClassFile);
-    for (Class<?> type : classes) {
-      selector.addWithNestedClasses(Type.getInternalName(type));
-    }
-    return loadSelection(selector);
+    return loadSelection(() -> {
+      ClassSelector selector = new ClassSelector(new ClassPath(List.of(classes))::findClassFile);
+      for (Class<?> type : classes) {
+        selector.addWithNestedClasses(Type.getInternalName(type));
+      }
+      return selector;
+    });
   }
 
   /** Loads the context classes in the package of {@code member}, from its jar or directory. */
   public static ApplicationCode loadPackage(Class<?> member) {
-    ClassSelector selector = new ClassSelector(new ClassPath(List.of(member))::findClassFile);
-    ClassPath.listPackage(member).forEach(selector::addCandidate);
-    return loadSelection(selector);
+    return loadSelection(() -> {
+      ClassSelector selector = new ClassSelector(new ClassPath(List.of(member))::findClassFile);
+      ClassPath.listPackage(member).forEach(selector::addCandidate);
+      return selector;
+    });
   }
 
-  private static ApplicationCode loadSelection(ClassSelector selector) {
+  /** Rewriting changes the parsed classes, so each attempt needs a new selector. */
+  private static ApplicationCode loadSelection(Supplier<ClassSelector> selectorFactory) {
+    Set<MethodName> oversizedMethods = new HashSet<>();
+    while (true) {
+      try {
+        return loadSelection(selectorFactory.get(), oversizedMethods);
+      } catch (MethodTooLargeException e) {
+        if (!oversizedMethods.add(
+            new MethodName(e.getClassName(), e.getMethodName(), e.getDescriptor()))) {
+          throw new InvalidApplicationException(
+              Bytecode.getClassName(e.getClassName())
+                  + "."
+                  + e.getMethodName()
+                  + " exceeds 64 KiB of bytecode once rewritten; split it into smaller methods",
+              e);
+        }
+      }
+    }
+  }
+
+  private static ApplicationCode loadSelection(
+      ClassSelector selector, Set<MethodName> oversizedMethods) {
     ClassHierarchy hierarchy = new ClassHierarchy(selector.selectClasses());
     ContextLayout layout = new ContextLayout(hierarchy);
     InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
     List<String> initializationOrder = InitializationOrder.sortClasses(hierarchy, layout);
     return new LoadedApplication(
-        new ApplicationRewriter(hierarchy, layout).rewriteClasses(), initializationOrder);
+        new ApplicationRewriter(hierarchy, layout, oversizedMethods).rewriteClasses(),
+        initializationOrder);
   }
 }

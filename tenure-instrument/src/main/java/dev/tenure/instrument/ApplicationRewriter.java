@@ -1,6 +1,7 @@
 package dev.tenure.instrument;
 
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
@@ -8,15 +9,23 @@ import org.objectweb.asm.tree.ClassNode;
 
 /** Applies the rewriting passes to validated classes, in place, and writes the class files. */
 final class ApplicationRewriter {
+  /** Identifies a method by the internal name of its class. */
+  record MethodName(String owner, String name, String descriptor) {}
+
   private final ClassHierarchy hierarchy;
   private final ContextLayout layout;
 
-  ApplicationRewriter(ClassHierarchy hierarchy, ContextLayout layout) {
+  /** The methods that exceeded 64 KiB in an earlier attempt. */
+  private final Set<MethodName> oversizedMethods;
+
+  ApplicationRewriter(
+      ClassHierarchy hierarchy, ContextLayout layout, Set<MethodName> oversizedMethods) {
+    this.oversizedMethods = oversizedMethods;
     this.hierarchy = hierarchy;
     this.layout = layout;
   }
 
-  /** Returns the class files by binary class name. */
+  /** Returns the class files by binary class name, or throws {@link MethodTooLargeException}. */
   NavigableMap<String, byte[]> rewriteClasses() {
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
     hierarchy.getClasses().forEach(new ValueClassRewriter(identityAnalysis)::addTraits);
@@ -29,7 +38,10 @@ final class ApplicationRewriter {
     hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(method ->
-          new StepRewriter(hierarchy, method)
+          new StepRewriter(
+                  hierarchy,
+                  method,
+                  oversizedMethods.contains(new MethodName(node.name, method.name, method.desc)))
               .rewriteMethod(ContextAccessRewriter.loadScope(layout, node, method)));
     }
     hierarchy.getClasses().forEach(collectionRewriter::rewriteClass);
@@ -60,15 +72,6 @@ final class ApplicationRewriter {
           }
         };
     node.accept(writer);
-    try {
-      return writer.toByteArray();
-    } catch (MethodTooLargeException e) {
-      throw new InvalidApplicationException(
-          Bytecode.getClassName(node.name)
-              + "."
-              + e.getMethodName()
-              + " exceeds 64 KiB of bytecode once rewritten; split it into smaller methods",
-          e);
-    }
+    return writer.toByteArray();
   }
 }

@@ -62,7 +62,7 @@ final class LoadedApplication implements ApplicationCode {
   }
 
   private Class<?> initializeClass(String name, ClassLoader classLoader) {
-    RunScope scope = RunScope.openWithoutEvent(INITIALIZER_STEP_BUDGET, initializerRuleIds::add);
+    RunScope scope = RunScope.openInitializer(INITIALIZER_STEP_BUDGET, initializerRuleIds::add);
     try (scope) {
       Class<?> type = Class.forName(name, true, classLoader);
       // Resolving the signatures reports a missing class now, and not during an event.

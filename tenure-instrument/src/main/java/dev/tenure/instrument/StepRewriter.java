@@ -44,10 +44,7 @@ final class StepRewriter {
   /** What a metered call costs besides its operands, such as that of a stream or a decimal. */
   private static final int METERED_CALL_STEPS = 4;
 
-  /**
-   * A longer method makes its metered calls on a worker, which takes less code. Metering therefore
-   * never pushes a method over the JVM's limit of 64 KiB.
-   */
+  /** A longer method makes its metered calls on a worker, which takes less code. */
   private static final int MAX_METERED_INSTRUCTIONS = 2_000;
 
   private static final Type STRING = Type.getType(String.class);
@@ -72,16 +69,25 @@ final class StepRewriter {
   private final int scopeVariable;
   private final OperandChecks operandChecks;
   private final boolean isMetered;
+  private final boolean isOversized;
 
-  StepRewriter(ClassHierarchy hierarchy, MethodNode method) {
+  /**
+   * Creates the rewriter of {@code method}.
+   *
+   * @param isOversized whether the checks of its library calls would exceed the JVM's limit of 64
+   *     KiB. The whole method then runs on a worker, without them
+   */
+  StepRewriter(ClassHierarchy hierarchy, MethodNode method, boolean isOversized) {
+    this.isOversized = isOversized;
     this.hierarchy = hierarchy;
     this.method = method;
     this.instructions = method.instructions;
     this.scopeVariable = method.maxLocals;
     this.operandChecks = new OperandChecks(method, scopeVariable + 1);
     this.isMetered =
-        Arrays.stream(instructions.toArray()).filter(each -> each.getOpcode() >= 0).count()
-            <= MAX_METERED_INSTRUCTIONS;
+        !isOversized
+            && Arrays.stream(instructions.toArray()).filter(each -> each.getOpcode() >= 0).count()
+                <= MAX_METERED_INSTRUCTIONS;
   }
 
   /** Rewrites the method, whose {@link RunScope} the code {@code scopeLoad} pushes. */
@@ -97,7 +103,7 @@ final class StepRewriter {
                 each -> each instanceof MethodInsnNode || each instanceof InvokeDynamicInsnNode);
     for (AbstractInsnNode instruction : instructions.toArray()) {
       instructions.insertBefore(instruction, createCostCheck(instruction).build());
-      if (hasCalls && Bytecode.isReturn(instruction)) {
+      if (hasCalls && !isOversized && Bytecode.isReturn(instruction)) {
         instructions.insertBefore(instruction, callScope("exitFrame").build());
       } else if (instruction instanceof MethodInsnNode call && isStreamSource(call)) {
         CodeBuilder code = new CodeBuilder().loadReference(scopeVariable);
@@ -111,6 +117,9 @@ final class StepRewriter {
     }
     loopHeaders.forEach(header -> instructions.insert(header, countStep().build()));
     guardHandlers();
+    if (isOversized) {
+      instructions.insert(requireWorker().build());
+    }
     instructions.insert((hasCalls ? callScope("enterFrame") : countStep()).build());
     instructions.insert(scopeLoad.storeReference(scopeVariable).build());
   }
@@ -177,6 +186,10 @@ final class StepRewriter {
   }
 
   private CodeBuilder createCostCheck(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    if (isOversized && opcode != Opcodes.NEWARRAY && opcode != Opcodes.ANEWARRAY) {
+      return new CodeBuilder();
+    }
     if (instruction instanceof MethodInsnNode call) {
       return createCallCheck(call);
     }
@@ -195,7 +208,7 @@ final class StepRewriter {
         return meterComponents((InvokeDynamicInsnNode) instruction);
       }
     }
-    return switch (instruction.getOpcode()) {
+    return switch (opcode) {
       case Opcodes.NEWARRAY, Opcodes.ANEWARRAY ->
           new CodeBuilder()
               .add(Opcodes.DUP)

@@ -41,6 +41,16 @@ class StaticInitializationTest {
     assertThat(driver.commitCall("getLimit")).isEqualTo("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BigInteger.TWO.modPow(BigInteger.TEN, BigInteger.TWO.pow(6_143)).intValue()",
+        "new ArrayList<>(Collections.nCopies(45_000, \"a\")).removeAll(new ArrayList<>(Collections.nCopies(45_000, \"a\")))"
+      })
+  void limitsOnLibraryCallsDoNotApply(String expression) {
+    assertSameResults("static final Object VALUE = " + expression + ";", "return VALUE;");
+  }
+
   @Test
   void enumConstantOfTheJdkIsImmutable() {
     assertSameResults(

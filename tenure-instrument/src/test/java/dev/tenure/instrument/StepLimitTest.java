@@ -6,6 +6,7 @@ import dev.tenure.core.run.RunResult;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StepLimitTest {
@@ -107,6 +108,24 @@ class StepLimitTest {
     EventSteps.assertSameResults(
         "private int sum(int depth) { return depth == 0 ? 0 : depth + sum(depth - 1); }",
         "return sum(1_500);");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "sum = new BigDecimal(\"0.5\"); | 4000",
+        "sum = sum.add(sum.multiply(new BigDecimal(0))); | 1000"
+      })
+  void methodThatItsChecksWouldPushOverTheSizeLimitRunsOnAWorker(String statement, int count) {
+    SubjectDriver driver =
+        SubjectDriver.ofMembers(
+            "public BigDecimal compute() { BigDecimal sum = new BigDecimal(\"0.5\"); "
+                + statement.repeat(count)
+                + " return sum; }");
+
+    assertThat(driver.runMethod(true, "compute")).isEqualTo(RunResult.Incomplete.NEEDS_WORKER);
+    assertThat(driver.commitCall("compute")).isEqualTo("0.5");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tenure.core.deployment;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.run.EventInput;
@@ -156,7 +157,17 @@ final class DeploymentEvents {
       return null;
     }
     VersionCode code = VersionCode.read(version, readUnit);
-    return code == null ? null : applications.loadApplication(new CodeBundle(code.bundle()));
+    return code == null ? null : loadDeclarations(new CodeBundle(code.bundle()));
+  }
+
+  /** An application that an earlier release stored can be replaced even if it no longer loads. */
+  private Application loadDeclarations(CodeBundle bundle) {
+    try {
+      return applications.loadApplication(bundle);
+    } catch (IllegalArgumentException _) {
+      Application stubs = applications.loadApplication(DeclarationStubs.createBundle(bundle));
+      return Application.of(bundle, stubs.code(), VersionHistory.EMPTY);
+    }
   }
 
   private static RunResult createRejection(Footprint footprint, RuntimeException reason) {

@@ -31,7 +31,10 @@ public final class CountedSearches {
    */
   public static @Nullable Collection<?> countLookups(
       @Nullable Object receiver, @Nullable Collection<?> argument) {
-    if (receiver == null || argument == null || isApplicationObject(receiver)) {
+    if (receiver == null
+        || argument == null
+        || isApplicationObject(receiver)
+        || !areLimitsApplied()) {
       return argument;
     }
     boolean areBothSets =
@@ -42,13 +45,16 @@ public final class CountedSearches {
   @Replaces(Collections.class)
   public static boolean disjoint(Collection<?> first, Collection<?> second) {
     // The JDK searches an operand that is a set, and so has to see it as one.
-    return (first instanceof Set || second instanceof Set)
+    return (first instanceof Set || second instanceof Set || !areLimitsApplied())
         ? Collections.disjoint(first, second)
         : Collections.disjoint(first, new CountedCollection<>(second, first));
   }
 
   @Replaces(Collections.class)
   public static int indexOfSubList(List<?> source, List<?> target) {
+    if (!areLimitsApplied()) {
+      return Collections.indexOfSubList(source, target);
+    }
     int lastIndex = source.size() - target.size();
     for (int index = 0; index <= lastIndex; index++) {
       if (hasSubListAt(source, target, index)) {
@@ -60,6 +66,9 @@ public final class CountedSearches {
 
   @Replaces(Collections.class)
   public static int lastIndexOfSubList(List<?> source, List<?> target) {
+    if (!areLimitsApplied()) {
+      return Collections.lastIndexOfSubList(source, target);
+    }
     for (int index = source.size() - target.size(); index >= 0; index--) {
       if (hasSubListAt(source, target, index)) {
         return index;
@@ -77,7 +86,8 @@ public final class CountedSearches {
     OperandMeter.meterTextCall(methodName, operands);
     if (!(operands[0] instanceof CharSequence text && operands[1] instanceof CharSequence pattern)
         || pattern.length() <= MAX_SHORT_PATTERN_LENGTH
-        || (long) text.length() * pattern.length() <= MAX_COMPARISONS) {
+        || (long) text.length() * pattern.length() <= MAX_COMPARISONS
+        || !areLimitsApplied()) {
       return;
     }
     int length = pattern.length();
@@ -97,6 +107,10 @@ public final class CountedSearches {
                     .formatted(methodName, length, text.length(), MAX_COMPARISONS));
       }
     }
+  }
+
+  private static boolean areLimitsApplied() {
+    return RunScope.getCurrent().limitsLibraryCalls();
   }
 
   private static boolean hasSubListAt(List<?> source, List<?> target, int index) {

@@ -16,7 +16,9 @@ final class CountedText implements CharSequence {
 
   @Override
   public char charAt(int index) {
-    scope.countSteps(1);
+    if (scope.limitsLibraryCalls()) {
+      scope.countSteps(1);
+    }
     return text.charAt(index);
   }
 

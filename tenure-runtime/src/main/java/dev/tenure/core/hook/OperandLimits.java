@@ -170,7 +170,7 @@ public final class OperandLimits {
   private static void checkDigits(
       String className, String methodName, double digitCount, int maxDigits, RunScope scope) {
     meterDigits(digitCount, scope);
-    if (digitCount > maxDigits) {
+    if (digitCount > maxDigits && scope.limitsLibraryCalls()) {
       throw scope.abortAtLimit(
           className
               + "."

@@ -13,6 +13,14 @@ public interface RunHandler {
     return false;
   }
 
+  /**
+   * Returns whether this is the run of a static initializer. It cannot be repeated, and a stored
+   * application has to load in every release, so the limits on library calls do not apply to it.
+   */
+  default boolean isInitializer() {
+    return false;
+  }
+
   default RegionalRulesListener getRulesListener() {
     return RegionalRulesListener.NONE;
   }

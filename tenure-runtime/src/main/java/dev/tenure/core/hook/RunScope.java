@@ -88,13 +88,13 @@ public final class RunScope implements AutoCloseable {
     return scope;
   }
 
-  /** Bounds application code that belongs to no event, such as a static initializer. */
+  /** Bounds application code that belongs to no event. */
   public static RunScope openWithoutEvent(long stepBudget) {
     return open(NO_EVENT, stepBudget, false);
   }
 
-  /** Like {@link #openWithoutEvent(long)}, and reports the code's uses of regional rules. */
-  public static RunScope openWithoutEvent(long stepBudget, RegionalRulesListener rulesListener) {
+  /** Bounds a static initializer, and reports its uses of regional rules. */
+  public static RunScope openInitializer(long stepBudget, RegionalRulesListener rulesListener) {
     RunHandler handler =
         new RunHandler() {
           @Override
@@ -105,6 +105,11 @@ public final class RunScope implements AutoCloseable {
           @Override
           public RegionalRulesListener getRulesListener() {
             return rulesListener;
+          }
+
+          @Override
+          public boolean isInitializer() {
+            return true;
           }
         };
     return open(handler, stepBudget, false);
@@ -304,6 +309,11 @@ public final class RunScope implements AutoCloseable {
     return isShort;
   }
 
+  /** See {@link RunHandler#isInitializer}. */
+  boolean limitsLibraryCalls() {
+    return !handler.isInitializer();
+  }
+
   /** Takes an estimate of {@code stepCount} steps from the budget, but only that of a short run. */
   void meterSteps(long stepCount) {
     if (isShort) {
@@ -358,7 +368,7 @@ public final class RunScope implements AutoCloseable {
           "the event needs more than "
               + HeapReservation.LIMIT_BYTES
               + " bytes of memory, a quarter of the node's heap; split it into several events");
-    } else if (verdict == HeapReservation.Verdict.RESTART) {
+    } else if (verdict == HeapReservation.Verdict.RESTART && !handler.isInitializer()) {
       // A miss with nothing to fetch repeats the run after a pause.
       throw abort(AbortReason.CACHE_MISS, "");
     }

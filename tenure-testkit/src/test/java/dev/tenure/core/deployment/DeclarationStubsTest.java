@@ -1,0 +1,86 @@
+package dev.tenure.core.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.Context;
+import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.instrument.ApplicationLoader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An application that does not load has the same descriptor as one that does. */
+class DeclarationStubsTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void stubsDescribeAnApplicationThatDoesNotLoad(int defectIndex) throws IOException {
+    Object[] bodies = {"", "", ""};
+    CodeBundle valid = compileBundle(bodies);
+    bodies[defectIndex] = "java.util.Currency.getInstance(\"EUR\");".repeat(9_000);
+    CodeBundle oversized = compileBundle(bodies);
+    assertThatThrownBy(() -> loadCode(oversized)).hasMessageContaining("exceeds 64 KiB");
+
+    assertThat(encodeDescriptor(oversized, loadCode(DeclarationStubs.createBundle(oversized))))
+        .isEqualTo(encodeDescriptor(valid, loadCode(valid)));
+  }
+
+  private static String createSource(Object[] bodies) {
+    return """
+    @dev.tenure.Context public class Ledger {
+      @dev.tenure.Id final String id;
+      Object note;
+      Kind kind;
+      public Ledger(String id) { this.id = id; %1$s }
+      public void fill(int count) { note = new Note(count); %2$s }
+      static { %3$s }
+    }
+    record Note(int count) {}
+    enum Kind { CASH, CARD }
+    """
+        .formatted(bodies);
+  }
+
+  private static ApplicationCode loadCode(CodeBundle bundle) {
+    return ApplicationLoader.loadClassFiles(bundle.extractClassFiles());
+  }
+
+  private static byte[] encodeDescriptor(CodeBundle bundle, ApplicationCode code) {
+    return SchemaDescriptor.of(Application.of(bundle, code, VersionHistory.EMPTY)).encode();
+  }
+
+  private CodeBundle compileBundle(Object[] bodies) throws IOException {
+    Path source = Files.writeString(directory.resolve("Ledger.java"), createSource(bodies));
+    String classPath = Context.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-parameters",
+                    "-cp",
+                    classPath,
+                    source.toString()))
+        .isZero();
+    Map<String, byte[]> classFiles = new TreeMap<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.filter(file -> !file.equals(source)).toList()) {
+        classFiles.put(
+            file.getFileName().toString().replace(".class", ""), Files.readAllBytes(file));
+      }
+    }
+    return CodeBundle.of(classFiles);
+  }
+}
