@@ -138,6 +138,11 @@ public final class SimulatedNode {
     forEachThread(thread -> thread.setMessageCost(cost));
   }
 
+  /** Sets how long each later run on a worker takes, which is 0 by default. */
+  public void setWorkerDuration(Duration duration) {
+    forEachThread(thread -> thread.setWorkerDuration(duration));
+  }
+
   /** Sets how far this machine's wall clock is ahead of the cluster's. */
   public void setClockSkew(Duration skew) {
     clockSkew = skew;

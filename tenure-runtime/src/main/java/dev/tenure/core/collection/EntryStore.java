@@ -128,12 +128,15 @@ final class EntryStore {
   void detachEntries() {
     ContextUnits units = host.getUnits();
     List<Unit> removed = new ArrayList<>();
-    new EntryRange(this).<Unit>iterateEntries((_, entry) -> entry).forEachRemaining(removed::add);
+    // Each deletion counts against the event's limit, which so ends the scan of too large a field.
+    new EntryRange(this)
+        .<Unit>iterateEntries((_, entry) -> entry)
+        .forEachRemaining(entry -> {
+          units.deleteUnit(entry.key());
+          removed.add(entry);
+        });
     int entryCount = removed.size();
-    for (Unit entry : removed) {
-      releaseMembers(entry);
-      units.deleteUnit(entry.key());
-    }
+    removed.forEach(this::releaseMembers);
     if (entryCount > 0) {
       getSizeCounter().add(-entryCount);
       removed.add(new Unit(field.getUnitKey(), CounterCodec.encode(entryCount)));

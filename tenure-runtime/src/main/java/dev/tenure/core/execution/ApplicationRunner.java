@@ -13,6 +13,7 @@ import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.SystemContexts;
 import java.lang.reflect.Modifier;
 import java.util.Objects;
@@ -46,7 +47,10 @@ public final class ApplicationRunner implements EventRunner {
   public @Nullable ContextKey findDominator(EventInput input, StateView view) {
     byte[] payload =
         input.origin() == EventInput.Origin.FOLLOW_UP
-            ? view.readUnit(view.getCoordinatorShard(), SystemContexts.OUTBOX, input.payload())
+            ? view.readUnit(
+                OutboxKeys.getShard(input.payload(), view.getCoordinatorShard()),
+                SystemContexts.OUTBOX,
+                OutboxKeys.removeShard(input.payload()))
             : input.payload();
     try {
       ContextKey target = payload == null ? null : FollowUp.decode(payload).invocation().target();

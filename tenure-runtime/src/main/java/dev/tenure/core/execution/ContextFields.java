@@ -132,10 +132,9 @@ final class ContextFields implements SiblingFields {
   private void storeValue(FieldModel field, byte[] value) {
     if (field.mayHoldContexts()) {
       byte[] previous = units.readUnit(field.getUnitKey());
-      if (Arrays.equals(previous, value)) {
-        return;
+      if (!Arrays.equals(previous, value)) {
+        replaceMembers(previous, value);
       }
-      replaceMembers(previous, value);
     }
     units.writeUnit(field.getUnitKey(), value);
   }

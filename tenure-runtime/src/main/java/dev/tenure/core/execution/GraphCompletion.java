@@ -55,8 +55,7 @@ final class GraphCompletion {
 
   /** Removes the edges to the members of {@code owner}, and returns all its units. */
   private List<Unit> releaseMembers(ContextUnits owner) {
-    List<Unit> units = new ArrayList<>();
-    owner.forEachUnit(UnitKeys.DOMINANCE, UnitKeys.END, units::add);
+    List<Unit> units = owner.listUnitsToDelete(UnitKeys.DOMINANCE, UnitKeys.END);
     graph.findMembers(owner, units).forEach(member -> graph.removeReference(owner, member));
     return units;
   }

@@ -155,35 +155,48 @@ final class Outbox {
     return isPending;
   }
 
-  /** Removes the follow-up with {@code key}, and returns it, or null if it is gone. */
+  /**
+   * Removes the follow-up with {@code key}, which may be qualified, and returns it, or null if it
+   * is gone.
+   */
   @Nullable FollowUp takeFollowUp(byte[] key) {
-    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
-    byte[] value = outbox.readUnit(key);
-    outbox.deleteUnit(key);
+    int shard = OutboxKeys.getShard(key, transaction.getView().getCoordinatorShard());
+    ContextUnits outbox = transaction.openSystemContext(shard, SystemContexts.OUTBOX);
+    byte[] unitKey = OutboxKeys.removeShard(key);
+    byte[] value = outbox.readUnit(unitKey);
+    outbox.deleteUnit(unitKey);
     return value == null ? null : FollowUp.decode(value);
   }
 
-  /** Replaces the follow-up with {@code key}, unless it is gone, by a dead letter with that key. */
+  /**
+   * Replaces the follow-up with {@code key}, unless it is gone, by a dead letter of the
+   * coordinator's shard.
+   */
   void storeDeadLetter(byte[] key, String reason) {
     FollowUp followUp = takeFollowUp(key);
     if (followUp != null) {
+      byte[] letterKey = OutboxKeys.removeShard(key);
       DeadLetter letter =
           new DeadLetter(
-              HexFormat.of().formatHex(key),
+              HexFormat.of().formatHex(letterKey),
               input.getTime(),
               catalog.describeContext(followUp.invocation().target()),
               catalog.getMethods().describeMethod(followUp.invocation()),
               reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
       openLocalContext(SystemContexts.DEAD_LETTERS)
-          .writeUnit(key, letter.encode(followUp.encode()).value());
+          .writeUnit(letterKey, letter.encode(followUp.encode()).value());
     }
   }
 
   /**
    * Turns the follow-ups that directly follow the one with {@code key} in its batch, and equal it,
-   * into dead letters. Call it before that follow-up is removed.
+   * into dead letters. Call it before that follow-up is removed. It has no effect for a qualified
+   * key, since the scan of another shard's outbox could miss.
    */
   void storeRepetitionsAsDeadLetters(byte[] key, String reason) {
+    if (OutboxKeys.isQualified(key)) {
+      return;
+    }
     ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
     byte[] value = outbox.readUnit(key);
     if (value == null) {

@@ -16,7 +16,8 @@ import java.util.Set;
  * <p>A change of a context's owners affects what it and its descendants open. The changing event
  * refreshes leaves and new contexts itself, and leaves any subtree to follow-up events, each of
  * which does a bounded amount of work. All their reads are guarded, so each context's last refresh
- * follows the last change above it.
+ * follows the last change above it. A walk passes a context with several owners once, however many
+ * paths lead there.
  */
 public final class DominatorRefresh {
   /** The most tasks that one follow-up event performs. */
@@ -68,6 +69,7 @@ public final class DominatorRefresh {
               if (member.isNew() || isLeafWithFewOwners(member)) {
                 dominators.refreshContext(member);
               } else {
+                dominators.recordOwnerChange(member);
                 tasks.add(new Task(member.getKey(), UnitKeys.MIN));
               }
             });
@@ -96,6 +98,9 @@ public final class DominatorRefresh {
       return;
     }
     if (graph.getCatalog().mayHaveMembers(context.peekHeader().classId())) {
+      if (task.startKey().length == 0 && !dominators.updateAncestry(context)) {
+        return;
+      }
       byte[] nextKey =
           graph.readMemberPage(
               context,

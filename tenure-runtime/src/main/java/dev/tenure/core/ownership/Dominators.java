@@ -6,10 +6,12 @@ import dev.tenure.core.run.StateView;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +39,13 @@ public final class Dominators {
 
   private static final byte[] OPENED_SET_KEY =
       UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {1});
+
+  /** Counts the changes of the owners of a context that may have members. */
+  private static final byte[] OWNER_VERSION_KEY =
+      UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {2});
+
+  private static final byte[] ANCESTRY_KEY =
+      UnitKeys.concatenate(UnitKeys.DOMINANCE, new byte[] {3});
 
   private final OwnershipGraph graph;
   private final Map<ContextKey, List<ContextKey>> ownersByMember = new HashMap<>();
@@ -93,6 +102,34 @@ public final class Dominators {
   /** Like {@link #refreshContext}, for a {@code member} that is known to have no owner. */
   void clearOpenedSet(ContextUnits member) {
     replaceOpenedSet(member, Set.of());
+  }
+
+  /** Records that the owners of {@code member} have changed, for {@link #updateAncestry}. */
+  void recordOwnerChange(ContextUnits member) {
+    member.openCounter(OWNER_VERSION_KEY).add(1);
+  }
+
+  /**
+   * Returns false if {@code member} has several owners, and no edge above it has changed since the
+   * last call for it. It stores a digest of its ancestors with the versions of their owners, so a
+   * change that has been reverted counts too.
+   */
+  boolean updateAncestry(ContextUnits member) {
+    if (readOwners(member).size() < 2) {
+      return true;
+    }
+    ByteWriter ancestry = new ByteWriter();
+    for (Ancestor ancestor : readAncestorsAndSelf(member.getKey())) {
+      ancestor.writeTo(ancestry);
+      ancestry.writeNullableBytes(
+          graph.getTransaction().openContext(ancestor.context()).readUnit(OWNER_VERSION_KEY));
+    }
+    byte[] digest = Digests.digestValue(ancestry.toByteArray());
+    if (Arrays.equals(digest, member.readUnit(ANCESTRY_KEY))) {
+      return false;
+    }
+    member.writeUnit(ANCESTRY_KEY, digest);
+    return true;
   }
 
   private void replaceOpenedSet(ContextUnits member, Set<Ancestor> opened) {

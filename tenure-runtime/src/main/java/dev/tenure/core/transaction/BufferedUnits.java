@@ -196,7 +196,8 @@ final class BufferedUnits {
     }
     Counter counter = findCounter(unit);
     GuardTag guard = isNewContext ? GuardTag.ANY : selectGuard(unit, counter);
-    EffectTag effect = selectEffect(unit, counter, page, isNewContext);
+    EffectTag effect =
+        selectEffect(unit, counter, page, isNewContext, footprint.keepsEqualAssignments);
     if (guard == GuardTag.ANY && effect == EffectTag.NONE) {
       return null;
     }
@@ -237,7 +238,11 @@ final class BufferedUnits {
 
   /** Returns the net effect of the run's writes. */
   private EffectTag selectEffect(
-      int unit, @Nullable Counter counter, byte[] page, boolean isNewContext) {
+      int unit,
+      @Nullable Counter counter,
+      byte[] page,
+      boolean isNewContext,
+      boolean keepsEqualAssignment) {
     int dependency = getDependency(unit);
     if (!isWritten(unit)) {
       if (counter == null || !counter.isChanged() || hasFlag(unit, IS_COUNTER_DISCARDED)) {
@@ -253,7 +258,8 @@ final class BufferedUnits {
     }
     int offset = getStoredOffset(unit);
     boolean isUnchanged =
-        dependency == ON_VALUE
+        !keepsEqualAssignment
+            && dependency == ON_VALUE
             && isStored(unit)
             && Arrays.equals(
                 value,

@@ -13,6 +13,7 @@ import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.ValueCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -349,6 +350,22 @@ public final class ContextUnits extends ContextRow {
     }
   }
 
+  /**
+   * Returns and guards every unit in {@code [from, to)}, for a caller that will delete them all. It
+   * stops reading as soon as they exceed the limit of an event.
+   */
+  public List<Unit> listUnitsToDelete(byte[] from, byte[] to) {
+    List<Unit> units = new ArrayList<>();
+    forEachUnit(
+        from,
+        to,
+        unit -> {
+          units.add(unit);
+          getTransaction().checkUnitCount(units.size());
+        });
+    return units;
+  }
+
   /** Returns units in {@code [from, to)} as they were before this run, with no guard. */
   public List<Unit> peekStoredUnits(byte[] from, byte[] to, boolean isDescending, int limit) {
     return peekRange(from, to, isDescending, limit, /* isPage= */ false);
@@ -454,6 +471,7 @@ public final class ContextUnits extends ContextRow {
       footprint.writeHeaderEffect(
           isHeaderWritten && !Objects.equals(writtenHeader, decodeStoredHeader()), writtenHeader);
     }
+    footprint.keepsEqualAssignments = getTransaction().getView().hasReadTime();
     if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
       footprint.finishContext(shard, context, isStoredResident() ? storedHeader.getLevel() : 0);
     } else {

@@ -32,6 +32,10 @@ final class FootprintWriter {
   private record LargeDigest(int contextIndex, Guard.Digest guard) {}
 
   final ByteWriter output = new ByteWriter();
+
+  /** Whether an assignment of an equal value has an effect, which orders the times of events. */
+  boolean keepsEqualAssignments;
+
   private final BufferedUnits buffer;
   private ContextKey[] keys = new ContextKey[1];
   private long[] descriptors = new long[DESCRIPTOR_SIZE];

@@ -265,14 +265,18 @@ public final class Transaction implements AutoCloseable {
     return reader;
   }
 
-  void countUnit(int keyLength) {
-    if (++unitCount > MAX_UNITS && !isRolledBack) {
+  void checkUnitCount(int count) {
+    if (count > MAX_UNITS && !isRolledBack) {
       throw scope.abort(
           AbortReason.LIMIT_EXCEEDED,
           "the event accesses more than "
               + MAX_UNITS
               + " contexts, fields and collection entries; split it into several events");
     }
+  }
+
+  void countUnit(int keyLength) {
+    checkUnitCount(++unitCount);
     countBytes(keyLength);
     if (!hasMissed() && !isRolledBack) {
       countSteps(STEPS_PER_UNIT);

@@ -5,6 +5,7 @@ import dev.tenure.core.unit.ContextKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,11 @@ public final class Acquisition {
 
     /** Others wait for access that this acquisition has held for unusually long. */
     void onContention();
+
+    /** Returns whether this acquisition cannot be released without a shard that is silent. */
+    default boolean needsSilentShard() {
+      return false;
+    }
   }
 
   /** How many contexts of a large demand one task takes or validates, so that heartbeats pass. */
@@ -168,7 +174,9 @@ public final class Acquisition {
     return new Wait(
         OwnershipOrder.of(request.claims),
         request.isOutranked,
-        request.blocker == null ? null : request.contendedKey);
+        request.blocker == null ? null : request.contendedKey,
+        request.isStalled
+            && Objects.requireNonNull(request.stalledHolder).listener.needsSilentShard());
   }
 
   /** Returns whether some context was not granted, because the plan was stale. */

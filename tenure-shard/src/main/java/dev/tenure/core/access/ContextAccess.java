@@ -314,7 +314,10 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
               : Verdict.WAIT;
       if (verdict == Verdict.WAIT) {
         reportBlockingHolders(request, unit, nowNs);
-        if (mode != AccessMode.SHARED && unit.mode != AccessMode.SHARED) {
+        // The first such unit is kept: appends all share a list's tail, but not the entry after it.
+        if (mode != AccessMode.SHARED
+            && unit.mode != AccessMode.SHARED
+            && request.contendedKey == null) {
           request.contendedKey = claim.copyKey();
         }
       }
@@ -360,6 +363,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       return;
     }
     request.isStalled = true;
+    request.stalledHolder = oldest.acquisition;
     if (nowNs - unit.lastReportNs >= REPORT_INTERVAL_NS) {
       unit.lastReportNs = nowNs;
       for (ContextRequest holder = oldest;

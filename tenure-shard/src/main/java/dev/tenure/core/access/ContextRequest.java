@@ -54,6 +54,9 @@ final class ContextRequest {
   /** Whether it waits for a stalled holder, so that later requests may overtake it. */
   boolean isStalled;
 
+  /** The last stalled holder for which it has waited. */
+  @Nullable Acquisition stalledHolder;
+
   boolean isOutranked;
 
   /** The unit or range for which it, or its blocker, last had to wait. */

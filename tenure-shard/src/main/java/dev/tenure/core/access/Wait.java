@@ -11,17 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param isOutranked whether an exclusively admitted event that is older than this one, or any such
  *     event if this one is shared, holds or awaits the context. This one must then give up all else
  * @param contendedKey the unit for which writers queue behind other writers, if that is the cause
+ * @param isHolderBlocked whether the holder for which it waits cannot end without a silent shard
  */
-public record Wait(OwnershipOrder position, boolean isOutranked, byte @Nullable [] contendedKey) {
+public record Wait(
+    OwnershipOrder position,
+    boolean isOutranked,
+    byte @Nullable [] contendedKey,
+    boolean isHolderBlocked) {
   public static Wait readFrom(ByteReader reader) {
     return new Wait(
         new OwnershipOrder(reader.readVarLong(), ContextKey.readFrom(reader), reader.readVarInt()),
         reader.readBoolean(),
-        reader.readNullableBytes());
+        reader.readNullableBytes(),
+        reader.readBoolean());
   }
 
   public void writeTo(ByteWriter writer) {
     position.context().writeTo(writer.writeVarLong(position.level()));
-    writer.writeVarInt(position.shard()).writeBoolean(isOutranked).writeNullableBytes(contendedKey);
+    writer
+        .writeVarInt(position.shard())
+        .writeBoolean(isOutranked)
+        .writeNullableBytes(contendedKey)
+        .writeBoolean(isHolderBlocked);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
 import dev.tenure.core.commit.Stall;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventCoordinator;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two kinds of follow-up leave the running ones, so that they delay no others. One that stalls
  * like an earlier one is <i>suspended</i>. One that overruns a small step budget waits for one of
- * the {@link LongRunSlots}, and becomes a dead letter if it overruns there too.
+ * the {@link LongRunSlots}, and becomes a dead letter if it overruns there too. Nor do the {@link
+ * FollowUpHandDowns} count as running, and those beyond their limit are suspended.
  */
 public final class FollowUpScheduler {
   private static final int MAX_RUNNING_EVENTS = 256;
@@ -90,6 +92,7 @@ public final class FollowUpScheduler {
   private final LongRunSlots longRunSlots;
   private final FollowUpRefusals refusals;
   private final OutboxCursor cursor;
+  private final FollowUpHandDowns handDowns;
   private final Map<StreamId, Stream> streams = new HashMap<>();
   private final ArrayDeque<Stream> readyStreams = new ArrayDeque<>();
   private final Map<Stall, ArrayDeque<Stream>> suspendedStreams = new HashMap<>();
@@ -108,6 +111,7 @@ public final class FollowUpScheduler {
     this.longRunSlots = longRunSlots;
     this.refusals = new FollowUpRefusals(leader);
     this.cursor = new OutboxCursor(leader.getStore());
+    this.handDowns = new FollowUpHandDowns(leader, events);
     scheduleScan();
   }
 
@@ -121,9 +125,23 @@ public final class FollowUpScheduler {
         if (stream != null && stream.run != null && Arrays.equals(stream.run.key, claim.key())) {
           advanceStream(stream);
         }
+        handDowns.recordRemoval(claim.key());
       }
     }
     scheduleScan();
+  }
+
+  public void handleHandBack(int shard, FollowUpHandBack message) {
+    handDowns.handleHandBack(shard, message);
+  }
+
+  public void onLeaderChanged(int shard) {
+    handDowns.onLeaderChanged(shard);
+  }
+
+  /** Resends as time requires, and returns whether any follow-up is handed down. */
+  public boolean checkTimeouts(long nowNs) {
+    return handDowns.checkTimeouts(nowNs);
   }
 
   /** Ends the term. */
@@ -227,7 +245,30 @@ public final class FollowUpScheduler {
   private void startRun(Run run, EventSpec spec) {
     run.stream.run = run;
     runs.add(run);
-    run.event = events.startEvent(spec, end -> endRun(run, end));
+    run.event = events.startEvent(spec, end -> handleEventEnd(run, spec, end));
+  }
+
+  private void handleEventEnd(Run run, EventSpec spec, EventEnd end) {
+    if (isClosed) {
+      return;
+    }
+    runs.remove(run);
+    scheduleScan();
+    if (end instanceof EventEnd.HandedDown target && run.stream.run == run) {
+      run.stream.stall = new Stall(target.shard(), target.context());
+      if (handDowns.tryHandDown(
+          run.key,
+          spec.followUpStepBudget(),
+          target,
+          (outcome, hasOverrun) -> endRun(run, outcome, hasOverrun))) {
+        return;
+      }
+      run.suspension = run.stream.stall;
+    }
+    endRun(
+        run,
+        end instanceof EventEnd.Completed completed ? completed.outcome() : null,
+        run.event != null && run.event.hasOverrun());
   }
 
   /** Continues {@code stream}, whose running follow-up has left the outbox. */
@@ -242,11 +283,7 @@ public final class FollowUpScheduler {
     }
   }
 
-  private void endRun(Run run, EventEnd end) {
-    if (isClosed) {
-      return;
-    }
-    runs.remove(run);
+  private void endRun(Run run, @Nullable EventOutcome outcome, boolean hasOverrun) {
     scheduleScan();
     if (run.isLong) {
       releaseSlot();
@@ -256,12 +293,8 @@ public final class FollowUpScheduler {
       return;
     }
     stream.run = null;
-    boolean hasOverrun = run.event != null && run.event.hasOverrun();
     EventOutcome refusal =
-        end instanceof EventEnd.Completed completed
-                && completed.outcome().status() == Reply.Status.REFUSED
-            ? completed.outcome()
-            : null;
+        outcome != null && outcome.status() == Reply.Status.REFUSED ? outcome : null;
     if (run.suspension != null) {
       suspendStream(stream, run.suspension);
     } else if (hasOverrun && run.isLong) {

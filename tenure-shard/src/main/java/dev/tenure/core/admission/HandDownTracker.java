@@ -101,11 +101,10 @@ final class HandDownTracker {
   private void checkHandDown(PendingRequest pending, long nowNs) {
     ShardLinks links = leader.getLinks();
     int shard = pending.handedToShard;
-    if (links.checkSilence(shard, pending.handedDownNs, nowNs)
-        && links.isUnreachable(shard, pending.handedDownNs, nowNs)) {
-      refuseHandedDown(pending, ShardLinks.describeUnreachable(shard));
-    } else if (nowNs - pending.deadlineNs >= 0) {
-      refuseHandedDown(pending, "deadline exceeded, waiting for shard " + shard);
+    String reason =
+        links.findHandDownRefusal(shard, pending.handedDownNs, pending.deadlineNs, nowNs);
+    if (reason != null) {
+      refuseHandedDown(pending, reason);
     } else if (Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
         && resendBudget.tryAcquirePermit(nowNs)
         && pending.handDownTimer.pollDue(links, shard, nowNs)) {
@@ -131,7 +130,8 @@ final class HandDownTracker {
             timeoutMs,
             Objects.requireNonNull(pending.ticket).isWindowCongested(),
             pending.request.payload(),
-            Objects.requireNonNull(pending.handedSlices)),
+            Objects.requireNonNull(pending.handedSlices),
+            /* followUpStepBudget= */ 0),
         Urgency.IMMEDIATE);
   }
 

@@ -55,6 +55,12 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
     /** The part on this shard is queued. Must not call the attempt. */
     default void onWaitingLocally(Wait wait) {}
+
+    /**
+     * Called periodically while a prepare waits for {@code shard}, which has no leader. The
+     * listener may abort the attempt.
+     */
+    default void onLeaderMissing(int shard) {}
   }
 
   /** Why an attempt failed. */
@@ -150,10 +156,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return parts.findStall(waitPolicy.isStalled(leader.getNowNs()));
   }
 
-  /** Returns a context in whose queue this attempt waits, or null. */
+  /** Returns a context for which this attempt contends with others, or null. */
   public @Nullable ContextKey findAwaitedContext() {
     Stall stall = parts.findStall(true);
-    return stall == null ? null : stall.awaitedContext();
+    return stall == null || parts.waitsForBlockedHolder() ? null : stall.awaitedContext();
   }
 
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
@@ -335,6 +341,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
   /** Resends and refuses as time requires. */
   void checkTimeouts(long nowNs) {
+    RemotePart leaderless = state == State.PREPARING ? parts.findLeaderlessPart() : null;
+    if (leaderless != null) {
+      listener.onLeaderMissing(leaderless.shard);
+    }
     if (state == State.ENDED) {
       return;
     }

@@ -19,6 +19,7 @@ import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.FetchPage;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.FetchedPage;
+import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
 import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
@@ -59,7 +60,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     CENSUS_REPORT,
     FETCH_PAGE,
     FETCHED_PAGE,
-    AWAITED
+    AWAITED,
+    FOLLOW_UP_HAND_BACK
   }
 
   private static final Type[] TYPES = Type.values();
@@ -134,9 +136,12 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readBytes(),
-              reader.readBytes());
+              reader.readBytes(),
+              reader.readVarLong());
       case STORAGE_REPORT -> new StorageReport(reader.readEnum(StorageLevel.values()));
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
+      case FOLLOW_UP_HAND_BACK ->
+          new FollowUpHandBack(reader.readBytes(), reader.readBytes(), reader.readBoolean());
       case CONTENDED ->
           new Contended(ContextKey.readFrom(reader), reader.readBytes(), reader.readVarInt());
       case NOT_LEADER -> new NotLeader();
@@ -223,13 +228,20 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
             .writeVarInt(handDown.timeoutMs())
             .writeBoolean(handDown.isSenderCongested())
             .writeBytes(handDown.payload())
-            .writeBytes(handDown.slices());
+            .writeBytes(handDown.slices())
+            .writeVarLong(handDown.followUpStepBudget());
       }
       case HandBack handBack ->
           writer
               .writeEnum(Type.HAND_BACK)
               .writeBytes(handBack.outcomeKey())
               .writeBytes(handBack.outcome());
+      case FollowUpHandBack handBack ->
+          writer
+              .writeEnum(Type.FOLLOW_UP_HAND_BACK)
+              .writeBytes(handBack.key())
+              .writeBytes(handBack.outcome())
+              .writeBoolean(handBack.hasOverrun());
       case Contended contended -> {
         contended.context().writeTo(writer.writeEnum(Type.CONTENDED));
         writer.writeBytes(contended.key()).writeVarInt(contended.eventCount());

@@ -8,12 +8,14 @@ import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -35,6 +37,9 @@ public final class Fetcher {
 
     void onFetchFailed(String reason);
 
+    /** Returns whether to call {@link #onFetched} although silent shards have not answered. */
+    boolean acceptPartialFetch();
+
     /** Returns whether the listener has lost interest. */
     boolean isFinished();
   }
@@ -42,7 +47,12 @@ public final class Fetcher {
   /** The fetches that precede one run. */
   private static final class Round {
     final Listener listener;
+
+    /** Is 0 once the round has ended. */
     int pendingCount;
+
+    /** Whether a next run would find more than the last. */
+    boolean hasNewUnits;
 
     Round(Listener listener) {
       this.listener = listener;
@@ -67,6 +77,7 @@ public final class Fetcher {
 
   private final LeaderTerm leader;
   private final UnitCache cache;
+  private final HomeSearch homeSearch;
   private final Map<Long, PendingFetch> fetches = new LinkedHashMap<>();
   private final Counters.Counter fetchCounter;
   private final Counters.Counter readAheadCounter;
@@ -75,6 +86,7 @@ public final class Fetcher {
   public Fetcher(LeaderTerm leader, UnitCache cache) {
     this.leader = leader;
     this.cache = cache;
+    this.homeSearch = new HomeSearch(leader, cache);
     this.fetchCounter = leader.getEnvironment().counters().getCounter("cache.fetches");
     this.readAheadCounter =
         leader.getEnvironment().counters().getCounter("cache.read_ahead_contexts");
@@ -85,9 +97,18 @@ public final class Fetcher {
     sendFetches(new Round(listener), reads, true);
   }
 
+  /** Asks all shards for {@code context} in this tick, and caches its home if one has it. */
+  public void searchHome(ContextKey context) {
+    homeSearch.addContext(context);
+  }
+
   public void handleFetched(int shard, Fetched fetched) {
+    if (fetched.fetchId() == HomeSearch.FETCH_ID) {
+      handleResidents(shard, homeSearch.cacheResidents(shard, fetched));
+      return;
+    }
     PendingFetch pending = fetches.get(fetched.fetchId());
-    if (pending == null || pending.shard() != shard) {
+    if (pending == null || pending.shard() != shard || pending.round().pendingCount == 0) {
       return;
     }
     fetches.remove(fetched.fetchId());
@@ -105,6 +126,7 @@ public final class Fetcher {
                   + " has no memory for more state of other shards; read less in one event");
       return;
     }
+    pending.round().hasNewUnits = true;
     readAheadCounter.add(fetched.readAhead().size());
     fetched.readAhead().forEach(summary -> cache.putIfAbsent(shard, summary));
     Map<Integer, List<RangeRead>> forwarded = new TreeMap<>();
@@ -139,19 +161,66 @@ public final class Fetcher {
   /** Resends and fails fetches as time requires, and returns whether any are still pending. */
   public boolean checkTimeouts(long nowNs) {
 
-    fetches.values().removeIf(pending -> pending.round().listener.isFinished());
+    fetches
+        .values()
+        .removeIf(
+            pending -> pending.round().pendingCount == 0 || pending.round().listener.isFinished());
+    ShardLinks links = leader.getLinks();
+    Map<Round, Integer> silentCounts = new LinkedHashMap<>();
+    List<PendingFetch> unreachable = new ArrayList<>();
     for (PendingFetch pending : new ArrayList<>(fetches.values())) {
-      if (pending.retryTimer().pollDue(leader.getLinks(), pending.shard(), nowNs)) {
-        leader.sendMessage(pending.shard(), pending.fetch(), Urgency.IMMEDIATE);
+      int shard = pending.shard();
+      if (pending.retryTimer().pollDue(links, shard, nowNs)) {
+        leader.sendMessage(shard, pending.fetch(), Urgency.IMMEDIATE);
       }
-      if (leader.getLinks().checkSilence(pending.shard(), pending.sentNs(), nowNs)) {
-
-        if (leader.getLinks().isUnreachable(pending.shard(), pending.sentNs(), nowNs)) {
-          pending.round().listener.onFetchFailed(ShardLinks.describeUnreachable(pending.shard()));
+      boolean isLeaderMissing = links.isLeaderMissing(shard);
+      if (isLeaderMissing) {
+        pending.fetch().reads().forEach(read -> homeSearch.addContext(read.context()));
+      }
+      if (links.checkSilence(shard, pending.sentNs(), nowNs)) {
+        if (isLeaderMissing) {
+          silentCounts.merge(pending.round(), 1, Integer::sum);
+        }
+        if (links.isUnreachable(shard, pending.sentNs(), nowNs)) {
+          unreachable.add(pending);
         }
       }
     }
+    homeSearch.sendReadsIfDue(nowNs);
+    silentCounts.forEach(this::endRoundIfPartial);
+    for (PendingFetch pending : unreachable) {
+      if (pending.round().pendingCount > 0) {
+        pending.round().listener.onFetchFailed(ShardLinks.describeUnreachable(pending.shard()));
+      }
+    }
     return !fetches.isEmpty();
+  }
+
+  /** Keeps the {@code residents} of {@code shard} for the runs that wait for them elsewhere. */
+  private void handleResidents(int shard, Set<ContextKey> residents) {
+    if (residents.isEmpty()) {
+      return;
+    }
+    for (PendingFetch pending : fetches.values()) {
+      Round round = pending.round();
+      for (RangeRead read : pending.fetch().reads()) {
+        if (residents.contains(read.context()) && !round.listener.isFinished()) {
+          round.hasNewUnits = true;
+          round.listener.getPins().pinContext(shard, read.context());
+        }
+      }
+    }
+  }
+
+  /** A run prefetches contexts that it may not use, so it need not wait for their shards. */
+  private void endRoundIfPartial(Round round, int silentCount) {
+    if (silentCount == round.pendingCount
+        && round.hasNewUnits
+        && !round.listener.isFinished()
+        && round.listener.acceptPartialFetch()) {
+      round.pendingCount = 0;
+      round.listener.onFetched();
+    }
   }
 
   private static long countBytes(Fetched fetched) {

@@ -299,6 +299,11 @@ public final class Participant {
       }
     }
 
+    @Override
+    public boolean needsSilentShard() {
+      return leader.getLinks().isSilent(attemptId.shard());
+    }
+
     void logGrant(Granted granted) {
       ByteWriter record = leader.records.startRecord(attemptId);
       LoggedDemand.writeDemand(record, demand, leader.borrowCursor());

@@ -265,6 +265,25 @@ final class Parts {
         : null;
   }
 
+  /** Returns a pending part whose shard has been without a leader for long, or null. */
+  @Nullable RemotePart findLeaderlessPart() {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.PENDING && leader.getLinks().isLeaderMissing(part.shard)) {
+        return part;
+      }
+    }
+    return null;
+  }
+
+  boolean waitsForBlockedHolder() {
+    for (Part part = local; part != null; part = part.next) {
+      if (part.queuedAt != null && part.queuedAt.isHolderBlocked()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Checks every pending part's shard for silence, and returns a part whose answer is overdue. */
   @Nullable RemotePart findSilentPart(long nowNs) {
     RemotePart silent = null;

@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's contact with the leaders of all shards: sends to them, and notices which are silent.
@@ -96,6 +97,10 @@ public final class ShardLinks {
     return links[shard].isSilent;
   }
 
+  boolean isLeaderMissing(int shard) {
+    return router.isLeaderMissing(shard);
+  }
+
   public int getShardCount() {
     return links.length;
   }
@@ -133,6 +138,18 @@ public final class ShardLinks {
     return router.isMajorityLost(shard, sinceNs)
         || (nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
             && nowNs - sinceNs > MIN_WAIT_NS);
+  }
+
+  /**
+   * Checks for silence, and returns why to give up an event that was handed to {@code shard} at
+   * {@code sinceNs}, or null.
+   */
+  public @Nullable String findHandDownRefusal(
+      int shard, long sinceNs, long deadlineNs, long nowNs) {
+    if (checkSilence(shard, sinceNs, nowNs) && isUnreachable(shard, sinceNs, nowNs)) {
+      return describeUnreachable(shard);
+    }
+    return nowNs - deadlineNs >= 0 ? "deadline exceeded, waiting for shard " + shard : null;
   }
 
   /**

@@ -109,6 +109,8 @@ public sealed interface ShardMessage {
    * Asks the shard of a contended unit to coordinate a request that the sender admitted.
    *
    * @param slices what the sender's plan read from its own shard, so that no fetch is needed
+   * @param followUpStepBudget 0 for a request. For a follow-up, {@code outcomeKey} is its outbox
+   *     key and {@code payload} is empty
    */
   record HandDown(
       ContextKey contended,
@@ -116,14 +118,22 @@ public sealed interface ShardMessage {
       int timeoutMs,
       boolean isSenderCongested,
       byte[] payload,
-      byte[] slices)
-      implements ShardMessage {}
+      byte[] slices,
+      long followUpStepBudget)
+      implements ShardMessage {
+    public boolean isFollowUp() {
+      return followUpStepBudget > 0;
+    }
+  }
 
   /**
    * Returns the outcome of a handed-down event that wrote nothing; NOT_LEADER if its context has
    * moved, and READY if it is still running.
    */
   record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
+
+  /** Like {@link HandBack}, for the follow-up with the outbox key {@code key}. */
+  record FollowUpHandBack(byte[] key, byte[] outcome, boolean hasOverrun) implements ShardMessage {}
 
   /**
    * Tells a sender of hand-downs that the unit {@code key} is still contended.

@@ -87,6 +87,11 @@ final class StageRecovery implements AttemptAccess {
   @Override
   public void onContention() {}
 
+  @Override
+  public boolean needsSilentShard() {
+    return unanswered.stream().mapToInt(SentPrepare::shard).anyMatch(leader.getLinks()::isSilent);
+  }
+
   private void sendPin(SentPrepare prepare) {
     leader.sendMessage(prepare.shard(), new Pin(attempt, prepare.sequence()), Urgency.IMMEDIATE);
   }

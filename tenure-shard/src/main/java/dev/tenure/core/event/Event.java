@@ -43,6 +43,9 @@ final class Event implements Attempt.Listener, RunningEvent {
   /** Plans that follow each other on the loop nest on the stack, so every so many are deferred. */
   private static final int MAX_NESTED_PLANS = 8;
 
+  /** A move to a shard without a leader also has a context whose home is elsewhere. */
+  private static final int MAX_REROUTES = 4;
+
   private static final long SILENCE_CHECK_INTERVAL_NS = 20_000_000;
 
   private final EventCoordinator events;
@@ -66,6 +69,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   private byte @Nullable [] encodedOutcome;
   private int stalePlanCount;
+  private int rerouteCount;
   private boolean isSuperseded;
 
   /** False if {@link StandingAccess} has found no remote part that only reads and has no copies. */
@@ -107,6 +111,7 @@ final class Event implements Attempt.Listener, RunningEvent {
       admission =
           new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
       planner.findAdmissionClaim(admission::awaitTurn);
+      skipTurnIfSilent(admission);
     } else {
       planEvent();
     }
@@ -146,15 +151,15 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   /**
-   * Called when runs keep fetching from {@code shard}, the routing context's home. Moves the event
-   * to where it would have started without an idempotency key, which selects the shard that admits
-   * it.
+   * Called when {@code shard}, the home of {@code context}, would be a far better coordinator.
+   * Moves the event there if an idempotency key or an outbox has selected this shard, and not its
+   * target.
    */
-  void onRemoteHome(int shard, ContextKey routingContext) {
-    if (spec.hasIdempotencyKey(leader.borrowCursor())
+  void onRemoteHome(int shard, ContextKey context) {
+    if ((spec.isFollowUp() || spec.hasIdempotencyKey(leader.borrowCursor()))
         && canHandDown()
         && shard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(shard, routingContext, HandedSlices.NONE));
+      endEvent(new EventEnd.HandedDown(shard, context, HandedSlices.NONE));
     }
   }
 
@@ -264,10 +269,34 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
+  /** Only {@code shard} could correct a cached route to it, so the others are asked instead. */
+  @Override
+  public void onLeaderMissing(int shard) {
+    for (ContextClaims claims : Objects.requireNonNull(plan).contexts()) {
+      if (claims.shard() != shard || claims.level() == 0 || rerouteCount == MAX_REROUTES) {
+        continue;
+      }
+      int homeShard = events.nodeState.getCache().findHomeShard(claims.context());
+      if (homeShard >= 0 && homeShard != shard) {
+        rerouteCount++;
+        restartEvent();
+        return;
+      }
+      events.fetcher.searchHome(claims.context());
+    }
+  }
+
   @Override
   public void onFailed(Attempt.Failure failure, String reason) {
     switch (failure) {
-      case REFUSED -> refuseEvent(explainRefusal(reason));
+      case REFUSED -> {
+        ContextKey routingContext = planner.getRoutingContext();
+        if (routingContext != null && EventOutcome.isTooLarge(reason)) {
+          // The coordinator's own guards are in no message.
+          onRemoteHome(planner.getRoutingShard(), routingContext);
+        }
+        refuseEvent(explainRefusal(reason));
+      }
       case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
     }
@@ -281,6 +310,29 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
+  /**
+   * Only progress depends on the turn, so the event does without it if a shard on the way is
+   * silent.
+   */
+  private void skipTurnIfSilent(ExclusiveAdmission turn) {
+    if (planner.isFinished() || turn.isAdmitted()) {
+      return;
+    }
+    if (planner.findSilentShard() >= 0 || turn.isShardSilent()) {
+      leader.incrementCounter("event.skipped_admissions");
+      turn.skipTurn();
+      replacePlanner(planner.getSilentShards());
+      planEvent();
+    } else {
+      leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, () -> skipTurnIfSilent(turn));
+    }
+  }
+
+  private void replacePlanner(Set<Integer> silentShards) {
+    planner.finishPlanning();
+    planner = new Planner(events, spec, silentShards, this);
+  }
+
   /** Starts again without optional reads of a silent shard for which the event waits. */
   private void avoidSilentShard() {
     Stall stall = findStall();
@@ -289,8 +341,10 @@ final class Event implements Attempt.Listener, RunningEvent {
         && !planner.getSilentShards().contains(stall.shard())) {
       Set<Integer> silentShards = new HashSet<>(planner.getSilentShards());
       silentShards.add(stall.shard());
-      planner.finishPlanning();
-      planner = new Planner(events, spec, silentShards, this);
+      replacePlanner(silentShards);
+      if (admission != null && !admission.isAdmitted()) {
+        admission.skipTurn();
+      }
       plan = null;
       deferringShard = -1;
       restartEvent();

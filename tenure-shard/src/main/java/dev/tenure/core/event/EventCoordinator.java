@@ -13,6 +13,8 @@ import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -114,6 +116,11 @@ public final class EventCoordinator {
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */
   public void forgetContext(int shard, ContextKey context) {
     nodeState.getCache().forgetContext(shard, context);
+  }
+
+  /** Forgets the cached outbox unit {@code key} of {@code shard}, which no other event reads. */
+  public void forgetFollowUp(int shard, byte[] key) {
+    nodeState.getCache().forgetRange(shard, SystemContexts.OUTBOX, key, UnitKeys.getSuccessor(key));
   }
 
   /** Returns what {@code attempt} invokes: empty for a follow-up, and null if it is not running. */

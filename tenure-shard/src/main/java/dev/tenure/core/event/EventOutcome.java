@@ -45,7 +45,11 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
    */
   public boolean isPermanentRefusal() {
     String reason = new String(body, StandardCharsets.UTF_8);
-    return reason.startsWith("too large") || reason.startsWith(INTERNAL_ERROR_PREFIX);
+    return isTooLarge(reason) || reason.startsWith(INTERNAL_ERROR_PREFIX);
+  }
+
+  static boolean isTooLarge(String reason) {
+    return reason.startsWith("too large");
   }
 
   public EventOutcome withFingerprint(long newFingerprint) {

@@ -52,7 +52,7 @@ public record EventSpec(
         null,
         nowNs + MAX_TIMEOUT_NS,
         false,
-        false,
+        true,
         null,
         stepBudget);
   }

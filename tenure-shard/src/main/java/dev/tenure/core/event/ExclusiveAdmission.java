@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.Stall;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -27,6 +28,7 @@ final class ExclusiveAdmission implements Attempt.Listener {
   private final Attempt attempt;
   private final Attempt.Listener event;
   private final Runnable onAdmitted;
+  private boolean isAdmitted;
 
   ExclusiveAdmission(
       Coordinator coordinator, long deadlineNs, Attempt.Listener event, Runnable onAdmitted) {
@@ -46,12 +48,28 @@ final class ExclusiveAdmission implements Attempt.Listener {
     attempt.holdAccess(claim);
   }
 
+  boolean isAdmitted() {
+    return isAdmitted;
+  }
+
+  boolean isShardSilent() {
+    Stall stall = attempt.findStall();
+    return stall != null && stall.isShardSilent();
+  }
+
+  /** Leaves the queue, after which the event counts as admitted. */
+  void skipTurn() {
+    isAdmitted = true;
+    endTurn();
+  }
+
   void endTurn() {
     attempt.abortAttempt();
   }
 
   @Override
   public void onPrepared() {
+    isAdmitted = true;
     onAdmitted.run();
   }
 

@@ -16,6 +16,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.OutboxKeys;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,15 @@ final class Planner implements Fetcher.Listener {
   /** More than a stale route or a cold cache needs, so the event reads entry after entry. */
   private static final int MAX_HOME_FETCHES = 8;
 
+  /**
+   * A follow-up is not refused for good, so it also moves to any other shard of this many fetches.
+   */
+  private static final int MAX_FOLLOW_UP_FETCHES = 64;
+
+  private static final int MAX_PARTIAL_FETCHES = 8;
+
+  private static final long WORKER_SAMPLE_INTERVAL_NS = 250_000_000;
+
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Event listener;
@@ -61,11 +71,13 @@ final class Planner implements Fetcher.Listener {
   private long stepBudget = EVENT_LOOP_STEPS;
   private boolean readsLargeValue;
   private volatile boolean isOnWorker;
-  private long workerStartNs;
+  private long workerTimeNs;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
   private Set<Integer> fetchedShards = Set.of();
   private int homeFetchCount;
+  private int fetchCount;
+  private int partialFetchCount;
   private boolean isFinished;
 
   /**
@@ -98,7 +110,10 @@ final class Planner implements Fetcher.Listener {
           () -> runOnWorker(input, runView), result -> handleResult(result, runView, onResult));
     } else {
       events.leader.incrementCounter("event.worker_runs");
-      workerStartNs = events.leader.getNowNs();
+      workerTimeNs = 0;
+      if (spec.isFollowUp()) {
+        measureWorkerTime(runView);
+      }
       Workers workers = events.leader.getEnvironment().workers();
       Supplier<RunResult> task =
           () -> {
@@ -114,9 +129,18 @@ final class Planner implements Fetcher.Listener {
     }
   }
 
-  /** Passes the claim at which the event queues for exclusive admission to {@code onResult}. */
+  /**
+   * Passes the claim at which the event queues for exclusive admission to {@code onResult}. No
+   * guard validates the path to the dominator, so its cached contexts are fetched again.
+   */
   void findAdmissionClaim(Consumer<ContextClaims> onResult) {
+    findAdmissionClaim(new HashSet<>(), onResult);
+  }
+
+  private void findAdmissionClaim(
+      Set<ContextKey> refreshedContexts, Consumer<ContextClaims> onResult) {
     PlanningView runView = createView();
+    runView.refreshLocatedContexts(refreshedContexts);
     ContextClaims claim;
     try {
       ContextKey dominator = events.runner.findDominator(createInput(), runView);
@@ -124,10 +148,13 @@ final class Planner implements Fetcher.Listener {
           ExclusiveAdmission.createClaim(
               dominator == null ? 0 : runView.locateContext(dominator), dominator);
     } catch (CacheMissException _) {
-      fetchMisses(runView, () -> findAdmissionClaim(onResult));
-      return;
+      claim = null;
     }
-    onResult.accept(claim);
+    if (claim != null && runView.collectMisses().isEmpty()) {
+      onResult.accept(claim);
+    } else {
+      fetchMisses(runView, () -> findAdmissionClaim(refreshedContexts, onResult));
+    }
   }
 
   /** Allows later runs more steps, and returns false if they already have the most. */
@@ -168,9 +195,9 @@ final class Planner implements Fetcher.Listener {
     randomSeed++;
   }
 
-  /** Returns the time since the run that a worker is executing was submitted, or 0 if none is. */
+  /** Returns for how long a worker has been executing the current run of a follow-up, or 0. */
   long getWorkerTimeNs() {
-    return isOnWorker ? events.leader.getNowNs() - workerStartNs : 0;
+    return isOnWorker ? workerTimeNs : 0;
   }
 
   Set<Integer> getSilentShards() {
@@ -179,6 +206,10 @@ final class Planner implements Fetcher.Listener {
 
   int getRoutingShard() {
     return view == null ? -1 : view.getRoutingShard();
+  }
+
+  @Nullable ContextKey getRoutingContext() {
+    return view == null ? null : view.getRoutingContext();
   }
 
   void finishPlanning() {
@@ -207,10 +238,27 @@ final class Planner implements Fetcher.Listener {
   }
 
   @Override
+  public boolean acceptPartialFetch() {
+    return ++partialFetchCount <= MAX_PARTIAL_FETCHES;
+  }
+
+  @Override
   public void onFetchFailed(String reason) {
     if (!isFinished) {
       listener.refuseEvent(reason);
     }
+  }
+
+  /** Sums scheduled intervals, so a pause of this process or a wait for a worker adds none. */
+  private void measureWorkerTime(PlanningView runView) {
+    events.leader.scheduleTask(
+        WORKER_SAMPLE_INTERVAL_NS,
+        () -> {
+          if (!isFinished && runView.equals(view)) {
+            workerTimeNs += isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
+            measureWorkerTime(runView);
+          }
+        });
   }
 
   private boolean isOnEventLoop() {
@@ -314,9 +362,12 @@ final class Planner implements Fetcher.Listener {
     int homeShard = runView.getRoutingShard();
     if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
       listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
-      if (isFinished) {
-        return;
-      }
+    } else if (spec.isFollowUp() && reads.size() == 1 && ++fetchCount > MAX_FOLLOW_UP_FETCHES) {
+      reads.forEach(
+          (shard, shardReads) -> listener.onRemoteHome(shard, shardReads.getFirst().context()));
+    }
+    if (isFinished) {
+      return;
     }
     if (reads.isEmpty()) {
       events.leader.scheduleTask(RERUN_DELAY_NS, this::onFetched);

@@ -9,7 +9,10 @@ public interface RunningEvent {
   /** Returns why the event makes no progress, or null if it progresses, is decided or has ended. */
   @Nullable Stall findStall();
 
-  /** Returns a context in whose queue the event waits, however briefly, or null. */
+  /**
+   * Returns a context in whose queue the event waits, however briefly, or null. A wait for a holder
+   * that needs a silent shard does not count.
+   */
   @Nullable ContextKey findAwaitedContext();
 
   /** Returns whether the event is large or exclusive, so that the others give way to it. */

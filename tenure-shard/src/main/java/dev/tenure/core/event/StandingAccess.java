@@ -1,11 +1,8 @@
 package dev.tenure.core.event;
 
-import dev.tenure.core.access.Demand;
-import dev.tenure.core.access.Wait;
 import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
@@ -51,6 +48,7 @@ final class StandingAccess {
   private final LeaderTerm leader;
   private final Coordinator coordinator;
   private final UnitCache cache;
+  private final CopyExpiry expiry;
   private final Map<byte[], Candidate> candidates = new TreeMap<>(UnitKeys.ORDER);
   private final Counters.Counter readCounter;
 
@@ -62,6 +60,7 @@ final class StandingAccess {
     this.leader = leader;
     this.coordinator = coordinator;
     this.cache = cache;
+    this.expiry = new CopyExpiry(leader, coordinator);
     this.copyRow = leader.getStore().openCursor(SystemContexts.STANDING_COPIES);
     this.readCounter = leader.getEnvironment().counters().getCounter("standing.reads");
   }
@@ -91,6 +90,7 @@ final class StandingAccess {
     }
     if (copyClaims != null) {
       readCounter.increment();
+      copyClaims.forEach(claim -> expiry.recordUse(claim.key()));
       contexts.add(createCopyClaims(leader.getShard(), copyClaims));
     }
     return hasUncopiedPart;
@@ -219,10 +219,10 @@ final class StandingAccess {
       originals.sort(Claim.KEY_ORDER);
       ContextClaims remote =
           new ContextClaims(claims.shard(), claims.context(), claims.level(), originals);
-      new GrantRequest()
-          .attempt.preparePlan(
-              Plan.of(
-                  new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies)))));
+      copies.forEach(claim -> expiry.recordUse(claim.key()));
+      new OptionalCommit(leader, coordinator, "standing.grants", () -> {})
+          .preparePlan(
+              new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies))));
     }
   }
 
@@ -239,32 +239,5 @@ final class StandingAccess {
     }
     candidates.put(copyKey, new Candidate(value, readCount));
     return false;
-  }
-
-  /** Commits the holder units and the copies, or does nothing: the reads go on either way. */
-  private final class GrantRequest implements Attempt.Listener {
-    final Attempt attempt =
-        coordinator.startAttempt(
-            Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
-
-    @Override
-    public void onPrepared() {
-      attempt.commitPlan(null, () -> leader.incrementCounter("standing.grants"));
-    }
-
-    @Override
-    public void onStale() {
-      attempt.abortAttempt();
-    }
-
-    @Override
-    public void onWaiting(Wait wait) {
-      attempt.abortAttempt();
-    }
-
-    @Override
-    public void onFailed(Attempt.Failure failure, String reason) {
-      leader.incrementCounter("standing.failed_grants");
-    }
   }
 }

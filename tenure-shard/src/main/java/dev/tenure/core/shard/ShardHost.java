@@ -206,6 +206,8 @@ public final class ShardHost {
                   0,
                   -1,
                   new byte[0]));
+    } else if (request.kind() == Request.Kind.LOCATE) {
+      ResidentQuery.answerQuery(leader.getLeaderTerm(), sender, request);
     } else {
       messageCounts[shard]++;
       leader.admission.handleRequest(sender, request);

@@ -24,6 +24,7 @@ import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.FetchPage;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.FetchedPage;
+import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
@@ -138,6 +139,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     isPending |= coordinator.checkTimeouts(nowNs);
     isPending |= fetcher.checkTimeouts(nowNs);
     isPending |= admission.checkTimeouts(nowNs);
+    isPending |= followUps != null && followUps.checkTimeouts(nowNs);
     return isPending;
   }
 
@@ -187,6 +189,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Contended contended -> events.handleContended(contended);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
       case HandBack handBack -> admission.handleHandBack(handBack);
+      case FollowUpHandBack handBack -> {
+        if (followUps != null) {
+          followUps.handleHandBack(fromShard, handBack);
+        }
+      }
       case NotLeader _ ->
           throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
     }
@@ -204,6 +211,9 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     coordinator.onLeaderChanged(shard);
     fetcher.onLeaderChanged(shard);
     admission.onLeaderChanged(shard);
+    if (followUps != null) {
+      followUps.onLeaderChanged(shard);
+    }
   }
 
   void submitSystemEvent(byte[] payload, boolean isExclusive, Consumer<EventOutcome> callback) {

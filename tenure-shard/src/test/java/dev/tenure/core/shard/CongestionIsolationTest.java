@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that are blocked by a failed shard must not delay the independent events of shard 0. */
 class CongestionIsolationTest {
@@ -27,6 +28,19 @@ class CongestionIsolationTest {
     contexts.forEach(context -> cluster.submitEvent(1, increment(context)).awaitResult());
     cluster.holdMessages(1, 0, ShardMessage.class);
     assertProbesCommit(contexts, intervalMs);
+  }
+
+  /** The blocked events are half of those of shard 0, and wait on that shard or on another. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void waitsForAFailedCoordinatorAreNoContention(int homeShard) {
+    List<ContextKey> contexts = createContexts(homeShard, 24);
+    cluster.holdMessages(1, homeShard, ShardMessage.Commit.class);
+    contexts.forEach(context -> cluster.submitEvent(1, increment(context)).awaitResult());
+    cluster.holdMessages(1, homeShard, ShardMessage.class);
+    cluster.clock.runFor(500);
+
+    assertProbesCommit(contexts, 1);
   }
 
   @ParameterizedTest

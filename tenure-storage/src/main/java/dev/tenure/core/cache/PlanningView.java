@@ -42,6 +42,7 @@ public final class PlanningView implements StateView {
   private @Nullable CopyCursor lastCopy;
   private @Nullable RowCursor lastRow;
   private @Nullable Map<Integer, List<RangeRead>> missedReads;
+  private @Nullable Set<ContextKey> refreshedContexts;
   private volatile boolean isAbandoned;
 
   public PlanningView(NodeState state, int coordinatorShard) {
@@ -80,6 +81,7 @@ public final class PlanningView implements StateView {
     hasReadTime = true;
   }
 
+  @Override
   public boolean hasReadTime() {
     return hasReadTime;
   }
@@ -101,6 +103,14 @@ public final class PlanningView implements StateView {
    */
   public void missLargeValues() {
     missesLargeValues = true;
+  }
+
+  /**
+   * Makes {@link #locateContext} record a miss, without throwing, for each cached context that it
+   * can add to {@code contexts}. This is for reads that no guard validates.
+   */
+  public void refreshLocatedContexts(Set<ContextKey> contexts) {
+    refreshedContexts = contexts;
   }
 
   public boolean hasMissedLargeValue() {
@@ -131,6 +141,11 @@ public final class PlanningView implements StateView {
             : findHomeShard(context);
     if (shard < 0) {
       throw new CacheMissException();
+    }
+    if (refreshedContexts != null
+        && state.getLedStore(shard) == null
+        && refreshedContexts.add(context)) {
+      misses.add(new Miss(shard, RangeRead.ofSummary(context)));
     }
     if (routingShard < 0) {
       routingShard = shard;

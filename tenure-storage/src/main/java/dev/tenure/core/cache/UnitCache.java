@@ -88,6 +88,11 @@ public final class UnitCache {
     return openCursor(shard, context).getValue(key, null);
   }
 
+  /** Returns the shard on which the cached copy of {@code context} lives, or -1. */
+  public int findHomeShard(ContextKey context) {
+    return openCursor(0, context).moveToHome(context);
+  }
+
   public void putSlice(int shard, Slice slice) {
     if (!hasRoomForReadAhead()) {
       copies.trackReferences((int) (capacityBytes / BYTES_PER_REFERENCE_MARK));

@@ -6,8 +6,8 @@ import java.time.temporal.ChronoUnit;
 /**
  * The input of one run, apart from the state.
  *
- * @param payload the encoded invocation or, for a follow-up, the key of its outbox unit on the
- *     coordinator's shard
+ * @param payload the encoded invocation or, for a follow-up, the key of its outbox unit, which is
+ *     qualified if that is on another shard than the coordinator's
  * @param timeUs the wall-clock time that the application sees
  * @param randomSeed the same for every run of an event, until a plan is staged
  * @param stepBudget how many steps the run may take

@@ -73,6 +73,10 @@ public interface StateView {
   /** Notes that the run depends on the event's time, which then has to be validated. */
   default void recordTimeRead() {}
 
+  default boolean hasReadTime() {
+    return false;
+  }
+
   /**
    * Returns whether the run should read from {@code shard} what it can do without. If it does and
    * the shard is silent, the event starts again and the answer is false.

@@ -9,7 +9,8 @@ import java.util.stream.LongStream;
 
 /**
  * The <em>undos</em> of a leader's uncommitted writes, in log order. An undo is the write that
- * restores the previous value, encoded as in a {@link WriteBatch} and always with its context.
+ * restores the previous value, encoded as in a {@link WriteBatch}. It follows two bytes with the
+ * offset of the undo in its chunk that names its context, so a long id is not repeated.
  *
  * <p>The undos are in a queue of <em>chunks</em>. The <em>location</em> of one is the index of its
  * chunk and its offset there, and is valid until the next {@link #discardUndos}.
@@ -35,6 +36,10 @@ final class UndoLog {
     int start;
     int end;
 
+    // The last undo that names its context, and the length of that context.
+    int namingOffset;
+    int contextLength;
+
     Chunk(int capacity) {
       this.writer = new ByteWriter(capacity);
     }
@@ -43,6 +48,19 @@ final class UndoLog {
       writer.truncate(0);
       start = 0;
       end = 0;
+      contextLength = 0;
+    }
+
+    boolean isLastContext(WriteReader write) {
+      int offset = namingOffset + Short.BYTES + 1;
+      return contextLength == write.contextLength
+          && Arrays.equals(
+              writer.getBuffer(),
+              offset,
+              offset + contextLength,
+              write.data,
+              write.contextOffset,
+              write.contextOffset + contextLength);
     }
   }
 
@@ -63,7 +81,13 @@ final class UndoLog {
       chunk.undos = Arrays.copyOf(chunk.undos, 2 * chunk.end);
     }
     chunk.undos[chunk.end++] = (long) write.rowHash << Integer.SIZE | writer.getSize();
-    write.copyContextAndKey(writer);
+    boolean namesContext = !chunk.isLastContext(write);
+    if (namesContext) {
+      chunk.namingOffset = writer.getSize();
+      chunk.contextLength = write.contextLength;
+    }
+    writer.writeByte(chunk.namingOffset >> Byte.SIZE).writeByte(chunk.namingOffset & 0xFF);
+    write.copyContextAndKey(writer, namesContext);
     store.applyWrite(write, writer);
     if (writer.getSize() >= CHUNK_BYTES) {
       openChunk = spareChunks.isEmpty() ? new Chunk(CHUNK_CAPACITY) : spareChunks.removeLast();
@@ -110,9 +134,19 @@ final class UndoLog {
   /** Returns a view of the undo at {@code location}, which the next call reuses. */
   WriteReader readUndo(int location) {
     ByteWriter writer = chunks.get(location >> OFFSET_BITS).writer;
-    reader.setRange(writer.getBuffer(), location & (CHUNK_BYTES - 1), writer.getSize());
-    reader.readWrite();
+    byte[] data = writer.getBuffer();
+    int offset = location & (CHUNK_BYTES - 1);
+    int namingOffset = data[offset] << Byte.SIZE | (data[offset + 1] & 0xFF);
+    if (namingOffset != offset) {
+      readWrite(writer, namingOffset);
+    }
+    readWrite(writer, offset);
     return reader;
+  }
+
+  private void readWrite(ByteWriter writer, int undoOffset) {
+    reader.setRange(writer.getBuffer(), undoOffset + Short.BYTES, writer.getSize());
+    reader.readWrite();
   }
 
   private void releaseChunk(Chunk chunk) {

@@ -53,7 +53,7 @@ final class WriteReader extends UnitView {
     setRange(batch.getBuffer(), start + 1, start + batch.getRemaining());
   }
 
-  /** Continues at {@code offset}, with a write that names its context. */
+  /** Continues at {@code offset}, with a write that names its context or has that of the last. */
   void setRange(byte[] buffer, int offset, int end) {
     setData(buffer);
     position = offset;
@@ -84,15 +84,13 @@ final class WriteReader extends UnitView {
     valueOffset = skipBytes(Math.max(valueLength, 0));
   }
 
-  /** Writes what precedes the value, always with the context. */
-  void copyContextAndKey(ByteWriter target) {
-    int contextEnd = contextOffset + contextLength;
-    int start = contextOffset - 1;
-    if (!isNewContext) {
-      target.writeRaw(data, start, contextEnd - start);
-      start = keyOffset - ByteWriter.measureVarLong(keyLength);
+  /** Writes what precedes the value, with the context only if {@code namesContext}. */
+  void copyContextAndKey(ByteWriter target, boolean namesContext) {
+    target.writeBoolean(namesContext);
+    if (namesContext) {
+      target.writeRaw(data, contextOffset, contextLength);
     }
-    target.writeRaw(data, start, keyOffset + keyLength - start);
+    target.writeVarInt(keyLength).writeRaw(data, keyOffset, keyLength);
   }
 
   boolean isSystemContext() {

@@ -33,6 +33,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final long monotonicOffsetNs;
   private long wallClockOffsetMs;
   private long messageCostNs;
+  private long workerDurationNs;
 
   /** The CPU time of the current iteration. */
   private long iterationCostNs;
@@ -98,7 +99,9 @@ public final class SimulatedProcess implements Scheduler, Workers {
         random.nextLong(MAX_WORKER_DELAY_NS),
         () -> {
           T result = task.get();
-          schedule(random.nextLong(MAX_WORKER_DELAY_NS), () -> callback.accept(result));
+          schedule(
+              workerDurationNs + random.nextLong(MAX_WORKER_DELAY_NS),
+              () -> callback.accept(result));
         });
   }
 
@@ -119,6 +122,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
    */
   public void setMessageCost(Duration cost) {
     messageCostNs = cost.toNanos();
+  }
+
+  /** Delays the result of each later task of a worker by {@code duration}. */
+  public void setWorkerDuration(Duration duration) {
+    workerDurationNs = duration.toNanos();
   }
 
   /** Runs {@code listener} at the end of each iteration, to check invariants. */

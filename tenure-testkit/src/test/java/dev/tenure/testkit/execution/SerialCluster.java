@@ -19,6 +19,7 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
+import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Digests;
@@ -193,6 +194,13 @@ final class SerialCluster implements Connection {
 
   int getLastRunCount() {
     return lastRunCount;
+  }
+
+  /** Returns how many small units the ranges of the last validated claims contain. */
+  long sumLastRangeCosts() {
+    return lastFootprint.contexts().stream()
+        .mapToLong(claims -> claims.sumRangeCosts(new ClaimCursor()))
+        .sum();
   }
 
   /** Returns the last validated claims, in the form {@code Node/a count ESCROW}. */

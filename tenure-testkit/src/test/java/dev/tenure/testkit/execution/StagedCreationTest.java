@@ -12,6 +12,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.TestIds;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.Objects;
@@ -133,10 +134,6 @@ class StagedCreationTest {
   }
 
   private String createId(String prefix, int shard) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> prefix + index)
-        .filter(id -> client.getHashShard(Ref.of(Register.class, id)) == shard)
-        .findFirst()
-        .orElseThrow();
+    return TestIds.createId(client, Register.class, prefix, shard);
   }
 }

@@ -11,12 +11,14 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.StandingKeys;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,6 +123,21 @@ class StandingAccessTest {
     for (int count = 0; count < 2 * ProtocolOptions.DEFAULT.standingReadThreshold(); count++) {
       assertThat(containsName()).isTrue();
     }
+  }
+
+  @Test
+  void copiesLastOnlyWhileTheyAreRead() {
+    for (int count = 0; count < 10; count++) {
+      cluster.runFor(Duration.ofMillis(500));
+      assertThat(containsName()).isFalse();
+    }
+    assertThat(cluster.getCounters()).doesNotContainKey("standing.expiries");
+
+    cluster.runFor(Duration.ofMillis(2_500));
+
+    assertThat(listCopies()).isEmpty();
+    assertThat(listUnits(homeShard, registryKey))
+        .noneMatch(unit -> StandingKeys.isHolderKey(registryKey, unit.key()));
   }
 
   private boolean containsName() {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code Tenure.getTime()} on nodes whose clocks differ by less than the tolerated skew. */
 class EventTimeTest extends RecorderScenario {
@@ -57,6 +59,18 @@ class EventTimeTest extends RecorderScenario {
       client.call(target, Recorder::requireLaterTime, getRouter(index));
     }
     assertThat(cluster.getCounters().get("event.advanced_times")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeIncreasesAmongAssignmentsOfAnEqualValue(boolean isEntry) {
+    cluster.awaitLeader(0).setClockSkew(Duration.ofMillis(800));
+    List<Instant> times = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      times.add(client.call(target, Recorder::renewLease, getRouter(index), isEntry));
+    }
+
+    assertThat(times).isSorted().doesNotHaveDuplicates();
   }
 
   @Test

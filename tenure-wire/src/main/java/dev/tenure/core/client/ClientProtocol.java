@@ -49,6 +49,7 @@ public final class ClientProtocol {
   private final Scheduler scheduler;
   private final HomeShardCache homeShards;
   private final ShardClient[] shards;
+  private final HomeLocator homeLocator;
   private final PendingTotals totals = new PendingTotals();
 
   /** Completions that must not run inside the call that caused them. */
@@ -75,6 +76,7 @@ public final class ClientProtocol {
           new ShardClient(
               shard, new LeaderContact(shard, network, router), homeShards, random, counters);
     }
+    this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
     network.registerHandler(Channel.CLIENT, this::handleReply);
     router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
   }
@@ -265,7 +267,11 @@ public final class ClientProtocol {
               + ", but shardCount is "
               + shards.length);
     }
-    shards[shard].handleReply(sender, reply, scheduler.getNowNs());
+    if (reply.status() == Reply.Status.READY && reply.body().length > 0) {
+      homeLocator.handleAnswer(shard, reply.body(), scheduler.getNowNs());
+    } else {
+      shards[shard].handleReply(sender, reply, scheduler.getNowNs());
+    }
   }
 
   private void scheduleTick() {
@@ -283,6 +289,7 @@ public final class ClientProtocol {
         shard.checkTimeouts(nowNs);
       }
     }
+    homeLocator.probeIfDue(nowNs);
     scheduleTick();
   }
 

@@ -51,6 +51,10 @@ final class LeaderContact {
     return router.isMajorityLost(shard, sinceNs);
   }
 
+  boolean isLeaderMissing() {
+    return router.isLeaderMissing(shard);
+  }
+
   boolean isConfirmed() {
     return isConfirmed;
   }
@@ -96,6 +100,18 @@ final class LeaderContact {
   void discoverLeader(long nowNs) {
     router.suspectLeader(shard);
     sendProbe(nowNs);
+  }
+
+  /**
+   * Asks which of the encoded {@code contexts} live on this shard. There is no answer if none does.
+   */
+  void sendHomeProbe(byte[] contexts, long nowNs) {
+    if (!isFresh(nowNs)) {
+      checkSilence(nowNs);
+    }
+    sendRequest(
+        new Request(
+            Request.Kind.LOCATE, RequestId.createAnonymous(shard), 0, 0, 0, false, contexts));
   }
 
   /** Probes at once if contact has gone stale since the last probe. */

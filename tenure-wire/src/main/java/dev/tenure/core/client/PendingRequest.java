@@ -237,6 +237,11 @@ final class PendingRequest {
     backoffNs = Math.max(backoffNs * 2, MIN_BACKOFF_NS);
   }
 
+  /** Returns whether any shard may take this request, which has no id or chosen shard. */
+  boolean isRoutable() {
+    return id == null && submission != null && submission.shard() == null;
+  }
+
   @Nullable ContextKey getRoutingContext() {
     return submission == null ? null : submission.routingContext();
   }

@@ -124,6 +124,24 @@ final class ShardClient {
     }
   }
 
+  /** Returns the routable requests that wait for a missing leader. */
+  List<PendingRequest> listBlockedRequests(long nowNs) {
+    if (held.isEmpty() || contact.isFresh(nowNs) || !contact.isLeaderMissing()) {
+      return List.of();
+    }
+    List<PendingRequest> blocked = new ArrayList<>();
+    for (PendingRequest request : held) {
+      if (request.isRoutable()) {
+        blocked.add(request);
+      }
+    }
+    return blocked;
+  }
+
+  void removeHeldRequest(PendingRequest request) {
+    held.removeRequest(request);
+  }
+
   void abandonAllRequests(long nowNs, String reason) {
     abandonRequests(nowNs, 0, 0, () -> reason);
   }

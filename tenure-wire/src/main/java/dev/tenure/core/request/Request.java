@@ -24,6 +24,9 @@ public record Request(
     implements Message {
   public static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
+  /** The most contexts in the payload of a {@link Kind#LOCATE}. */
+  public static final int MAX_LOCATED_CONTEXTS = 256;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** What the client asks for. */
@@ -45,7 +48,12 @@ public record Request(
      */
     SHED,
     /** Like {@link #LOOK_UP}, for a request whose deadline has passed while a copy is live. */
-    TIMED_OUT
+    TIMED_OUT,
+    /**
+     * Answer with a READY that lists those contexts of the payload that live on the shard, unless
+     * none does. Admits nothing.
+     */
+    LOCATE
   }
 
   public static Request readFrom(ByteReader reader) {

@@ -44,6 +44,8 @@ public final class ClusterRouter implements ShardRouter {
   /** A search that lasts longer than this is not explained by an ordinary election. */
   private static final long LONG_SEARCH_NS = SECONDS.toNanos(1);
 
+  private static final long MISSING_LEADER_NS = MILLISECONDS.toNanos(750);
+
   /** Outlasts two retransmission timeouts, so that a client's own packet loss blames no node. */
   private static final long UNREACHABLE_TIMEOUT_NS = MILLISECONDS.toNanos(1_600);
 
@@ -188,6 +190,13 @@ public final class ClusterRouter implements ShardRouter {
           Channel.ROUTING,
           new RoutingMessage.GenerationQuery(shard, Generations.getGeneration(route.term)));
     }
+  }
+
+  @Override
+  public boolean isLeaderMissing(int shard) {
+    Route route = getRoute(shard);
+    return route.nextQuery != null
+        && scheduler.getNowNs() - route.searchStartNs > MISSING_LEADER_NS;
   }
 
   @Override

@@ -34,6 +34,14 @@ public interface ShardRouter {
   }
 
   /**
+   * Returns whether the search for the leader of {@code shard} has lasted longer than most
+   * failovers. This precedes a loss of its majority.
+   */
+  default boolean isLeaderMissing(int shard) {
+    return false;
+  }
+
+  /**
    * Returns why a replica of {@code shard} has recently failed a handshake, or null if none has.
    */
   default @Nullable String describeHandshakeFailure(int shard) {

@@ -15,13 +15,15 @@ import java.util.Arrays;
 public final class OutboxKeys {
   private static final int BATCH_PREFIX_LENGTH = 3 * Long.BYTES;
 
+  private static final int KEY_LENGTH = BATCH_PREFIX_LENGTH + Integer.BYTES;
+
   /** Identifies a stream. */
   public record StreamId(long sentMs, long nonce) {}
 
   private OutboxKeys() {}
 
   public static byte[] createKey(long dueMs, long sentMs, long nonce, int sequence) {
-    return new ByteWriter(BATCH_PREFIX_LENGTH + Integer.BYTES)
+    return new ByteWriter(KEY_LENGTH)
         .writeLong(dueMs)
         .writeLong(sentMs)
         .writeLong(nonce)
@@ -57,5 +59,28 @@ public final class OutboxKeys {
 
   public static byte[] getBatchPrefix(byte[] key) {
     return Arrays.copyOf(key, BATCH_PREFIX_LENGTH);
+  }
+
+  /**
+   * Returns a <i>qualified</i> key, which names the shard of its outbox for another coordinator.
+   */
+  public static byte[] appendShard(byte[] key, int shard) {
+    return new ByteWriter().writeRaw(key).writeInt(shard).toByteArray();
+  }
+
+  public static boolean isQualified(byte[] key) {
+    return key.length > KEY_LENGTH;
+  }
+
+  /** Returns the shard that {@code key} names if it is qualified, else {@code coordinatorShard}. */
+  public static int getShard(byte[] key, int coordinatorShard) {
+    return isQualified(key)
+        ? new ByteReader(key, KEY_LENGTH, Integer.BYTES).readInt()
+        : coordinatorShard;
+  }
+
+  /** Returns the key of the unit, whether or not {@code key} is qualified. */
+  public static byte[] removeShard(byte[] key) {
+    return isQualified(key) ? Arrays.copyOf(key, KEY_LENGTH) : key;
   }
 }

@@ -8,6 +8,9 @@ import dev.tenure.core.codec.ByteWriter;
  * holder.
  */
 public final class StandingKeys {
+  /** The unit of which a shard has a copy. */
+  public record Original(int homeShard, ContextKey context, byte[] unitKey) {}
+
   private StandingKeys() {}
 
   /** Writes the prefix of the holder keys of the unit whose key is inside {@code keyData}. */
@@ -49,5 +52,11 @@ public final class StandingKeys {
   public static ByteWriter writeCopyPrefix(ByteWriter writer, int homeShard, ContextKey context) {
     context.writeTo(writer.writeInt(homeShard));
     return writer;
+  }
+
+  public static Original parseCopyKey(byte[] copyKey) {
+    ByteReader reader = new ByteReader(copyKey);
+    return new Original(
+        reader.readInt(), ContextKey.readFrom(reader), reader.readRaw(reader.getRemaining()));
   }
 }

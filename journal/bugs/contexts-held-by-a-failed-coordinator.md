@@ -1,0 +1,16 @@
+# Contexts that a failed coordinator holds
+
+**Found by** a review, from the source and the documents. If a coordinator's shard loses its majority between prepare and decision, the prepared units of healthy shards stay held.
+If a third of a shard's events needed them, its unrelated events were throttled too.
+
+**Cause of the throttling.** A window counted those waits as contention, and shrank.
+
+**Fix.** A wait says whether its holder needs a silent shard, and then does not count. This also holds for the waits of other shards' events.
+
+**Still open.** The held units themselves stay blocked until that shard returns or is recovered, and so does a whole shard that has prepared a deployment's switch. The client may have been
+told of the commit, and only the failed shard's log has the decision, so a participant that decided alone could lose or invent half of an event. Storing each decision on
+further shards would only change which failure blocks. `FailedShardIssueTest.preparedContextIsReadableAfterItsCoordinatorFails` shows it.
+
+**Cost.** One byte in each notice of a wait. A holder is known to be blocked only after 300 ms.
+
+**Test.** `CongestionIsolationTest.waitsForAFailedCoordinatorAreNoContention`.

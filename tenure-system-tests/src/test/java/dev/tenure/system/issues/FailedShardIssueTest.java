@@ -1,0 +1,115 @@
+package dev.tenure.system.issues;
+
+import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.TenureTest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 loses its majority while its events use a context of a shard that keeps one. */
+@TenureTest(value = FailedShardIssueTest.Tally.class, nodeCount = 6)
+class FailedShardIssueTest {
+  @Context
+  public static class Tally {
+    @Id final String id;
+    private final List<Tally> members = new ArrayList<>();
+    private int count;
+
+    public Tally(String id) {
+      this.id = id;
+    }
+
+    public void addMember(Tally member) {
+      members.add(member);
+    }
+
+    public int getCount() {
+      return count;
+    }
+
+    public void incrementCount() {
+      count++;
+    }
+
+    public int getMemberCount() {
+      return members.getFirst().count;
+    }
+
+    public void incrementMember() {
+      members.getFirst().count++;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+  private final List<SimulatedNode> lostNodes;
+  private final Ref<Tally> owner;
+  private final Ref<Tally> member;
+
+  FailedShardIssueTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.getClient();
+    SimulatedNode leader = cluster.awaitLeader(0);
+    this.lostNodes =
+        List.of(
+            leader,
+            cluster.getNodes().stream()
+                .filter(node -> !node.equals(leader) && node.getReplicaStatus(0) != null)
+                .findFirst()
+                .orElseThrow());
+    this.owner = createTally(shard -> shard == 0);
+    this.member =
+        createTally(shard ->
+            lostNodes.stream().anyMatch(node -> node.getReplicaStatus(shard) == null)
+                && !lostNodes.contains(cluster.awaitLeader(shard)));
+    client.call(owner, Tally::addMember, asContext(member));
+    cluster.runUntilSettled();
+  }
+
+  @Test
+  @ExpectedFailure(message = "deadline exceeded")
+  void preparedContextIsReadableAfterItsCoordinatorFails() {
+    cluster
+        .getNetwork()
+        .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.Commit);
+    client.call(owner, Tally::incrementMember);
+    lostNodes.forEach(SimulatedNode::crash);
+
+    assertThat(client.call(member, Tally::getCount)).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(message = "no majority: shard 0")
+  void writerCommitsAfterItsReaderFails() {
+    for (int count = 0; count < 100; count++) {
+      client.call(owner, Tally::getMemberCount);
+    }
+    lostNodes.forEach(SimulatedNode::crash);
+
+    client.call(member, Tally::incrementCount);
+
+    assertThat(client.call(member, Tally::getCount)).isOne();
+  }
+
+  private Ref<Tally> createTally(IntPredicate acceptsShard) {
+    String id =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "tally" + index)
+            .filter(
+                candidate -> acceptsShard.test(client.getHashShard(Ref.of(Tally.class, candidate))))
+            .findFirst()
+            .orElseThrow();
+    return client.create(Tally::new, id);
+  }
+}

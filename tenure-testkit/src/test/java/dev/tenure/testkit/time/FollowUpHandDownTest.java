@@ -1,0 +1,180 @@
+package dev.tenure.testkit.time;
+
+import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.Tenure;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.execution.DeadLetter;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.TestIds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follow-ups that their sender's shard cannot finish, or could only by blocking their target. */
+@TenureTest(value = FollowUpHandDownTest.Ledger.class, isBalancerEnabled = false)
+class FollowUpHandDownTest {
+  @Context
+  public static class Ledger {
+    @Id final String id;
+    private final Map<Integer, String> labels = new HashMap<>();
+    private final List<Integer> orders = new ArrayList<>();
+    private @Nullable Ledger member;
+    private int runCount;
+
+    public Ledger(String id) {
+      this.id = id;
+    }
+
+    public void setMember(Ledger newMember) {
+      member = newMember;
+    }
+
+    public void addLabels(int start, int count) {
+      for (int key = start; key < start + count; key++) {
+        labels.put(key, "a".repeat(80));
+      }
+    }
+
+    /** Looks up each label of the member, or else of this ledger, and then takes further steps. */
+    public void readLabels(long stepCount) {
+      Ledger source = member == null ? this : member;
+      for (int key = 0; source.labels.get(key) != null; key++) {
+        stepCount++;
+      }
+      while (stepCount > 0) {
+        stepCount--;
+      }
+      runCount++;
+    }
+
+    public void rewriteLabels() {
+      for (Integer key : new ArrayList<>(labels.keySet())) {
+        labels.put(key, labels.get(key).replace('a', 'b'));
+      }
+      runCount++;
+    }
+
+    public void appendOrder(int order) {
+      orders.add(order);
+    }
+
+    public void scheduleRead(Ref<Ledger> target, long stepCount) {
+      Tenure.scheduleEvent(Duration.ofMillis(100), target, Ledger::readLabels, stepCount);
+    }
+
+    public void sendRewrite(Ref<Ledger> target) {
+      Tenure.sendEvent(target, Ledger::rewriteLabels);
+    }
+
+    public void sendOrder(Ref<Ledger> target, int order) {
+      Tenure.sendEvent(target, Ledger::appendOrder, order);
+    }
+
+    public int getRunCount() {
+      return runCount;
+    }
+
+    public List<Integer> listOrders() {
+      return new ArrayList<>(orders);
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+  private final Ref<Ledger> target;
+  private final Ref<Ledger> sender;
+
+  FollowUpHandDownTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.getClient();
+    this.target = createLedger("target", 0);
+    this.sender =
+        createLedger(
+            "sender",
+            IntStream.range(0, cluster.getShardCount())
+                .filter(shard -> !cluster.awaitLeader(shard).equals(cluster.awaitLeader(0)))
+                .findFirst()
+                .orElseThrow());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 2000000"})
+  void timerThatLooksUpManyRemoteKeysNeedsFewFetches(boolean isMemberRead, long stepCount) {
+    client.call(target, Ledger::addLabels, 0, 1_000);
+    client.call(sender, Ledger::setMember, asContext(target));
+    Ref<Ledger> recipient = isMemberRead ? sender : target;
+
+    client.call(sender, Ledger::scheduleRead, recipient, stepCount);
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(client.call(recipient, Ledger::getRunCount)).isOne();
+    assertThat(cluster.getCounters().get("cache.fetches")).isLessThan(100);
+    assertThat(cluster.listDeadLetters()).isEmpty();
+  }
+
+  @Test
+  void handedDownLoopBecomesOneDeadLetter() {
+    client.call(target, Ledger::addLabels, 0, 1_000);
+
+    client.call(sender, Ledger::scheduleRead, target, Long.MAX_VALUE / 2);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.listDeadLetters())
+        .extracting(DeadLetter::reason)
+        .singleElement()
+        .asString()
+        .contains("steps");
+    assertThat(cluster.getCounters()).containsKey("outbox.hand_downs");
+  }
+
+  @Test
+  void followUpWhoseGuardsExceedAMessageCommits() {
+    for (int start = 0; start < 150_000; start += 50_000) {
+      client.call(target, Ledger::addLabels, start, 50_000);
+    }
+
+    client.call(sender, Ledger::sendRewrite, target);
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(target, Ledger::getRunCount)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followUpsToOneListKeepUpAndTakeEffectOnce(boolean losesTargetLeader) {
+    List<Ref<Ledger>> senders =
+        IntStream.range(0, cluster.getShardCount())
+            .mapToObj(shard -> createLedger("shop", shard))
+            .toList();
+    int orderCount = 2_000;
+    for (int order = 0; order < orderCount; order++) {
+      var _ = client.submit(senders.get(order % senders.size()), Ledger::sendOrder, target, order);
+      cluster.runFor(Duration.ofNanos(250_000));
+    }
+    if (losesTargetLeader) {
+      cluster.awaitLeader(target).crash();
+      cluster.runUntilSettled();
+    }
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(client.call(target, Ledger::listOrders)).hasSize(orderCount).doesNotHaveDuplicates();
+  }
+
+  private Ref<Ledger> createLedger(String prefix, int shard) {
+    return client.create(Ledger::new, TestIds.createId(client, Ledger.class, prefix, shard));
+  }
+}
