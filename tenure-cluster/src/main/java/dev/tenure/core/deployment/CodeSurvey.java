@@ -26,12 +26,14 @@ final class CodeSurvey {
       "L" + MethodReference.class.getName().replace('.', '/');
 
   private final InitializerSurvey initializers;
+  private final ViewSurvey views;
   private final Set<DirectMethodHandleDesc> followUpTargets = new HashSet<>();
   private boolean usesPriorityQueue;
 
   CodeSurvey(Collection<byte[]> classFiles) {
     List<ClassModel> models = classFiles.stream().map(ClassFile.of()::parse).toList();
     initializers = new InitializerSurvey(models);
+    views = new ViewSurvey(models);
     for (ClassModel model : models) {
       for (var entry : model.constantPool()) {
         usesPriorityQueue |=
@@ -44,6 +46,10 @@ final class CodeSurvey {
         }
       }
     }
+  }
+
+  ViewSurvey getViews() {
+    return views;
   }
 
   boolean usesPriorityQueue() {

@@ -26,7 +26,7 @@ final class CompatibilityCheck {
   void checkClass(StoredClass stored) {
     StoredClass successor = next.findClass(stored.storedName());
     if (stored.status() == Status.DROPPED) {
-      if (!next.isConcreteContext(stored.storedName())) {
+      if (stored.isContext() ? !next.isConcreteContext(stored.storedName()) : successor == null) {
         return;
       } else if (previous.isPurging(stored)) {
         reportUnfinishedDrop(stored.displayName());
@@ -93,6 +93,7 @@ final class CompatibilityCheck {
       StoredMember nextMember = successor.findMember(member.storedName());
       if (nextMember != null) {
         checkMember(member, nextMember, stored);
+        checkViewSources(member, stored, successor);
       }
     }
     if (stored.kind() != StoredClass.Kind.ENUM && stored.use() != StoredClass.Use.RESULT) {
@@ -103,6 +104,24 @@ final class CompatibilityCheck {
         .forEach(member -> checkRemoval(member, stored, successor));
     if (stored.keyUse() == StoredClass.KeyUse.SORTED_KEY) {
       checkOrdinals(stored.listCurrentMembers(), successor.members());
+    }
+  }
+
+  /** A stored view has no element of its own, so it needs the field that it presents. */
+  private void checkViewSources(StoredMember view, StoredClass stored, StoredClass successor) {
+    for (String sourceName : view.viewSourceNames()) {
+      StoredMember source = stored.findMember(sourceName);
+      if (source != null
+          && successor.findMember(sourceName) == null
+          && (view.isRetired() || !source.isRetired())) {
+        problems.reportUnlessDropped(
+            stored.storedName(),
+            view.displayName(),
+            "may be a view of "
+                + source.displayName()
+                + ", which was removed. Keep that field, or first assign a copy in every instance.",
+            "If no instance holds such a view");
+      }
     }
   }
 

@@ -148,7 +148,7 @@ final class DescriptorBuilder {
     List<StoredMember> members =
         model.getFields().stream()
             .filter(field -> field.getKind() != FieldKind.ID)
-            .map(this::describeField)
+            .map(field -> describeField(field, model))
             .toList();
     return describeClass(
         type,
@@ -158,7 +158,7 @@ final class DescriptorBuilder {
         members);
   }
 
-  private StoredMember describeField(FieldModel field) {
+  private StoredMember describeField(FieldModel field, ClassModel model) {
     boolean isConstant =
         field.isFinal()
             && (field.getKind() == FieldKind.VALUE || field.getKind() == FieldKind.COUNTER);
@@ -170,7 +170,13 @@ final class DescriptorBuilder {
           case EMPTY_TREE -> !isTracked || field.getCollection().findSortedModel() == null;
           case OTHER -> true;
         };
-    return describeMember(field.getField(), field.getCodec(), isConstant, hasInitializer);
+    List<String> viewSourceNames =
+        model.getFields().stream()
+            .filter(sibling -> code.getViews().mayBeViewOf(field, sibling))
+            .map(sibling -> StoredNames.getStoredName(sibling.getField()))
+            .toList();
+    return describeMember(
+        field.getField(), field.getCodec(), isConstant, hasInitializer, viewSourceNames);
   }
 
   private StoredClass describeStruct(Class<?> type) {
@@ -182,7 +188,8 @@ final class DescriptorBuilder {
                     field,
                     schema.getCodecs().getCodec(fieldType),
                     false,
-                    code.getInitializer(field) != InitializerSurvey.Initializer.NONE)));
+                    code.getInitializer(field) != InitializerSurvey.Initializer.NONE,
+                    List.of())));
     return describeClass(type, StoredClass.Kind.STRUCT, members);
   }
 
@@ -199,7 +206,8 @@ final class DescriptorBuilder {
                     false,
                     false,
                     Status.CURRENT,
-                    false))
+                    false,
+                    List.of()))
             .toList();
     return describeClass(type, StoredClass.Kind.ENUM, constants);
   }
@@ -247,7 +255,11 @@ final class DescriptorBuilder {
   }
 
   private static StoredMember describeMember(
-      Field field, ValueCodec codec, boolean isConstant, boolean hasInitializer) {
+      Field field,
+      ValueCodec codec,
+      boolean isConstant,
+      boolean hasInitializer,
+      List<String> viewSourceNames) {
     List<?> typeParameters = Arrays.asList(field.getDeclaringClass().getTypeParameters());
     List<Integer> typeVariables =
         findTypeVariables(field.getGenericType()).map(typeParameters::indexOf).toList();
@@ -260,7 +272,8 @@ final class DescriptorBuilder {
         isOwning,
         isConstant,
         Status.CURRENT,
-        hasInitializer);
+        hasInitializer,
+        viewSourceNames);
   }
 
   private static Stream<Type> findTypeVariables(Type type) {

@@ -146,8 +146,9 @@ final class SchemaDescriptor {
     for (StoredClass stored : previous.classes.values()) {
       StoredClass successor = classes.get(stored.storedName());
       boolean isDropped =
-          stored.kind() == StoredClass.Kind.CONTEXT
-              && !isConcreteContext(stored.storedName())
+          (stored.kind() == StoredClass.Kind.CONTEXT
+                  ? !isConcreteContext(stored.storedName())
+                  : successor == null && stored.isOwningValue())
               && stored.status() != Status.DROPPED
               && droppedNames.matchName(stored.storedName(), stored.displayName());
       if (successor != null && stored.status() != Status.DROPPED) {
@@ -212,9 +213,27 @@ final class SchemaDescriptor {
         Stream.concat(
                 listDrops()
                     .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop)),
-                erasedFields.stream())
+                Stream.concat(erasedFields.stream(), listFormerOwners(running)))
             .toList();
     return new VersionHistory(formerCalls, drops, RegionalRules.NONE);
+  }
+
+  /** Returns the fields of contexts that could hold contexts only before {@code running}. */
+  private Stream<Drop> listFormerOwners(SchemaDescriptor running) {
+    return running.classes.values().stream()
+        .filter(StoredClass::isContext)
+        .flatMap(declared -> {
+          StoredClass stored = Objects.requireNonNull(classes.get(declared.storedName()));
+          return declared.members().stream()
+              .filter(member ->
+                  !member.isOwning()
+                      && Objects.requireNonNull(stored.findMember(member.storedName())).isOwning())
+              .map(member ->
+                  new Drop(
+                      Drop.Kind.FORMER_OWNER,
+                      StoredNames.computeId(declared.storedName()),
+                      StoredNames.computeId(member.storedName())));
+        });
   }
 
   boolean usesPriorityQueue() {
@@ -235,6 +254,7 @@ final class SchemaDescriptor {
                 && pendingDrops.stream()
                     .anyMatch(drop ->
                         drop.kind() == Drop.Kind.MEMBER
+                            || drop.kind() == Drop.Kind.SUBTYPE
                             || drop.classId() == StoredNames.computeId(type.storedName())))
         .map(type -> StoredNames.computeId(type.rootName()))
         .distinct()

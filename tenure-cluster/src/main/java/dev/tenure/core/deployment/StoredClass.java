@@ -104,6 +104,13 @@ record StoredClass(
     return !rootName.isEmpty();
   }
 
+  /** Returns whether this is a record or plain class whose stored instances may hold contexts. */
+  boolean isOwningValue() {
+    return kind == Kind.STRUCT
+        && use == Use.STATE
+        && members.stream().anyMatch(StoredMember::isOwning);
+  }
+
   /** Returns the member with {@code memberName}, retired or not. */
   @Nullable StoredMember findMember(String memberName) {
     return members.stream()
@@ -137,6 +144,14 @@ record StoredClass(
                     kind != Kind.ENUM
                         && member.status() != Status.DROPPED
                         && droppedNames.matchName(storedName, member.displayName())));
+    Stream<StoredMember> kept =
+        members.stream()
+            .map(member -> {
+              StoredMember stored = previous.findMember(member.storedName());
+              return stored == null || previous.use != Use.STATE
+                  ? member
+                  : member.mergeHistory(stored);
+            });
     return new StoredClass(
         storedName,
         displayName,
@@ -144,7 +159,7 @@ record StoredClass(
         rootName,
         declaredTypes,
         keyUse.mergeWith(previous.keyUse),
-        Stream.concat(members.stream(), removed).toList(),
+        Stream.concat(kept, removed).toList(),
         Status.CURRENT,
         Collections.max(List.of(use, previous.use)));
   }
@@ -168,7 +183,10 @@ record StoredClass(
   Stream<Drop> listDrops() {
     int classId = StoredNames.computeId(storedName);
     if (status == Status.DROPPED) {
-      return Stream.of(new Drop(Drop.Kind.CLASS, classId, StoredNames.computeId(rootName)));
+      return Stream.of(
+          isContext()
+              ? new Drop(Drop.Kind.CLASS, classId, StoredNames.computeId(rootName))
+              : new Drop(Drop.Kind.SUBTYPE, classId, 0));
     }
     return members.stream()
         .filter(member -> member.status() == Status.DROPPED)

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.schema.StoredType;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A field, record component or enum constant in a {@link SchemaDescriptor}.
@@ -11,9 +12,11 @@ import java.util.List;
  * @param displayName the name in messages, such as {@code Course.sections}
  * @param typeVariables the indexes of the class's type parameters in the declared type, in order of
  *     occurrence; {@code type} has only their bounds
- * @param isOwning whether a value can own contexts
+ * @param isOwning whether a value of any version can own contexts
  * @param isConstant whether nodes read the field from their caches without validation
  * @param hasInitializer whether a new instance starts with another value than an existing one reads
+ * @param viewSourceNames the stored names of the fields of which any version may have stored a view
+ *     in this one
  */
 record StoredMember(
     String storedName,
@@ -23,7 +26,8 @@ record StoredMember(
     boolean isOwning,
     boolean isConstant,
     Status status,
-    boolean hasInitializer) {
+    boolean hasInitializer,
+    List<String> viewSourceNames) {
   static StoredMember readFrom(ByteReader reader, int formatVersion) {
     return new StoredMember(
         reader.readString(),
@@ -33,7 +37,8 @@ record StoredMember(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readEnum(Status.values()),
-        formatVersion > 1 && reader.readBoolean());
+        formatVersion > 1 && reader.readBoolean(),
+        formatVersion > 1 ? reader.readList(ByteReader::readString) : List.of());
   }
 
   void writeTo(ByteWriter writer) {
@@ -43,7 +48,8 @@ record StoredMember(
         .writeBoolean(isOwning)
         .writeBoolean(isConstant)
         .writeEnum(status)
-        .writeBoolean(hasInitializer);
+        .writeBoolean(hasInitializer)
+        .writeList(viewSourceNames, (name, output) -> output.writeString(name));
   }
 
   boolean isRetired() {
@@ -61,6 +67,23 @@ record StoredMember(
         isOwning,
         isConstant,
         nextStatus,
-        hasInitializer);
+        hasInitializer,
+        viewSourceNames);
+  }
+
+  /** Returns this member with what the values that {@code previous} has stored may contain. */
+  StoredMember mergeHistory(StoredMember previous) {
+    return new StoredMember(
+        storedName,
+        displayName,
+        type,
+        typeVariables,
+        isOwning || previous.isOwning,
+        isConstant,
+        status,
+        hasInitializer,
+        Stream.concat(viewSourceNames.stream(), previous.viewSourceNames.stream())
+            .distinct()
+            .toList());
   }
 }

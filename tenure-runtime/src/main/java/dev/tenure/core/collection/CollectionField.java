@@ -96,7 +96,7 @@ public final class CollectionField {
     if (newSource != null && newSource == view) {
       return;
     }
-    loadDependentViews();
+    loadDependentViews(field, host, siblings);
     Object source = newSource instanceof FieldView other && other.isUnassigned() ? null : newSource;
     storeSource(source, LayoutSelector.selectLayout(field, source, siblings));
     isViewSource = source != null && (mayBeAliased || !layout.hasEntries());
@@ -186,8 +186,9 @@ public final class CollectionField {
     return viewLayout.wrapper().wrapContainer(source, viewLayout.isReadOnly());
   }
 
-  /** Makes the fields that are views of this one hold its present collection. */
-  private void loadDependentViews() {
+  /** Makes the fields that are views of {@code field} hold its present collection. */
+  public static void loadDependentViews(
+      FieldModel field, CollectionHost host, SiblingFields siblings) {
     ContextUnits units = host.getUnits();
     if (field.isFinal() || units.peekLayoutMask() == 0) {
       return;

@@ -1,7 +1,6 @@
 package dev.tenure.core.collection;
 
 import dev.tenure.core.schema.CollectionModel;
-import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.value.ContainerOrigin;
 import dev.tenure.core.value.ContainerShape;
@@ -71,12 +70,10 @@ final class LayoutSelector {
     return null;
   }
 
-  /** Only a collection field tells its views when it is assigned, so any other has to be final. */
   private static boolean holdsRoot(
       FieldModel sibling, ContainerOrigin origin, SiblingFields siblings) {
     Object value = siblings.peekField(sibling);
-    if (!(value instanceof Collection || value instanceof Map)
-        || (sibling.getKind() != FieldKind.COLLECTION && !sibling.isFinal())) {
+    if (!(value instanceof Collection || value instanceof Map)) {
       return false;
     }
     ContainerOrigin siblingOrigin = ContainerOrigin.traceContainer(value);

@@ -43,11 +43,14 @@ final class ContextClass {
             || drops.stream()
                 .anyMatch(
                     drop -> drop.kind() == Drop.Kind.CLASS && drop.memberId() == model.getId());
-    // Until it is purged, a dropped member can hold contexts, whose edges a write has to remove.
+    // A value of an earlier version can hold undeclared contexts, whose edges a write has to
+    // remove.
     this.fields =
         model.getFields().stream()
             .map(field ->
                 Drop.hasDroppedMembers(field, drops)
+                        || drops.contains(
+                            new Drop(Drop.Kind.FORMER_OWNER, model.getId(), field.getId()))
                     ? field.withUndeclaredMembers(code.getSchema().getCodecs())
                     : field)
             .map(field ->

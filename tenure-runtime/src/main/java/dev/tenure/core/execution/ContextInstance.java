@@ -1,5 +1,6 @@
 package dev.tenure.core.execution;
 
+import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.execution.OwnershipCheck.Status;
@@ -170,9 +171,11 @@ final class ContextInstance extends ContextState
     FieldModel field = contextClass.fields[fieldIndex];
     if (field.getKind() == FieldKind.ID) {
       assignId((String) value);
-    } else {
-      getFields().writeField(field, value);
+      return;
+    } else if (field.getKind() == FieldKind.MUTABLE_VALUE) {
+      CollectionField.loadDependentViews(field, this, getFields());
     }
+    getFields().writeField(field, value);
   }
 
   @Override

@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * State that a deployment gave up, and that {@link StatePurge} erases.
  *
- * @param classId the concrete context class, or the record or plain class of a {@code MEMBER}
+ * @param classId the concrete context class, or the record or plain class of a {@code MEMBER} or
+ *     {@code SUBTYPE}
  * @param memberId the id of the field or member; for a {@code CLASS}, that of its topmost class
  */
 public record Drop(Kind kind, int classId, int memberId) {
@@ -20,7 +21,11 @@ public record Drop(Kind kind, int classId, int memberId) {
     FIELD,
     MEMBER,
     /** A {@code FIELD} whose purge has finished. Caches may still have its values. */
-    ERASED_FIELD
+    ERASED_FIELD,
+    /** A removed record or plain class, whose stored instances give up their contexts. */
+    SUBTYPE,
+    /** A field whose type no longer admits contexts. Its stored values may still hold some. */
+    FORMER_OWNER
   }
 
   /** Returns whether a value of {@code field} can contain a member that {@code drops} name. */

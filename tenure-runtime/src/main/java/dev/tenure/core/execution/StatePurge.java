@@ -53,8 +53,8 @@ public final class StatePurge {
   }
 
   /**
-   * Units to delete or, if they belong to the current {@code field}, to encode again without
-   * dropped members.
+   * Units to delete or, if they belong to the current {@code field}, to write again without dropped
+   * members and without the contexts in dropped subtypes.
    */
   private record Range(KeyRange keys, @Nullable FieldModel field) {}
 
@@ -62,6 +62,7 @@ public final class StatePurge {
   private final ContextTable table;
   private final OwnershipGraph graph;
   private final GraphCompletion completion;
+  private final List<Integer> droppedSubtypeIds;
   private final Map<Integer, List<Range>> rangesByClassId = new HashMap<>();
 
   /** The size of the units that this event has scanned. At a page's size it defers the rest. */
@@ -72,6 +73,11 @@ public final class StatePurge {
     this.table = table;
     this.graph = table.beginGraphChange();
     this.completion = new GraphCompletion(catalog, table);
+    this.droppedSubtypeIds =
+        catalog.getDrops().stream()
+            .filter(drop -> drop.kind() == Drop.Kind.SUBTYPE)
+            .map(Drop::classId)
+            .toList();
   }
 
   static byte[] encodeTasks(List<Task> tasks) {
@@ -139,11 +145,19 @@ public final class StatePurge {
       Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
       context.deleteUnit(unit.key());
     } else {
-      byte[] value = removeDroppedMembers(unit.value(), field, table.getInstance(context.getKey()));
-      if (!Arrays.equals(value, unit.value())) {
-        Members.findMembers(unit.value(), member -> releasedCounts.merge(member, 1, Integer::sum));
-        Members.findMembers(value, member -> releasedCounts.merge(member, -1, Integer::sum));
-        context.writeUnit(unit.key(), value);
+      Unit purged = Members.disownContexts(unit, droppedSubtypeIds::contains);
+      if (Drop.hasDroppedMembers(field, catalog.getDrops())) {
+        ContextInstance holder = table.getInstance(context.getKey());
+        purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
+      }
+      boolean isMoved = !Arrays.equals(purged.key(), unit.key());
+      if (isMoved || !Arrays.equals(purged.value(), unit.value())) {
+        Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
+        Members.findMembers(purged, member -> releasedCounts.merge(member, -1, Integer::sum));
+        context.writeUnit(purged.key(), purged.value());
+      }
+      if (isMoved) {
+        context.deleteUnit(unit.key());
       }
     }
     releasedCounts.forEach((member, count) ->
@@ -185,8 +199,10 @@ public final class StatePurge {
       }
     }
     ClassModel model = catalog.getSchema().findClass(classId);
-    for (FieldModel field : model == null ? List.<FieldModel>of() : model.getFields()) {
-      if (Drop.hasDroppedMembers(field, catalog.getDrops())) {
+    for (FieldModel field :
+        model == null ? new FieldModel[0] : catalog.getContextClass(classId).fields) {
+      if (Drop.hasDroppedMembers(field, catalog.getDrops())
+          || (field.mayHoldContexts() && !droppedSubtypeIds.isEmpty())) {
         ranges.add(
             field.getKind() == FieldKind.COLLECTION
                 ? createRange(UnitKeys.createEntryPrefix(field.getId()), field)

@@ -8,6 +8,7 @@ import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the contexts that encoded values own, without the application's classes. */
@@ -52,6 +53,47 @@ public final class Members {
     }
   }
 
+  /**
+   * Returns {@code unit} with a {@code Ref} in place of each context inside an instance of a
+   * subtype whose id {@code isDropped} accepts. Such a value owns nothing, and no version can
+   * decode it.
+   */
+  public static Unit disownContexts(Unit unit, IntPredicate isDropped) {
+    int keyOffset = UnitKeys.ENTRY_PREFIX_LENGTH;
+    boolean hasKey =
+        UnitKeys.hasPrefix(unit.key(), UnitKeys.ENTRIES)
+            && unit.key()[keyOffset] != Tag.ORDERED_KEY;
+    return new Unit(
+        hasKey ? disownContexts(unit.key(), keyOffset, isDropped) : unit.key(),
+        disownContexts(unit.value(), 0, isDropped));
+  }
+
+  private static byte[] disownContexts(byte[] values, int offset, IntPredicate isDropped) {
+    byte[] copy = values.clone();
+    ByteReader reader = new ByteReader(copy);
+    reader.skipBytes(offset);
+    while (reader.hasRemaining()) {
+      disownValue(reader, copy, isDropped, /* isInDroppedValue= */ false);
+    }
+    return copy;
+  }
+
+  private static void disownValue(
+      ByteReader reader, byte[] bytes, IntPredicate isDropped, boolean isInDroppedValue) {
+    int tag = reader.readByte();
+    if (tag == Tag.CONTEXT && isInDroppedValue) {
+      bytes[reader.getPosition() - 1] = Tag.REF;
+    }
+    for (long count = skipToChildren(tag, reader); count > 0; count--) {
+      int id = hasChildIds(tag) ? reader.readInt() : 0;
+      disownValue(
+          reader,
+          bytes,
+          isDropped,
+          isInDroppedValue || (tag == Tag.CLASS_ID && isDropped.test(id)));
+    }
+  }
+
   static void skipValue(ByteReader reader) {
     scanValue(reader, _ -> {}, false, 0);
   }
@@ -67,18 +109,27 @@ public final class Members {
       ByteReader reader, Consumer<ContextKey> action, boolean includesRefs, int depth) {
     ValueReader.checkDepth(depth);
     int tag = reader.readByte();
+    if (tag == Tag.CONTEXT || (tag == Tag.REF && includesRefs)) {
+      action.accept(ContextKey.readFrom(reader));
+      return;
+    }
+    for (long count = skipToChildren(tag, reader); count > 0; count--) {
+      if (hasChildIds(tag)) {
+        reader.skipBytes(Integer.BYTES);
+      }
+      scanValue(reader, action, includesRefs, depth + 1);
+    }
+  }
+
+  /** Skips what follows {@code tag}, up to the nested values, and returns their number. */
+  private static long skipToChildren(int tag, ByteReader reader) {
     long childCount = 0;
     switch (tag) {
       case Tag.NULL, Tag.FALSE, Tag.TRUE -> {}
       case Tag.INTEGER -> reader.readVarLong();
       case Tag.TEXT, Tag.BYTES -> reader.skipBytes(reader.readVarInt());
       case Tag.ENUM -> reader.readInt();
-      case Tag.CONTEXT, Tag.REF -> {
-        ContextKey key = ContextKey.readFrom(reader);
-        if (includesRefs || tag == Tag.CONTEXT) {
-          action.accept(key);
-        }
-      }
+      case Tag.CONTEXT, Tag.REF -> ContextKey.readFrom(reader);
       case Tag.CLASS_ID -> childCount = 1;
       case Tag.CLASS_NAME, Tag.SHAPE -> {
         reader.skipBytes(reader.readVarInt());
@@ -96,14 +147,13 @@ public final class Members {
           childCount = 2L * reader.readCount();
       default -> throw new MalformedDataException("unknown value tag " + tag);
     }
-    for (long index = 0; index < childCount; index++) {
-      if (tag == Tag.STRUCT
-          || tag == Tag.INPUT_STRUCT
-          || tag == Tag.COMPUTED_RECORD
-          || tag == Tag.CLASS_ID) {
-        reader.skipBytes(Integer.BYTES);
-      }
-      scanValue(reader, action, includesRefs, depth + 1);
-    }
+    return childCount;
+  }
+
+  private static boolean hasChildIds(int tag) {
+    return tag == Tag.STRUCT
+        || tag == Tag.INPUT_STRUCT
+        || tag == Tag.COMPUTED_RECORD
+        || tag == Tag.CLASS_ID;
   }
 }

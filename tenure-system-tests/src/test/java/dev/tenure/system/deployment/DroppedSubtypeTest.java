@@ -1,0 +1,97 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.client.Outcome;
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The ownership edges of values whose class is no longer a subtype of their declared type. */
+class DroppedSubtypeTest {
+  private static final String DECLARATIONS =
+      """
+      @Context class Card {
+        @Id final String id;
+        Card(String id) { this.id = id; }
+        public void delete() { Tenure.deleteContext(this); }
+      }
+      interface Payment {}
+      record Cash(int cents) implements Payment {}
+      """;
+  private static final String CARD_PAYMENT = "record ByCard(Card card) implements Payment {}";
+  private static final String DELETION = "client.submit(Ref.of(Card.class, \"c\"), Card::delete)";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Payment held                                          | held = payment                                | held = null
+          ArrayList<Payment> held = new ArrayList<>()           | held.add(payment); held.add(new Cash(1))      | held = null
+          final List<Payment> held = new ArrayList<>()          | held.add(payment); held.add(payment)          | held.clear()
+          Set<Payment> held = new HashSet<>()                   | held.add(payment)                             | held = null
+          Map<Payment, Card> held = new HashMap<>()             | held.put(payment, new Card(id))               | held = null
+          """)
+  void droppedSubtypeReleasesItsContexts(String field, String fill, String clear) {
+    String members =
+        field
+            + "; public void clear() { "
+            + clear
+            + "; } public String describe() { return \"\" + held; }";
+    CompiledVersion first = compile(members + createFill(fill), CARD_PAYMENT);
+    CompiledVersion second = compile(members, "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+
+    second.deploy(cluster, "ByCard");
+    deleteCard(cluster, second);
+    checkInvariants(cluster);
+
+    assertThat(first.tryDeploy(cluster)).contains("ByCard reuses the name of a dropped class");
+    assertThat(second.submit(cluster, "describe")).isInstanceOf(Outcome.Rejected.class);
+    second.call(cluster, "clear");
+    checkInvariants(cluster);
+  }
+
+  @Test
+  void writeReleasesTheContextsOfAFormerSubtype() {
+    String members = "Payment held; ByCard other; public void clear() { held = null; }";
+    CompiledVersion first = compile(members + createFill("held = payment"), CARD_PAYMENT);
+    CompiledVersion second = compile(members, "record ByCard(Card card) {}");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+    second.deploy(cluster, "ByCard");
+    compile(members + "int count;", "record ByCard(Card card) {}").deploy(cluster);
+
+    second.call(cluster, "clear");
+    deleteCard(cluster, second);
+    checkInvariants(cluster);
+  }
+
+  private static String createFill(String statements) {
+    return "public void fill() { Payment payment = new ByCard(new Card(\"c\")); "
+        + statements
+        + "; }";
+  }
+
+  private static void deleteCard(SimulatedCluster cluster, CompiledVersion client) {
+    Object outcome = cluster.await((CompletableFuture<?>) client.evaluate(cluster, DELETION));
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+  }
+
+  private static void checkInvariants(SimulatedCluster cluster) {
+    cluster.runUntilSettled();
+    cluster.checkInvariants();
+  }
+
+  private CompiledVersion compile(String members, String declarations) {
+    return new CompiledVersion(directory, "", members, DECLARATIONS + declarations);
+  }
+}
