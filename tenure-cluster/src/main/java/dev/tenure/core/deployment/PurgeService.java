@@ -34,6 +34,9 @@ final class PurgeService {
   private static final long SLICE_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A pass for which no command arrives for this long belongs to no running deployment. */
+  private static final long IDLE_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+
   /** One visit of the contexts with {@code rootIds} whose hash shard is {@code shard}. */
   record Pass(int shard, int shardCount, int versionNumber, int number, List<Integer> rootIds) {
     static Pass readFrom(ByteReader reader) {
@@ -66,6 +69,7 @@ final class PurgeService {
     private @Nullable Deque<StatePurge.Task> tasks;
 
     private boolean isRunning;
+    private long lastCommandNs;
 
     Progress(Pass pass) {
       this.pass = pass;
@@ -74,7 +78,9 @@ final class PurgeService {
 
   private final Environment environment;
   private final Node node;
-  private final Map<Integer, Progress> progressByShard = new HashMap<>();
+
+  /** Overlapping deployments run different passes on one shard. */
+  private final Map<Pass, Progress> progressByPass = new HashMap<>();
 
   PurgeService(Environment environment, Node node) {
     this.environment = environment;
@@ -83,11 +89,11 @@ final class PurgeService {
 
   void continuePass(ByteReader arguments, Consumer<AdminResult> callback) {
     Pass pass = Pass.readFrom(arguments);
-    Progress progress =
-        progressByShard.compute(
-            pass.shard(),
-            (_, known) -> known != null && known.pass.equals(pass) ? known : new Progress(pass));
-    advancePass(progress, environment.scheduler().getNowNs() + SLICE_NS, callback);
+    long nowNs = environment.scheduler().getNowNs();
+    progressByPass.values().removeIf(known -> nowNs - known.lastCommandNs > IDLE_TIMEOUT_NS);
+    Progress progress = progressByPass.computeIfAbsent(pass, Progress::new);
+    progress.lastCommandNs = nowNs;
+    advancePass(progress, nowNs + SLICE_NS, callback);
   }
 
   private void advancePass(Progress progress, long deadlineNs, Consumer<AdminResult> callback) {
@@ -95,7 +101,7 @@ final class PurgeService {
     ShardHost host = node.getShardHost();
     UnitStore store = host == null || host.getLeader(shard) == null ? null : host.getStore(shard);
     if (host == null || store == null) {
-      progressByShard.remove(shard);
+      progressByPass.remove(progress.pass);
       callback.accept(AdminResult.ofNotLeader());
       return;
     }
