@@ -43,6 +43,23 @@ public final class AddressChange {
         UUID.nameUUIDFromBytes(
             (oldClusterId + " " + this.newAddresses).getBytes(StandardCharsets.UTF_8));
     newClusterId = hash.getMostSignificantBits() >>> 1 | 1;
+    relocateFormerMembers();
+  }
+
+  /**
+   * The log may name a former member whose address a member takes. Gives it an address that the
+   * change vacates, so that no two addresses become one.
+   */
+  private void relocateFormerMembers() {
+    for (Address vacated : List.copyOf(newAddresses.keySet())) {
+      if (!newAddresses.containsValue(vacated)) {
+        Address taken = vacated;
+        while (newAddresses.containsKey(taken)) {
+          taken = newAddresses.get(taken);
+        }
+        newAddresses.put(taken, vacated);
+      }
+    }
   }
 
   public long getNewClusterId() {
