@@ -13,6 +13,7 @@ import dev.tenure.core.unit.SystemContexts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -91,6 +92,14 @@ public final class RestoreClient {
                 && status.marker().digest().equals(backup.getDigest()));
     if (statuses.isEmpty()) {
       throw new IOException("the cluster has already been restored from this backup");
+    }
+    // An interrupted run lets a shard serve only after all have begun to load.
+    List<Integer> emptiedShards =
+        statuses.keySet().stream().filter(shard -> getPhase(shard) != Phase.LOADING).toList();
+    if (statuses.size() < commands.size() && !emptiedShards.isEmpty()) {
+      throw new IOException(
+          "the cluster has already been restored from this backup, and shards %s have lost their data since; restore into a new cluster"
+              .formatted(emptiedShards));
     }
   }
 

@@ -42,8 +42,8 @@ final class SimulatedBackups {
     BackupHeader header =
         new BackupHeader(
             cluster.getNodes().getFirst().getNode().getStatus().clusterId(),
-            SHARD_COUNT,
-            PlacementPolicy.SCATTER,
+            cluster.getShardCount(),
+            cluster.getNodes().getFirst().getNode().getMap().policy(),
             cluster.getTime());
     new BackupClient(
             connection, header, output, createId(cluster), BackupClient.DEFAULT_MAX_PAUSE_MS)
