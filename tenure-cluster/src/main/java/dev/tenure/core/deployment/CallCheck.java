@@ -36,7 +36,7 @@ final class CallCheck {
         && call.isFollowUpTarget()
         && call.support() != FormerCall.Support.NONE
         && next.isConcreteContext(call.className())) {
-      problems.reportUnlessDropped(
+      problems.reportUnlessMethodDropped(
           call.className(),
           call.displayName(),
           problem + " Timers or follow-up events may be pending for it.",

@@ -9,9 +9,12 @@ import java.util.TreeSet;
 
 /**
  * The names that the operator passed to {@code --drop}. A name starts with the simple name of a
- * class or, if that would apply to several classes, with its stored name.
+ * class or, if that would apply to several classes, with its stored name. The name of a method may
+ * end with {@link #METHOD_SUFFIX}, which tells it from a field.
  */
 final class DroppedNames {
+  static final String METHOD_SUFFIX = "()";
+
   private final Collection<String> names;
   private final SchemaDescriptor stored;
   private final Map<String, SortedSet<String>> qualifiedNamesByName = new TreeMap<>();
@@ -26,15 +29,25 @@ final class DroppedNames {
    * {@code className} or one of its members, and records the match.
    */
   boolean matchName(String className, String displayName) {
-    String qualifiedName = qualifyName(className, displayName);
-    if (!names.contains(displayName)) {
-      return names.contains(qualifiedName);
-    }
-    qualifiedNamesByName.computeIfAbsent(displayName, _ -> new TreeSet<>()).add(qualifiedName);
-    return true;
+    return matchName(className, displayName, "");
   }
 
-  /** Returns a message for each name that has matched in several classes. */
+  /** Matches the most specific name, which may end with {@code suffix}. */
+  boolean matchName(String className, String displayName, String suffix) {
+    String qualifiedName = qualifyName(className, displayName);
+    for (String name :
+        List.of(qualifiedName + suffix, displayName + suffix, qualifiedName, displayName)) {
+      if (names.contains(name)) {
+        qualifiedNamesByName
+            .computeIfAbsent(name, _ -> new TreeSet<>())
+            .add(qualifiedName + suffix);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a message for each name that has matched several classes or members. */
   List<String> describeAmbiguities() {
     return qualifiedNamesByName.entrySet().stream()
         .filter(entry -> entry.getValue().size() > 1)

@@ -28,16 +28,22 @@ final class Problems {
    */
   void reportUnlessDropped(String className, String displayName, String problem, String purpose) {
     if (!droppedNames.matchName(className, displayName)) {
-      report(
-          displayName
-              + " "
-              + problem
-              + " "
-              + purpose
-              + ", run 'tenure deploy' with --drop "
-              + displayName
-              + ".");
+      reportUnconfirmedChange(displayName, problem, purpose);
     }
+  }
+
+  /** Like {@link #reportUnlessDropped}, for the method {@code displayName}. */
+  void reportUnlessMethodDropped(
+      String className, String displayName, String problem, String purpose) {
+    if (!droppedNames.matchName(className, displayName, DroppedNames.METHOD_SUFFIX)) {
+      reportUnconfirmedChange(displayName, problem, purpose);
+    }
+  }
+
+  private void reportUnconfirmedChange(String displayName, String problem, String purpose) {
+    report(
+        "%s %s %s, run 'tenure deploy' with --drop %s."
+            .formatted(displayName, problem, purpose, displayName));
   }
 
   void throwIfAny() {

@@ -104,6 +104,31 @@ class DroppedStateTest {
     assertThat(third.call(cluster, "read")).isEqualTo("kept");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameThatAMethodSharesWithARemovedFieldMustSayWhichItDrops(boolean isFieldDropped) {
+    String field =
+        "String remind; public void fill() { remind = \"kept\"; } public String read() { return \"\" + remind; }";
+    String method =
+        "public void remind() { Tenure.scheduleEvent(Duration.ofDays(1), Tenure.getRef(this), Account::remind); }";
+    CompiledVersion first = compile(field + method, "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+    compile(method, "").deploy(cluster);
+    CompiledVersion third = compile("", "");
+
+    assertThat(third.tryDeploy(cluster, "Account.remind"))
+        .contains("[app.Account.remind, app.Account.remind()]");
+    if (isFieldDropped) {
+      third.deploy(cluster, "Account.remind()", "Account.remind");
+    } else {
+      third.deploy(cluster, "Account.remind()");
+    }
+
+    first.deploy(cluster);
+    assertThat(first.call(cluster, "read")).isEqualTo(isFieldDropped ? "null" : "kept");
+  }
+
   /** The coordinator of {@code Account/a} has cached the old values of the badges' fields. */
   @ParameterizedTest
   @CsvSource(
