@@ -4,6 +4,6 @@
 
 **Cause.** Spring Boot 3 selects Netty 4.1, and the client's loop extends a class of 4.2.
 
-**Fix.** The manual names the version and the build property, and `connect` says the same if that class is missing. It was not run under Spring Boot again.
+**Fix.** The manual names the version and the build property, and `connect` says the same if that class is missing. It gave that message with `netty-transport` 4.1.138 on the class path, and was not run under Spring Boot again.
 
 **Test.** `NettyVersionTest`.

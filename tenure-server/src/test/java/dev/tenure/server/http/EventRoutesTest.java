@@ -766,6 +766,8 @@ class EventRoutesTest {
     assertResponse(
         sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID)), 200, "decoding_error");
     assertResponse(sendRequest(startClientRequest("/v1/outcomes/xyz")), 400, "is not a request id");
+    assertResponse(
+        sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID + "00")), 400, "is not a request id");
   }
 
   @Test

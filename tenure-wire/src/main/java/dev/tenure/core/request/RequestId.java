@@ -79,7 +79,12 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
   /** Parses the result of {@link #toString}. */
   public static RequestId parse(String text) {
     try {
-      return readFrom(new ByteReader(HexFormat.of().parseHex(text)));
+      ByteReader reader = new ByteReader(HexFormat.of().parseHex(text));
+      RequestId id = readFrom(reader);
+      if (reader.hasRemaining()) {
+        throw new MalformedDataException(reader.getRemaining() + " bytes follow the id");
+      }
+      return id;
     } catch (MalformedDataException | IllegalArgumentException e) {
       throw new IllegalArgumentException("'" + text + "' is not a request id", e);
     }
