@@ -37,4 +37,4 @@ Only the shard can refuse a keyed request, so the throttle lets it through, and 
 - Four bursts of 30,000 events on 30 contended contexts, with and without keys and exclusive admission, then gave no `unknown` on three real nodes. The old code was not run with them,
   so this does not show that the deadline was the only cause under contention.
 
-A refusal of a keyed request is an outcome too, so refusing could fill the store. When outcomes are at their limit, one unit refuses every keyed request up to the current epoch.
+A refusal of a keyed request is an outcome too, so refusing could fill the store. When outcomes are at their limit, one unit refused every keyed request up to the current epoch; [a filter of keys](bugs/refused-key-later-commits.md) has replaced it.

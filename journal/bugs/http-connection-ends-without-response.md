@@ -22,4 +22,4 @@ and `refusalThatEndsAConnectionArrivesWhileTheClientKeepsSending`. Without the f
 **Wrong guess:** that any large response shows the reset. With 3 MB and a client that read at once, the old code passed.
 The response has to wait in the node's socket.
 
-`HttpOverloadIT` then passed 20 runs in a row, on three shared cores.
+`HttpOverloadIT` then passed 20 runs in a row, on three shared cores. After a second review, `unfinishedBodies` passed 20 more.

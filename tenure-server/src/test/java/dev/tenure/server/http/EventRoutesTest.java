@@ -767,7 +767,9 @@ class EventRoutesTest {
         sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID)), 200, "decoding_error");
     assertResponse(sendRequest(startClientRequest("/v1/outcomes/xyz")), 400, "is not a request id");
     assertResponse(
-        sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID + "00")), 400, "is not a request id");
+        sendRequest(startClientRequest("/v1/outcomes/" + REQUEST_ID + "00")),
+        400,
+        "is not a request id");
   }
 
   @Test

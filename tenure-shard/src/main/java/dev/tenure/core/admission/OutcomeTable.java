@@ -35,16 +35,10 @@ final class OutcomeTable {
    */
   private static final int RETAINED_EPOCHS = 7;
 
-  /** For how many epochs an idempotency key is promised to repeat its outcome. */
-  private static final int PROMISED_EPOCHS = 5;
-
   private static final byte[] EPOCH_KEY = {0};
 
   /** How much of the current epoch earlier leaders have measured, in ns. */
   private static final byte[] ELAPSED_KEY = {0, 1};
-
-  /** Keyed requests of this epoch or an earlier one are refused unless they have an outcome. */
-  private static final byte[] CLOSED_EPOCH_KEY = {0, 2};
 
   private static final long MIN_CHECKPOINT_INTERVAL_NS = 500_000_000;
   private static final int MAX_SCAN_BYTES = 1 << 20;
@@ -77,7 +71,7 @@ final class OutcomeTable {
     scheduleClockTick();
     if (getWatermark() > 1) {
       // The previous leader may not have finished its sweep.
-      leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(OutcomeKeys.SESSIONS));
+      leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(RefusedKeyFilter.KEY_PREFIX));
     }
   }
 
@@ -101,28 +95,17 @@ final class OutcomeTable {
    * since, although the call itself has not expired.
    */
   boolean mayHaveDeletedKey(RequestId id) {
-    return id.isKeyed() && getWatermark() > Math.max(1, id.epoch() - PROMISED_EPOCHS);
+    return id.isKeyed() && getWatermark() > Math.max(1, id.epoch() - RequestId.PROMISED_EPOCHS);
   }
 
-  /** Keeps the stored outcome at {@code key} until {@code id}, which repeats it, has expired. */
-  void renewOutcome(RequestId id, byte[] key, EventOutcome outcome) {
+  /** Keeps the stored outcome at {@code key} for as long as {@code request} was promised it. */
+  void renewOutcome(Request request, byte[] key, EventOutcome outcome) {
+    RequestId id = request.id();
+    long callEpoch = request.kind() == Request.Kind.LOOK_UP ? Math.min(id.epoch(), epoch) : epoch;
     if (id.isKeyed()
-        && new ByteReader(Objects.requireNonNull(readUnit(key))).readVarLong()
-            < Math.min(id.epoch(), epoch)) {
+        && new ByteReader(Objects.requireNonNull(readUnit(key))).readVarLong() < callEpoch) {
       storeOutcome(key, 0, key.length, outcome.encode());
     }
-  }
-
-  /** Refuses all keyed requests so far that have no outcome, with one unit instead of one each. */
-  void closeEpoch() {
-    if (CounterCodec.decode(readUnit(CLOSED_EPOCH_KEY)) < epoch) {
-      writeUnit(CLOSED_EPOCH_KEY, CounterCodec.encode(epoch));
-    }
-  }
-
-  boolean isEpochClosed(RequestId id) {
-    byte[] closedEpoch = readUnit(CLOSED_EPOCH_KEY);
-    return closedEpoch != null && Math.min(id.epoch(), epoch) <= CounterCodec.decode(closedEpoch);
   }
 
   @Nullable EventOutcome findOutcome(byte[] key) {
@@ -205,7 +188,7 @@ final class OutcomeTable {
   }
 
   private void storeElapsedTime() {
-    if (scanUnits(OutcomeKeys.SESSIONS, UnitKeys.MAX, 1).isEmpty()) {
+    if (scanUnits(RefusedKeyFilter.KEY_PREFIX, UnitKeys.MAX, 1).isEmpty()) {
       scheduleClockTick();
     } else {
       writeUnit(ELAPSED_KEY, CounterCodec.encode(leader.getNowNs() - epochStartNs));
@@ -222,7 +205,7 @@ final class OutcomeTable {
           epoch++;
           epochStartNs = leader.getNowNs();
           scheduleClockTick();
-          sweepExpired(OutcomeKeys.SESSIONS);
+          sweepExpired(RefusedKeyFilter.KEY_PREFIX);
         });
   }
 

@@ -72,6 +72,7 @@ public final class RequestAdmission {
   private final Coordinator coordinator;
   private final EventCoordinator events;
   private final OutcomeTable outcomes;
+  private final RefusedKeyFilter refusedKeys;
   private final AdmissionQueue queue;
 
   /** Version queries run no code and complete a look-up, so a backlog of events sheds none. */
@@ -88,6 +89,7 @@ public final class RequestAdmission {
     this.events = events;
     this.startedCounter = leader.getEnvironment().counters().getCounter(STARTED_COUNTER_NAME);
     this.outcomes = new OutcomeTable(leader);
+    this.refusedKeys = new RefusedKeyFilter(leader);
     this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
     this.versionQueries = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
     this.handDowns =
@@ -114,6 +116,11 @@ public final class RequestAdmission {
         new PendingRequest(client, request, OutcomeKeys.createKey(request.id()), leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       sendStatus(pending, Reply.Status.READY);
+      return;
+    }
+    if (request.id().isKeyed() && outcomes.isExpired(request.id(), pending.outcomeKey)) {
+      // Any outcome or pending request that the key has now may be that of a new event.
+      sendStatus(pending, Reply.Status.EXPIRED);
       return;
     }
     String versionRefusal =
@@ -244,9 +251,8 @@ public final class RequestAdmission {
     Request request = pending.request;
     if (outcomes.mayHaveDeletedKey(request.id())) {
       finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
-    } else if (request.id().isKeyed() && isRefusedByEpoch(pending)) {
-      EventOutcome refusal = EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON);
-      leader.getLog().runAfterCommit(() -> finishRequest(pending, refusal, true, -1));
+    } else if (request.id().isKeyed() && isKeyRefused(pending)) {
+      refuseKey(pending);
     } else if (request.kind() == Request.Kind.LOOK_UP) {
       settleRequest(
           pending,
@@ -275,12 +281,22 @@ public final class RequestAdmission {
     }
   }
 
-  /** Returns whether the keyed request {@code pending} is refused without an outcome of its own. */
-  private boolean isRefusedByEpoch(PendingRequest pending) {
+  /** Returns whether there is no room for the outcome of a key, or may have been none before. */
+  private boolean isKeyRefused(PendingRequest pending) {
+    return (isStorageAt(StorageLevel.OUTCOMES_FULL)
+            || refusedKeys.mayContainKey(pending.request.id()))
+        && !isOutcomeHeld(pending);
+  }
+
+  private void refuseKey(PendingRequest pending) {
+    EventOutcome refusal = EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON);
     if (isStorageAt(StorageLevel.OUTCOMES_FULL)) {
-      outcomes.closeEpoch();
+      refusedKeys.addKey(pending.request.id(), outcomes.getEpoch());
+      leader.getLog().runAfterCommit(() -> finishRequest(pending, refusal, true, -1));
+    } else {
+      // Adding a false positive to the filter would keep its bit set for ever.
+      settleRequest(pending, refusal, -1);
     }
-    return outcomes.isEpochClosed(pending.request.id()) && !isOutcomeHeld(pending);
   }
 
   private boolean isStorageAt(StorageLevel level) {
@@ -424,7 +440,7 @@ public final class RequestAdmission {
       leader.incrementCounter("admission.stored_outcomes");
       reserveMemory(pending, stored);
       if (pending.request.id().matchesFingerprint(stored.fingerprint())) {
-        outcomes.renewOutcome(pending.request.id(), pending.outcomeKey, stored);
+        outcomes.renewOutcome(pending.request, pending.outcomeKey, stored);
       }
       leader.getLog().runAfterCommit(() -> finishRequest(pending, stored, true, -1));
     } else if (outcomes.isExpired(pending.request.id(), pending.outcomeKey)) {

@@ -249,7 +249,7 @@ class ClientProtocolTest {
     cluster.runFor(9_500);
     assertThat(cluster.sent).isEmpty();
     assertThat(completions)
-        .extracting(completion -> completion.id().epoch())
+        .extracting(completion -> completion.id().withoutNonce().epoch())
         .containsExactly(cluster.epoch);
   }
 

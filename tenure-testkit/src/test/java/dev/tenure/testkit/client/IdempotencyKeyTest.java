@@ -19,8 +19,10 @@ import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,64 @@ class IdempotencyKeyTest {
 
     Outcome<Long> outcome = cluster.await(client.lookUpOutcome(unsent));
     assertThat(outcome).isInstanceOf(isExpired ? Outcome.Unknown.class : Outcome.Refused.class);
+  }
+
+  @Test
+  void unsentRepetitionDoesNotDateTheCommittedCall() {
+    PacketFilter partition = cutOffClientAfterItsRequest();
+    Outcome.Unknown<Long> committed = submitUnknown(5, _ -> false);
+    cluster.runFor(Duration.ofSeconds(470));
+    submitUnknown(5, _ -> true);
+    cluster.runFor(Duration.ofSeconds(20));
+    partition.stopCapture();
+
+    assertExpired(cluster.await(client.lookUpOutcome(committed)));
+    assertThat(client.call(till, Till::getBalance)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "9, true"})
+  void keyThatIsRetriedThroughoutAPartitionRunsOnce(int minutes, boolean isExpired) {
+    PacketFilter partition = cutOffClientAfterItsRequest();
+    Outcome.Unknown<Long> last = submitUnknown(5, _ -> false);
+    for (int minute = 0; minute < minutes; minute++) {
+      cluster.runFor(Duration.ofSeconds(54));
+      last = submitUnknown(5, _ -> true);
+    }
+    partition.stopCapture();
+
+    for (Outcome<Long> outcome :
+        List.of(
+            cluster.await(keyed.submit(till, Till::deposit, 5L)),
+            cluster.await(keyed.submit(till, Till::deposit, 5L)),
+            cluster.await(client.lookUpOutcome(last)))) {
+      if (isExpired) {
+        assertExpired(outcome);
+      } else {
+        assertThat(outcome.getOrThrow()).isEqualTo(5);
+      }
+    }
+    cluster.runFor(Duration.ofMinutes(9));
+    assertThat(keyed.call(till, Till::deposit, 5L)).as("a new event").isEqualTo(10);
+  }
+
+  @Test
+  void lookUpOfAnExpiredCallDoesNotGetTheOutcomeOfALaterOne() {
+    Outcome.Unknown<Long> first = submitUnknown(5, this::isOutcomeReply);
+    cluster.runFor(Duration.ofMinutes(9));
+    assertThat(keyed.call(till, Till::deposit, 5L)).isEqualTo(10);
+
+    assertExpired(cluster.await(client.lookUpOutcome(first)));
+  }
+
+  @Test
+  void constantsAndListClassesDoNotDistinguishCalls() {
+    keyed.call(till, Till::depositItems, Till.Price.FREE, (Object) List.of(7));
+
+    Object equalItems = new ArrayDeque<>(List.of(7));
+    assertThat(keyed.call(till, Till::depositItems, new Till.Price(0), equalItems)).isEqualTo(1);
+    assertThatThrownBy(() -> keyed.call(till, Till::depositItems, new Till.Price(1), equalItems))
+        .isInstanceOf(IdempotencyKeyException.class);
   }
 
   @Test
@@ -208,6 +268,26 @@ class IdempotencyKeyTest {
     assertThat(cluster.getCounters()).containsEntry("admission.logged_outcomes", 1L);
     assertThat(cluster.awaitLeader(till).getCounters().readGauges().get("store.size_bytes"))
         .isLessThan(100_000);
+  }
+
+  private static void assertExpired(Outcome<Long> outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.isExpired()).isTrue());
+  }
+
+  /** Drops every packet of the client from the first reply with an outcome. */
+  private PacketFilter cutOffClientAfterItsRequest() {
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    return cluster
+        .getNetwork()
+        .holdPackets(packet -> {
+          boolean isClientPacket = packet.channel() == Channel.CLIENT;
+          if (isClientPacket && isOutcomeReply(packet)) {
+            isCutOff.set(true);
+          }
+          return isClientPacket && isCutOff.get();
+        });
   }
 
   private void restartAllNodesEveryTenSeconds(int restartCount) {

@@ -108,6 +108,26 @@ class StorageLimitTest {
   }
 
   @Test
+  void keyThatWasRefusedForLackOfRoomStaysRefusedWhenThereIsRoom() {
+    IntFunction<CompletableFuture<? extends Outcome<?>>> call =
+        index ->
+            client.withIdempotencyKey("key" + index).submit(till, Till::depositWithReport, 2_000);
+    IntStream.range(0, 3_000).mapToObj(call).forEach(cluster::await);
+    cluster.runFor(Duration.ofMinutes(5));
+    List<Integer> laterIndexes =
+        IntStream.range(3_000, 3_500)
+            .filter(index -> isStorageFull(cluster.await(call.apply(index))))
+            .boxed()
+            .toList();
+    // The outcomes of the first keys expire meanwhile.
+    cluster.runFor(Duration.ofMinutes(4));
+
+    assertThat(laterIndexes).isNotEmpty();
+    assertThat(laterIndexes).allMatch(index -> isStorageFull(cluster.await(call.apply(index))));
+    assertThat(cluster.await(call.apply(5_000))).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
   void lookUpsOfUnusedIdsAreBounded() {
     for (int batch = 0; batch < 12; batch++) {
       long session = batch;

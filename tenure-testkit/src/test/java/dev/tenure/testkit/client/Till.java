@@ -4,12 +4,17 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 
 /** The application of the tests of outcomes and storage limits. */
 @Context
 public class Till {
+  public record Price(long cents) {
+    public static final Price FREE = new Price(0);
+  }
+
   @Id final String id;
   private final Deque<byte[]> receipts = new ArrayDeque<>();
   private final List<Till> branches = new ArrayList<>();
@@ -21,6 +26,10 @@ public class Till {
 
   public long deposit(long amount) {
     return balance += amount;
+  }
+
+  public long depositItems(Price price, Object items) {
+    return deposit(price.cents() + ((Collection<?>) items).size());
   }
 
   public long withdraw(long amount) {

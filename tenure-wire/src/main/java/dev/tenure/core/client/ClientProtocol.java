@@ -50,6 +50,7 @@ public final class ClientProtocol {
   private final HomeShardCache homeShards;
   private final ShardClient[] shards;
   private final HomeLocator homeLocator;
+  private final UnresolvedKeys unresolvedKeys = new UnresolvedKeys();
   private final PendingTotals totals = new PendingTotals();
 
   /** Completions that must not run inside the call that caused them. */
@@ -135,12 +136,11 @@ public final class ClientProtocol {
         shards[shard].getPendingCount() < MAX_PENDING_COUNT_PER_SHARD
             && totals.requestCount < MAX_PENDING_COUNT
             && totals.byteCount + payloadSize <= MAX_PENDING_BYTES;
-    addRequest(
-        shard,
+    PendingRequest request =
         hasRoom
             ? PendingRequest.createKeyedEvent(submission, id, submittedNs, totals, callback)
-            : PendingRequest.createShedEvent(id, submittedNs, totals, callback),
-        nowNs);
+            : PendingRequest.createShedEvent(id, submittedNs, totals, callback);
+    addRequest(shard, request.trackKey(unresolvedKeys), nowNs);
   }
 
   /**

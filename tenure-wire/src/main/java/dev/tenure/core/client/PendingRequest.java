@@ -54,6 +54,7 @@ final class PendingRequest {
   private @Nullable List<PendingRequest> duplicates;
   private @Nullable RequestId id;
   private @Nullable Session session;
+  private @Nullable UnresolvedKeys unresolvedKeys;
   private int copyCount;
   private long liveCopyMask;
   private boolean wasAdmitted;
@@ -104,11 +105,22 @@ final class PendingRequest {
     return new PendingRequest(Request.Kind.LOOK_UP, id, null, nowNs, totals, callback);
   }
 
-  /** Raises the epoch of a look-up's id to {@code minEpoch}. */
-  void raiseEpoch(long minEpoch) {
-    if (id != null && id.epoch() < minEpoch) {
-      id = id.withEpoch(minEpoch);
-    }
+  /** Replaces the epoch in the external id of a request that has no copy yet. */
+  void setEpoch(long epoch) {
+    id = Objects.requireNonNull(id).withEpoch(epoch);
+  }
+
+  /** Makes this keyed call one of the retries that {@code keys} tracks. */
+  PendingRequest trackKey(UnresolvedKeys keys) {
+    unresolvedKeys = keys;
+    return this;
+  }
+
+  /** Returns the epoch of an earlier call with this one's key that may have committed, or null. */
+  @Nullable Long findFirstEpoch() {
+    return unresolvedKeys == null
+        ? null
+        : unresolvedKeys.findFirstEpoch(Objects.requireNonNull(id), submittedNs);
   }
 
   /** Fixes the id just before the first copy is sent, when the shard's {@code epoch} is fresh. */
@@ -117,7 +129,10 @@ final class PendingRequest {
       session = currentSession;
       id = currentSession.addRequest(this, epoch);
     } else if (!isLookUp()) {
-      id = id.withEpoch(epoch);
+      // With the current epoch, the shard would run the event if the outcome has expired.
+      Long firstEpoch = findFirstEpoch();
+      boolean mayHaveExpired = firstEpoch != null && epoch - firstEpoch > RequestId.PROMISED_EPOCHS;
+      id = id.withEpoch(mayHaveExpired ? Objects.requireNonNull(firstEpoch) : epoch);
     }
     return id;
   }
@@ -296,6 +311,14 @@ final class PendingRequest {
     if (session != null) {
       session.handleCompletion(
           Objects.requireNonNull(id).sequence(), completion.status() != Completion.Status.UNKNOWN);
+    }
+    boolean isUnresolved =
+        completion.status() == Completion.Status.UNKNOWN
+            || completion.status() == Completion.Status.EXPIRED;
+    if (unresolvedKeys != null && isUnresolved) {
+      unresolvedKeys.addCall(Objects.requireNonNull(id), submittedNs, copyCount > 0);
+    } else if (unresolvedKeys != null && completion.isStored()) {
+      unresolvedKeys.removeKey(Objects.requireNonNull(id));
     }
     callback.accept(completion);
     if (duplicates != null) {

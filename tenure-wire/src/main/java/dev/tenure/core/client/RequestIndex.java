@@ -43,9 +43,8 @@ final class RequestIndex {
       closedSessions.removeIf(closed -> !closed.hasPendingRequests());
       session = new Session(shard, random);
     }
-    Long submittedNs = request.isLookUp() ? unsentSubmittedNs.get(request.getId()) : null;
-    if (submittedNs != null) {
-      request.raiseEpoch(epoch - Math.ceilDiv(nowNs - submittedNs, RequestId.MIN_EPOCH_NS));
+    if (request.isLookUp()) {
+      request.setEpoch(computeMinEpoch(Objects.requireNonNull(request.getId()), epoch, nowNs));
     }
     request.assignId(session, epoch);
     return request.hasExternalId() ? addExternalRequest(request) : null;
@@ -58,15 +57,35 @@ final class RequestIndex {
     return original != null ? original : externalRequests.put(id, request);
   }
 
-  /** Records that {@code request} ends without a copy, so that its look-up can be dated. */
+  /**
+   * Records that {@code request} ends without a copy, so that its look-up can be dated. An older
+   * call with its key may have had the same epoch, so the id gets a nonce.
+   */
   void recordUnsentRequest(PendingRequest request) {
     RequestId id = request.getId();
-    if (id != null && !request.isLookUp()) {
-      unsentSubmittedNs.putIfAbsent(id, request.getSubmittedNs());
-      if (unsentSubmittedNs.size() > MAX_UNSENT_COUNT) {
-        unsentSubmittedNs.pollFirstEntry();
-      }
+    if (id == null || request.isLookUp()) {
+      return;
     }
+    Long firstEpoch = request.findFirstEpoch();
+    if (firstEpoch != null) {
+      request.setEpoch(firstEpoch);
+      return;
+    }
+    request.setEpoch(id.withNonce(random.nextInt()).epoch());
+    unsentSubmittedNs.put(Objects.requireNonNull(request.getId()), request.getSubmittedNs());
+    if (unsentSubmittedNs.size() > MAX_UNSENT_COUNT) {
+      unsentSubmittedNs.pollFirstEntry();
+    }
+  }
+
+  /** Returns a lower bound of the shard's epoch when the request {@code id} was submitted. */
+  private long computeMinEpoch(RequestId id, long currentEpoch, long nowNs) {
+    long knownEpoch = id.withoutNonce().epoch();
+    Long submittedNs = unsentSubmittedNs.get(id);
+    return submittedNs == null
+        ? knownEpoch
+        : Math.max(
+            knownEpoch, currentEpoch - Math.ceilDiv(nowNs - submittedNs, RequestId.MIN_EPOCH_NS));
   }
 
   @Nullable PendingRequest findRequest(RequestId id) {

@@ -30,6 +30,9 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
   /** No outcome epoch is shorter than this. */
   public static final long MIN_EPOCH_NS = 60_000_000_000L;
 
+  /** For how many epochs an idempotency key is promised to repeat its outcome. */
+  public static final int PROMISED_EPOCHS = 5;
+
   /** The epoch in the id of a request whose outcome was delivered and not stored. */
   public static final long UNSTORED_EPOCH = -1;
 
@@ -74,6 +77,18 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
 
   public RequestId withEpoch(long newEpoch) {
     return new RequestId(shard, session, sequence, newEpoch, fingerprint);
+  }
+
+  /**
+   * Returns an id that differs from those of other calls with this key and epoch. It is never sent:
+   * its epoch has the sign bit, a zero, 30 bits of {@code nonce}, and then this id's epoch.
+   */
+  public RequestId withNonce(int nonce) {
+    return withEpoch(Long.MIN_VALUE | ((long) (nonce >>> 2) << Integer.SIZE) | epoch);
+  }
+
+  public RequestId withoutNonce() {
+    return epoch < Long.MIN_VALUE / 2 ? withEpoch(Integer.toUnsignedLong((int) epoch)) : this;
   }
 
   /** Parses the result of {@link #toString}. */

@@ -4,14 +4,18 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 
 /**
  * Rewrites encoded values so that equal ones have equal bytes, without the application's classes.
- * It drops the class of each container, the order of sets and maps, and how a struct is to be
- * built.
+ * It drops the class of each container, the order of sets and maps, and a struct's identity and how
+ * it is to be built.
  */
 public final class CanonicalValues {
+  private static final int DEQUE_ID = StoredNames.getClassId(Deque.class);
+  private static final int LIST_ID = StoredNames.getClassId(List.class);
+
   private final byte[] input;
   private final ByteReader reader;
 
@@ -39,12 +43,18 @@ public final class CanonicalValues {
         reader.skipBytes(reader.readVarInt());
         copyValue(output, depth + 1);
       }
-      case Tag.CLASS_ID -> copyValue(output.writeByte(tag).writeInt(reader.readInt()), depth + 1);
-      case Tag.STRUCT, Tag.INPUT_STRUCT, Tag.COMPUTED_RECORD, Tag.LIST -> {
+      case Tag.CLASS_ID -> {
+        int classId = reader.readInt();
+        output.writeByte(tag).writeInt(classId == DEQUE_ID ? LIST_ID : classId);
+        copyValue(output, depth + 1);
+      }
+      case Tag.STRUCT, Tag.INPUT_STRUCT, Tag.COMPUTED_RECORD ->
+          copyMembers(output.writeByte(Tag.STRUCT), depth);
+      case Tag.LIST -> {
         int count = reader.readCount();
-        output.writeByte(tag == Tag.LIST ? tag : Tag.STRUCT).writeVarInt(count);
+        output.writeByte(tag).writeVarInt(count);
         for (int index = 0; index < count; index++) {
-          copyValue(tag == Tag.LIST ? output : output.writeInt(reader.readInt()), depth + 1);
+          copyValue(output, depth + 1);
         }
       }
       case Tag.UNORDERED_SET, Tag.LINKED_SET, Tag.SORTED_SET ->
@@ -59,6 +69,23 @@ public final class CanonicalValues {
         output.writeRaw(input, start, length);
       }
     }
+  }
+
+  private void copyMembers(ByteWriter output, int depth) {
+    int start = output.getSize();
+    int copiedCount = 0;
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      int id = reader.readInt();
+      if (id == StructMembers.OBJECT_ID_MEMBER) {
+        Members.skipValue(reader);
+      } else {
+        copyValue(output.writeInt(id), depth + 1);
+        copiedCount++;
+      }
+    }
+    byte[] members = Arrays.copyOfRange(output.getBuffer(), start, output.getSize());
+    output.truncate(start);
+    output.writeVarInt(copiedCount).writeRaw(members);
   }
 
   private void copyEntries(ByteWriter output, int valuesPerEntry, int depth) {

@@ -28,7 +28,7 @@ final class StructMembers {
   }
 
   /** No name has this id: see {@link StoredNames#computeId}. */
-  private static final int OBJECT_ID_MEMBER = 0;
+  static final int OBJECT_ID_MEMBER = 0;
 
   private static final BitSet NO_INDEXES = new BitSet();
 

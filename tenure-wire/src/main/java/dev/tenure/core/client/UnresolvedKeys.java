@@ -1,0 +1,47 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.request.RequestId;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency keys that this client has sent without learning their outcome, and still repeats.
+ * A repetition that never reaches its shard renews nothing there, so the outcome can expire while
+ * the caller is retrying.
+ */
+final class UnresolvedKeys {
+  private static final int MAX_KEY_COUNT = ClientProtocol.MAX_PENDING_COUNT_PER_SHARD;
+
+  /** A key that is not used for this long may start a new event. */
+  private static final long MAX_IDLE_NS = RequestId.PROMISED_EPOCHS * RequestId.MIN_EPOCH_NS;
+
+  private record Calls(long firstEpoch, long lastSubmittedNs) {}
+
+  private final SequencedMap<UUID, Calls> callsByKey = new LinkedHashMap<>();
+
+  /** Returns the epoch of the first unresolved call that the call {@code id} repeats, or null. */
+  @Nullable Long findFirstEpoch(RequestId id, long submittedNs) {
+    Calls calls = callsByKey.get(id.session());
+    return calls == null || submittedNs - calls.lastSubmittedNs() > MAX_IDLE_NS
+        ? null
+        : calls.firstEpoch();
+  }
+
+  /** Records a call that ended without its key's outcome. */
+  void addCall(RequestId id, long submittedNs, boolean wasSent) {
+    Long firstEpoch = findFirstEpoch(id, submittedNs);
+    if (firstEpoch != null || wasSent) {
+      callsByKey.putLast(
+          id.session(), new Calls(firstEpoch == null ? id.epoch() : firstEpoch, submittedNs));
+      if (callsByKey.size() > MAX_KEY_COUNT) {
+        callsByKey.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeKey(RequestId id) {
+    callsByKey.remove(id.session());
+  }
+}
