@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Faults may overlap and take any number of nodes down, but a node has one process or disk fault
  * at a time, and only one node ever loses stored data. So nothing acknowledged may be lost, and the
- * cluster must recover unaided after {@link #healFaults}.
+ * cluster must recover after {@link #healFaults}: unaided, or by {@link
+ * #declareDisksIntactIfNeeded}.
  */
 public final class FaultInjector {
   public static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
@@ -39,6 +40,9 @@ public final class FaultInjector {
   private static final int MAX_DISK_LATENCY_FACTOR = 60;
   private static final int MAX_LOOP_COUNT = 4;
 
+  /** How long an operator lets the nodes start and elect leaders before it intervenes. */
+  private static final Duration OPERATOR_DELAY = Duration.ofSeconds(10);
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final NetworkFaults network;
@@ -52,6 +56,7 @@ public final class FaultInjector {
 
   private final Counters counters = new Counters();
   private Scheduler.Cancellable nextRandomFault = () -> {};
+  private boolean hasUnprovenDisk;
 
   /** Creates an injector whose faults last from 5 ms to {@code maxFaultDuration}, log-uniformly. */
   public FaultInjector(SimulatedCluster cluster, Duration maxFaultDuration) {
@@ -90,6 +95,7 @@ public final class FaultInjector {
   /** Starts {@code fault} now, and ends it after a positive {@code duration}. */
   public void injectFault(Fault fault, Duration duration) {
     long durationNs = duration.toNanos();
+    hasUnprovenDisk |= fault.needsAllReplicas();
     counters.increment("fault." + fault.name().toLowerCase(Locale.ROOT));
     LOG.info("{}: injecting {} for {} ms", simulation, fault, durationNs / 1_000_000);
     scheduleRepair(durationNs, startFault(fault, durationNs));
@@ -103,6 +109,19 @@ public final class FaultInjector {
       pendingRepairs.removeFirst().run();
     }
     takeDelayedRequests().forEach(cluster.getNetwork()::injectPacket);
+  }
+
+  /**
+   * Does what {@code tenure recover --disks-intact} does, if a node is lost for good and a fault
+   * {@linkplain Fault#needsAllReplicas may need its answer}. The declaration is true, since the
+   * lost node is the only one that loses data. Call it after {@link #healFaults}; it lets time
+   * pass.
+   */
+  public void declareDisksIntactIfNeeded() {
+    if (hasUnprovenDisk && !dataLossNode.isRunning()) {
+      cluster.runFor(OPERATOR_DELAY);
+      operator.declareDisksIntact();
+    }
   }
 
   /**

@@ -66,6 +66,25 @@ final class RandomOperator {
                     result.isSuccess() ? "" : result.getText()));
   }
 
+  /** Declares the running replicas of each shard without a leader intact. */
+  void declareDisksIntact() {
+    for (int shard = ClusterMap.METADATA_SHARD; shard < cluster.getShardCount(); shard++) {
+      if (cluster.findLeaderLoop(shard).isEmpty()) {
+        declareReplicasIntact(shard);
+      }
+    }
+  }
+
+  private void declareReplicasIntact(int shard) {
+    for (SimulatedLoop loop : cluster.getLoops()) {
+      if (loop.isRunning() && loop.getReplicaStatus(shard) != null) {
+        LOG.info("Declaring the replica of shard {} on {} intact", shard, loop);
+        loop.execute(
+            () -> Objects.requireNonNull(loop.getNode().getReplicationHost()).declareIntact(shard));
+      }
+    }
+  }
+
   private Address pickLoop(SimulatedNode node) {
     int loopCount = node.getLoops().size();
     return node.getAddress().withLoop(loopCount == 1 ? 0 : random.nextInt(loopCount));

@@ -164,7 +164,7 @@ final class Recovery {
   }
 
   void handleReply(Address sender, long senderTerm, RecoveryReply reply) {
-    if (!group.store.isVerified() && reply.nonce() == nonce && !round.hasReplicaReplied(sender)) {
+    if (!group.store.isVerified() && reply.nonce() == nonce) {
       round.putReply(sender, reply);
       highestTerm = Math.max(highestTerm, senderTerm);
       finishRoundIfComplete();
@@ -206,9 +206,11 @@ final class Recovery {
         : Trust.UNVERIFIED;
   }
 
+  /** An overdue round also refreshes its replies, since a member may have caught up meanwhile. */
   private void sendQueries() {
+    boolean isRefreshDue = roundTicks > 0 && roundTicks % FENCE_DELAY_TICKS == 0;
     for (Address contact : contacts) {
-      if (!round.hasReplicaReplied(contact)) {
+      if (isRefreshDue || !round.hasReplicaReplied(contact)) {
         group.sendMessage(contact, new RecoveryQuery(nonce, fenceTerm));
       }
     }

@@ -25,7 +25,6 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -45,12 +44,12 @@ class SimulatedDeploymentTest {
 
   @Test
   void versionChangesAtomicallyUnderLoadAndFaults() {
-    runSeeds(seed -> runSeed(seed, listRecoverableFaults(seed), _ -> {}));
+    runSeeds(seed -> runSeed(seed, _ -> {}));
   }
 
   @Test
   void versionChangesAtomicallyUnderAllFaultsIfALostNodeReturns() {
-    runSeeds(seed -> runSeed(seed, List.of(Fault.values()), SimulatedNode::restart));
+    runSeeds(seed -> runSeed(seed, SimulatedNode::restart));
   }
 
   @Test
@@ -166,8 +165,7 @@ class SimulatedDeploymentTest {
   }
 
   /** Applies {@code onLostNode} to each node that is still down after the faults are healed. */
-  private static void runSeed(
-      long seed, List<Fault> allowedFaults, Consumer<SimulatedNode> onLostNode) {
+  private static void runSeed(long seed, Consumer<SimulatedNode> onLostNode) {
     SimulatedCluster cluster = startCluster(seed);
     RandomGenerator random = new SplittableRandom(seed);
     JournalHistory history = new JournalHistory(cluster.getClient(), random);
@@ -188,12 +186,13 @@ class SimulatedDeploymentTest {
     for (int round = 0; round < 6; round++) {
       sendEvents.run();
       if (random.nextInt(3) == 0) {
-        faults.injectFault(allowedFaults.get(random.nextInt(allowedFaults.size())));
+        faults.injectFault(Fault.values()[random.nextInt(Fault.values().length)]);
         cluster.runFor(Duration.ofMillis(random.nextInt(600)));
       }
     }
     faults.healFaults();
     cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(onLostNode);
+    faults.declareDisksIntactIfNeeded();
     cluster.runUntil(deployment::isDone, "the deployment has ended");
     cluster.runUntilSettled();
     assertThat(cluster.await(startDeployment(cluster, history)))
@@ -218,15 +217,5 @@ class SimulatedDeploymentTest {
     CompletableFuture<ApplicationVersion> deployment = deployer.deployBundle(SECOND, List.of());
     deployment.thenAccept(version -> history.recordVersion(version.number()));
     return deployment;
-  }
-
-  /**
-   * A shard stays unavailable by design while one replica is lost and another has lost power or
-   * data, so a seed that must recover unaided has only one of the two.
-   */
-  private static List<Fault> listRecoverableFaults(long seed) {
-    return Arrays.stream(Fault.values())
-        .filter(fault -> seed % 2 == 0 ? fault != Fault.NODE_LOSS : !fault.needsAllReplicas())
-        .toList();
   }
 }

@@ -181,6 +181,7 @@ public final class Scenario<C> {
     List<Packet> delayedRequests =
         random.nextInt(EXPIRY_SEED_INTERVAL) == 0 ? injector.takeDelayedRequests() : List.of();
     injector.healFaults();
+    injector.declareDisksIntactIfNeeded();
     awaitSessions();
     cluster.runUntilSettled();
     recorder.resolveUnknownOutcomes();

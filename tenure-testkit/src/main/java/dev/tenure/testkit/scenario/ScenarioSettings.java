@@ -86,9 +86,6 @@ record ScenarioSettings(
     Stream.of(Fault.LEADER_CHANGE, Fault.STALE_LEADER)
         .filter(_ -> random.nextInt(3) == 0)
         .forEach(faults::add);
-    if (faults.stream().anyMatch(Fault::needsAllReplicas)) {
-      faults.remove(Fault.NODE_LOSS);
-    }
     return faults;
   }
 }

@@ -31,6 +31,23 @@ final class MissingMemberTest extends ThreeVoterScenario {
   }
 
   @Test
+  void memberThatWasEmptyWhenItAnsweredCountsOnceItHasCaughtUp() {
+    changeVoters(cluster.nodes);
+    PacketFilter repliesToThird =
+        cluster.holdMessages(leader, third, RaftMessage.RecoveryReply.class);
+    restartWithEmptyDisk(third);
+    cluster.holdMessages(fifth, second, RaftMessage.RecoveryReply.class);
+    second.losePower();
+    second.restartProcess();
+    cluster.runForMs(3_000);
+    assertThat(getStatus(second).isRecovering()).isTrue();
+
+    repliesToThird.releasePackets();
+
+    cluster.runUntil(() -> !getStatus(second).isRecovering());
+  }
+
+  @Test
   void missingLeaderCommitsNothingWithAForgottenAcknowledgment() {
     changeVoters(cluster.nodes);
     SimulatedDisk.Image oldCopy = second.disk.copyImage();
