@@ -10,6 +10,7 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.FoundingStatus;
 import dev.tenure.core.placement.MapService;
 import dev.tenure.core.placement.PlacementService;
+import dev.tenure.core.placement.RelayNetwork;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.routing.ClusterRouter;
@@ -50,8 +51,9 @@ public final class Node {
   private @Nullable NodeServices services;
   private boolean hasCaughtUp;
 
-  public Node(Environment environment, Disk disk, NodeConfig config, EventRunner runner) {
-    this.environment = environment;
+  public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
+    RelayNetwork relays = new RelayNetwork(directEnvironment);
+    environment = directEnvironment.withNetwork(relays);
     this.disk = disk;
     this.config = config;
     this.runner = runner;
@@ -60,7 +62,7 @@ public final class Node {
     String machine = config.machine().isEmpty() ? address.host() : config.machine();
     Member self =
         new Member(address, config.zone(), machine, config.ipAddress(), Member.State.ACTIVE);
-    maps = new MapService(environment, disk, self, config.foundingPlan(), this::installMap);
+    maps = new MapService(environment, relays, disk, self, config.foundingPlan(), this::installMap);
     adminRegistry =
         new AdminRegistry(
             environment.network(), () -> services == null ? maps.getJoinProblem() : null);

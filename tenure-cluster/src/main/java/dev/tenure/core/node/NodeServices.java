@@ -4,7 +4,6 @@ import dev.tenure.core.backup.BackupService;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.placement.MapService;
@@ -71,16 +70,8 @@ final class NodeServices implements ReplicationHost.Listener {
   }
 
   private static Environment confineToCluster(Environment environment, long clusterId) {
-    Network network = new ClusterNetwork(environment.network(), clusterId, environment.counters());
-    return new Environment(
-        environment.scheduler(),
-        network,
-        environment.workers(),
-        environment.random(),
-        environment.counters(),
-        environment.tracer(),
-        environment.clock(),
-        environment.process());
+    return environment.withNetwork(
+        new ClusterNetwork(environment.network(), clusterId, environment.counters()));
   }
 
   void start() {

@@ -151,6 +151,7 @@ final class HealthService {
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_INTERVAL_NS - MIN_TICK_NS;
       sendReport();
+      links.probeSilentNodes(getMap());
     }
     if (arbiter != null) {
       arbiter.updateVerdicts(getMap(), nowNs);

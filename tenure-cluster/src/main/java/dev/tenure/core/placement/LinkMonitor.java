@@ -93,7 +93,31 @@ final class LinkMonitor {
     });
   }
 
+  /**
+   * Probes each silent node through a random member of {@code map} that is not known to be silent.
+   */
+  void probeSilentNodes(ClusterMap map) {
+    for (Address node : links.keySet()) {
+      if (isSilent(node)) {
+        List<Address> candidates =
+            map.members().stream()
+                .filter(member -> member.state() != Member.State.FAILED)
+                .map(Member::address)
+                .filter(relay ->
+                    !relay.sharesProcessWith(node)
+                        && !relay.sharesProcessWith(maps.getSelf().address())
+                        && !isSilent(relay))
+                .toList();
+        if (!candidates.isEmpty()) {
+          maps.getRelays()
+              .probeNode(node, candidates.get(environment.random().nextInt(candidates.size())));
+        }
+      }
+    }
+  }
+
   void handlePong(Address sender, ClusterMessage.Pong pong) {
+    maps.getRelays().removeRoute(sender);
     Link link = links.get(sender);
     if (link == null) {
       return;

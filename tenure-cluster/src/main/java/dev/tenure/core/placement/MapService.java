@@ -7,6 +7,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Network;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.ClusterMessage.Admit;
@@ -47,6 +48,7 @@ public final class MapService {
   private static final long GOSSIP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final Environment environment;
+  private final RelayNetwork relays;
   private final FoundingPlan plan;
   private final Join join;
   private final Consumer<ClusterMap> onInstalled;
@@ -64,11 +66,13 @@ public final class MapService {
   /** Creates a service that calls {@code onInstalled} with each new map, once that is durable. */
   public MapService(
       Environment environment,
+      RelayNetwork relays,
       Disk disk,
       Member self,
       FoundingPlan plan,
       Consumer<ClusterMap> onInstalled) {
     this.environment = environment;
+    this.relays = relays;
     this.plan = plan;
     this.join =
         new Join(
@@ -135,6 +139,10 @@ public final class MapService {
     return join.member();
   }
 
+  RelayNetwork getRelays() {
+    return relays;
+  }
+
   MapStore getStore() {
     return store;
   }
@@ -153,13 +161,14 @@ public final class MapService {
     ByteWriter encoded =
         new ByteWriter().writeLong(map == null ? ClusterMap.NO_CLUSTER : map.clusterId());
     message.writeTo(encoded);
+    boolean isLinkTest =
+        message instanceof ClusterMessage.Ping || message instanceof ClusterMessage.Pong;
+    Network network = isLinkTest ? relays.getDirectNetwork() : relays;
     for (Address destination : destinations) {
-      environment
-          .network()
-          .send(
-              destination,
-              Channel.CLUSTER,
-              writer -> writer.writeRaw(encoded.getBuffer(), 0, encoded.getSize()));
+      network.send(
+          destination,
+          Channel.CLUSTER,
+          writer -> writer.writeRaw(encoded.getBuffer(), 0, encoded.getSize()));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.instrument.ApplicationLoader;
@@ -13,6 +14,7 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.load.OpenLoad.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,31 @@ class DegradedNodeTest {
             .findFirst()
             .orElseThrow();
     assertCutIsAvoided(stranger, isOutbound, isInbound);
+  }
+
+  /** Each side has the majority of some shard, so no handover can avoid the cut links. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, true", "3, true", "4, true", "2, false", "4, false"})
+  void bridgeNodeRelaysBetweenTwoSides(int bridgeIndex, boolean isTwoWay) {
+    startLoad(5);
+    List<SimulatedNode> others = new ArrayList<>(cluster.getNodes());
+    others.remove(bridgeIndex);
+    for (SimulatedNode node : others.subList(0, 2)) {
+      others.subList(2, 4).forEach(other -> cutLink(node, other, true, isTwoWay));
+    }
+
+    load.runPhase(RATE, 5_000);
+    Phase relayed =
+        load.runPhase(RATE / 5, 10_000 + (int) NodeConfig.DEFAULT_FAILURE_TIMEOUT.toMillis());
+    load.awaitOutcomes();
+
+    assertThat(relayed.failureReasons).isEmpty();
+    assertThat(countEvents("placement.members_failed")).isZero();
+    cluster.healPartitions();
+    load.runPhase(RATE, 3_000);
+    long relayedCount = countEvents("network.relayed_messages");
+    load.runPhase(RATE, 1_000);
+    assertThat(countEvents("network.relayed_messages")).isPositive().isEqualTo(relayedCount);
   }
 
   @Test

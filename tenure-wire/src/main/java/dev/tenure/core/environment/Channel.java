@@ -13,5 +13,7 @@ public enum Channel {
   /** Events and their outcomes. */
   CLIENT,
   /** Administration, which needs its own credential. */
-  ADMIN
+  ADMIN,
+  /** Messages that travel through a third node, between nodes whose own link is cut. */
+  RELAY
 }

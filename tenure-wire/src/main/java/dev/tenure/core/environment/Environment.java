@@ -43,4 +43,9 @@ public record Environment(
       Counters counters) {
     this(scheduler, network, workers, random, counters, Tracer.DISABLED, new ProcessResources(1));
   }
+
+  public Environment withNetwork(Network newNetwork) {
+    return new Environment(
+        scheduler, newNetwork, workers, random, counters, tracer, clock, process);
+  }
 }
