@@ -15,3 +15,4 @@ when the replay reaches its replica's first entry.
 **Cost.** A few tree searches for each 16 chunks.
 
 **Tests.** `ReplicatedStoreTest.snapshotDoesNotFollowTheTailsOfQueues`, `SnapshotTest.restartLoadsASnapshotOnlyAfterTheEntriesThatPrecedeItsCheckpoint`.
+With the fix, the tester's script ended its 15 minutes with snapshots of 27 to 50 MiB, and the restart kept every message.

@@ -144,6 +144,22 @@ final class ReplacedDiskTest extends ThreeVoterScenario {
     cluster.awaitConvergence(group);
   }
 
+  @Test
+  void secondRecoveryFromAnEmptyReplicaHasAHigherTerm() {
+    leader.process.crash();
+    third.process.crash();
+    second.host.forceSoleMembership(GROUP);
+    cluster.commitValue(GROUP);
+    long firstTerm = getStatus(second).term();
+    second.process.crash();
+    cluster.runForMs(2_000);
+    restartWithEmptyDisk(third);
+
+    third.host.forceSoleMembership(GROUP);
+
+    assertThat(getStatus(third).term()).isGreaterThan(firstTerm);
+  }
+
   /** Replaces the machine of {@code node} by an empty one, and returns the old one. */
   private SimulatedDisk replaceMachine(RaftNode node) {
     SimulatedDisk oldMachine = node.disk;
