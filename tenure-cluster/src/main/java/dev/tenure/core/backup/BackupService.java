@@ -98,6 +98,7 @@ public final class BackupService {
             RecoveryTarget.ERASE, (term, input) -> term.recovery.handleErase(input),
             RecoveryTarget.DROP_COPIES, (term, input) -> term.recovery.handleDropCopies(input),
             RecoveryTarget.SCAN, (term, input) -> term.recovery.handleScan(input),
+            RecoveryTarget.SCAN_EDGES, (term, input) -> term.recovery.handleScanEdges(input),
             RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input));
     recoveryHandlers.forEach((name, handler) ->
         registry.registerCommand(name, createCommand(ReplyMode.CONFIRMED, handler)));

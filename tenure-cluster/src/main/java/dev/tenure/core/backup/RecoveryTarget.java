@@ -51,10 +51,13 @@ public final class RecoveryTarget {
   public static final String DROP_COPIES = "recovery-drop-copies";
 
   /**
-   * Takes a scan's id and the index of a page. Returns whether pages are left, and a list of {@link
-   * Placement}s.
+   * Takes a scan's id and the index of a page. Returns whether pages are left, and the {@link
+   * Placement}s of the contexts whose hash shard and home shard differ, one of which is fenced.
    */
   public static final String SCAN = "recovery-scan";
+
+  /** Takes the same as {@link #SCAN}, and returns an {@link EdgeScan.Page}. */
+  public static final String SCAN_EDGES = "recovery-scan-edges";
 
   /** Takes the generation that was reconciled, and ends the fence. */
   public static final String FINISH = "recovery-finish";
@@ -111,7 +114,7 @@ public final class RecoveryTarget {
     }
   }
 
-  /** A header of a context whose hash shard and home shard differ, and one of which is fenced. */
+  /** The header of a context on one shard. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Placement(ContextKey context, byte[] header) {
     public static Placement readFrom(ByteReader reader) {
@@ -132,6 +135,7 @@ public final class RecoveryTarget {
   private final boolean isTermFenced;
 
   private Iterator<ContextKey> scan = Collections.emptyIterator();
+  private @Nullable EdgeScan edgeScan;
   private long scanId;
   private int nextPageIndex;
 
@@ -210,16 +214,9 @@ public final class RecoveryTarget {
 
   Message handleScan(ByteReader arguments) {
     Set<Integer> fencedShards = readFencedShards(arguments);
-    long requestedId = arguments.readLong();
-    int pageIndex = arguments.readVarInt();
-    if (pageIndex == 0) {
+    if (acceptPage(arguments) == 0) {
       scan = store.getContexts().iterator();
-      scanId = requestedId;
-    } else if (requestedId != scanId || pageIndex != nextPageIndex) {
-      throw new IllegalArgumentException(
-          "the shard changed its leader, or another recovery is running");
     }
-    nextPageIndex = pageIndex + 1;
     List<Placement> placements = new ArrayList<>();
     for (int count = 0; count < CONTEXTS_PER_PAGE && scan.hasNext(); count++) {
       ContextKey context = scan.next();
@@ -233,6 +230,14 @@ public final class RecoveryTarget {
     }
     boolean hasNextPage = scan.hasNext();
     return writer -> writer.writeBoolean(hasNextPage).writeList(placements, Placement::writeTo);
+  }
+
+  Message handleScanEdges(ByteReader arguments) {
+    readFencedShards(arguments);
+    if (acceptPage(arguments) == 0 || edgeScan == null) {
+      edgeScan = new EdgeScan(store, isTermFenced);
+    }
+    return edgeScan.readPage();
   }
 
   Message handleFinish(ByteReader arguments) {
@@ -251,6 +256,19 @@ public final class RecoveryTarget {
       throw new IllegalArgumentException("another recovery has changed the shard");
     }
     return fencedShards;
+  }
+
+  /** Returns the index of the requested page, which must start a scan or continue the last. */
+  private int acceptPage(ByteReader arguments) {
+    long requestedId = arguments.readLong();
+    int pageIndex = arguments.readVarInt();
+    if (pageIndex > 0 && (requestedId != scanId || pageIndex != nextPageIndex)) {
+      throw new IllegalArgumentException(
+          "the shard changed its leader, or another recovery is running");
+    }
+    scanId = requestedId;
+    nextPageIndex = pageIndex + 1;
+    return pageIndex;
   }
 
   private byte @Nullable [] getValue(Location location) {

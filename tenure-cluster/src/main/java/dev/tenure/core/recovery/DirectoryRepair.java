@@ -11,7 +11,6 @@ import dev.tenure.core.unit.UnitKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,16 +54,10 @@ final class DirectoryRepair {
 
   private void scanShards(boolean isResident, PageAction action) throws IOException {
     // The instances of the other shards come first, so that no outdated one is registered.
-    for (int shard :
-        session.listShards().stream().sorted(Comparator.comparing(session::isFenced)).toList()) {
+    for (int shard : session.listShardsWithFencedLast()) {
       boolean hasNextPage = true;
       for (int index = 0; hasNextPage; index++) {
-        int pageIndex = index;
-        ByteReader reply =
-            session.runOnShard(
-                RecoveryTarget.SCAN,
-                shard,
-                writer -> writer.writeLong(scanId).writeVarInt(pageIndex));
+        ByteReader reply = session.readPage(RecoveryTarget.SCAN, shard, scanId, index);
         hasNextPage = reply.readBoolean();
         Map<Integer, List<Placement>> pages =
             reply.readList(Placement::readFrom).stream()

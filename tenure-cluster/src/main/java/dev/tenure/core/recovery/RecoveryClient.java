@@ -3,6 +3,7 @@ package dev.tenure.core.recovery;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
+import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ public final class RecoveryClient {
   private final int shardCount;
   private final long runId;
   private final Damage.Listener listener;
+  private final Set<ContextKey> lostContexts = new HashSet<>();
 
   /** {@code runId} is a random number that distinguishes this run from others. */
   public RecoveryClient(
@@ -66,13 +68,22 @@ public final class RecoveryClient {
         new RecoverySession(connection, shardCount, List.copyOf(fenced.keySet()));
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     new VersionRepair(session).repairVersions();
-    new DirectoryRepair(session, runId, listener).repairDirectory();
+    new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
+    new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
     RecoverySession.runCommand(
         connection,
         RecoveryTarget.FINISH,
         fenced.keySet(),
         shard ->
             writer -> writer.writeVarLong(Objects.requireNonNull(fenced.get(shard)).generation()));
+  }
+
+  private void recordDamage(Damage damage, List<ContextKey> contexts, int shard)
+      throws IOException {
+    if (damage == Damage.LOST) {
+      lostContexts.addAll(contexts);
+    }
+    listener.reportDamage(damage, contexts, shard);
   }
 
   /**

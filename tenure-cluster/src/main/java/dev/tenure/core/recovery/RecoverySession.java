@@ -9,6 +9,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +63,15 @@ final class RecoverySession {
     return IntStream.range(0, shardCount).boxed().toList();
   }
 
+  List<Integer> listShardsWithFencedLast() {
+    return listShards().stream().sorted(Comparator.comparing(this::isFenced)).toList();
+  }
+
+  /** Runs the paged command {@code name} on {@code shard}. */
+  ByteReader readPage(String name, int shard, long scanId, int pageIndex) throws IOException {
+    return runOnShard(name, shard, writer -> writer.writeLong(scanId).writeVarInt(pageIndex));
+  }
+
   boolean isFenced(int shard) {
     return fencedShards.contains(shard);
   }
@@ -99,7 +109,7 @@ final class RecoverySession {
     }
   }
 
-  ByteReader runOnShard(String name, int shard, Message arguments) throws IOException {
+  private ByteReader runOnShard(String name, int shard, Message arguments) throws IOException {
     return runOnShards(name, List.of(shard), arguments).firstEntry().getValue();
   }
 

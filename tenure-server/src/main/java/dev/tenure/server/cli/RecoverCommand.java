@@ -136,9 +136,9 @@ final class RecoverCommand implements Callable<Integer> {
             status.map().getShardCount(),
             new SecureRandom().nextLong(),
             (damage, contexts, id) ->
-                operator
-                    .describeContexts(id, contexts)
-                    .forEach(name -> System.out.println(damage.describe(name, id))))
+                damage
+                    .describe(operator.describeContexts(id, contexts), id)
+                    .forEach(System.out::println))
         .reconcileShards();
     Deployments.loadStoredVersion(session);
     System.out.println("Every recovered shard is reconciled with the others, and serves.");
