@@ -76,6 +76,21 @@ record Frame(
         offset + length);
   }
 
+  /**
+   * Returns the unverified identity in the header at the start of {@code bytes}, whose frame may be
+   * torn, or {@link Marker#NONE} if there is no header of the current format.
+   */
+  static Marker parseFirstMarker(byte[] bytes) {
+    if (bytes.length < HEADER_BYTES || Checksums.readVersion(bytes, 0) != FORMAT_VERSION) {
+      return Marker.NONE;
+    }
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    return new Marker(
+        header.getLong(Checksums.PREFIX_BYTES),
+        header.getInt(0),
+        header.getInt(HEADER_BYTES - Integer.BYTES));
+  }
+
   Marker getMarker() {
     return new Marker(sequence, checksum, logId);
   }

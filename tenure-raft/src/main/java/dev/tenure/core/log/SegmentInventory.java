@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,9 @@ final class SegmentInventory {
   private record Contents(int logId, long firstLiveSequence, boolean hasIntactStart) {}
 
   private final Map<Segment, Contents> contentsBySegment = new HashMap<>();
+
+  /** The first header of each foreign file, which may be a segment with one large, torn frame. */
+  private final Map<Segment, Marker> foreignHeaders = new LinkedHashMap<>();
 
   /** Reads every segment of {@code disk}. Blocks. */
   SegmentInventory(Disk disk, int maxSegmentBytes) throws IOException {
@@ -94,6 +98,7 @@ final class SegmentInventory {
       freeSegments.add(segment);
     } else {
       foreignNumbers.add(segment.number);
+      foreignHeaders.put(segment, Frame.parseFirstMarker(bytes));
       return;
     }
     nextNumber = segment.number + 1;
@@ -126,7 +131,19 @@ final class SegmentInventory {
     if (!liveSegments.isEmpty()) {
       firstLiveSequence = getContents(liveSegments.getLast()).firstLiveSequence();
       releaseSegments(segment -> segment.lastSequence < firstLiveSequence);
+      releaseTornSegments(getContents(liveSegments.getLast()).logId());
     }
+  }
+
+  /** Frees the files that start with a torn frame of the log {@code logId} that is not needed. */
+  private void releaseTornSegments(int logId) {
+    Marker firstLiveFrame = new Marker(firstLiveSequence, 0, logId);
+    foreignHeaders.forEach((segment, header) -> {
+      if (segment.number < nextNumber && firstLiveFrame.isAheadOf(header)) {
+        foreignNumbers.remove(segment.number);
+        freeSegments.add(segment);
+      }
+    });
   }
 
   private void releaseSegments(Predicate<Segment> isObsolete) {

@@ -8,6 +8,9 @@ import java.util.List;
  * Finds the intact frames of one segment. After an invalid frame it searches for a later one, which
  * exists only if the invalid frame is damaged: nothing is written after a torn one. What is left
  * from the file's previous use has lower sequence numbers, and is ignored.
+ *
+ * <p>A stored value may resemble the header of a large frame at every offset. So after the first
+ * wrong checksum, the search uses a {@link ChecksumIndex}, which keeps its time linear.
  */
 final class SegmentReader {
   private SegmentReader() {}
@@ -20,15 +23,19 @@ final class SegmentReader {
   static List<Frame> readFrames(String file, byte[] bytes) throws IOException {
     requireKnownVersion(file, bytes);
     List<Frame> frames = new ArrayList<>();
+    ChecksumIndex index = null;
     int offset = 0;
     while (offset <= bytes.length - Checksums.PREFIX_BYTES) {
       Frame frame = Frame.parseHeader(bytes, offset);
-      if (frame != null
-          && isPlausible(frame, frames)
-          && Checksums.hasValidChecksum(bytes, offset, frame.endOffset() - offset)) {
+      if (frame == null || !isPlausible(frame, frames)) {
+        offset++;
+      } else if (index == null
+          ? Checksums.hasValidChecksum(bytes, offset, frame.endOffset() - offset)
+          : index.hasValidChecksum(offset, frame.endOffset() - offset)) {
         frames.add(frame);
         offset = frame.endOffset();
       } else {
+        index = index == null ? new ChecksumIndex(bytes) : index;
         offset++;
       }
     }

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class SharedLogTest {
   private static final int SEGMENT_BYTES = 1_024;
@@ -164,6 +166,69 @@ final class SharedLogTest {
     assertThat(recycledCount.getValue()).isZero();
     fixture.completeOperations();
     assertThat(recycledCount.getValue()).isPositive();
+  }
+
+  /** A checksum of 16 MiB at each of 650,000 offsets would take over 10 minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void findsAFrameAfterAValueThatResemblesHeaders() throws IOException {
+    ByteBuffer segment = ByteBuffer.allocate(19 << 20);
+    while (segment.remaining() > Frame.HEADER_BYTES + Integer.BYTES) {
+      segment.putInt(1);
+    }
+    byte[] frame = new byte[Frame.HEADER_BYTES];
+    Frame.writeHeader(frame, frame.length, 7, 1, 0, -1);
+    segment.put(frame);
+
+    assertThat(SegmentReader.readFrames("log-0", segment.array()))
+        .extracting(Frame::sequence)
+        .containsExactly(7L);
+  }
+
+  @Test
+  void checksumIndexAcceptsExactlyTheIntactBlocks() {
+    RandomGenerator random = fixture.simulation.splitRandom();
+    for (int bitCount = 0; bitCount <= 24; bitCount++) {
+      byte[] block =
+          new byte[Checksums.PREFIX_BYTES + random.nextInt(1 << bitCount, 2 << bitCount)];
+      random.nextBytes(block);
+      Checksums.writeChecksum(block, block.length);
+      int offset = random.nextInt(1_000);
+      byte[] bytes = new byte[offset + block.length];
+      random.nextBytes(bytes);
+      System.arraycopy(block, 0, bytes, offset, block.length);
+      assertThat(new ChecksumIndex(bytes).hasValidChecksum(offset, block.length)).isTrue();
+
+      bytes[offset + random.nextInt(block.length)] ^= 1;
+      assertThat(new ChecksumIndex(bytes).hasValidChecksum(offset, block.length)).isFalse();
+    }
+  }
+
+  @Test
+  void segmentWithALargeTornFrameIsReusedOnceThatFrameIsReleased() throws IOException {
+    SharedLog log = openLog();
+    appendRecords(log, 1);
+    appendRecord(log, 3 * SEGMENT_BYTES);
+    fixture.completeOperations();
+    String file = log.listLiveFiles().getLast().name();
+    fixture.restartProcess();
+    fixture.device.losePower();
+    byte[] tornBytes = Arrays.copyOf(fixture.device.getContents(file), 2 * SEGMENT_BYTES);
+    fixture.device.setContents(file, tornBytes);
+    assertThat(readRecords()).hasSize(1);
+
+    log = openLog();
+    appendRecords(log, 5);
+    assertThat(fixture.disk.readBlocking(file, 0, Integer.MAX_VALUE)).isEqualTo(tornBytes);
+    log.releaseFramesBefore(log.getOpenSequence());
+    acknowledged.clear();
+    appendRecords(log, 1);
+    fixture.restartProcess();
+    log = openLog();
+    appendRecords(log, 12);
+
+    assertThat(log.listLiveFiles()).extracting(StoredFile::name).contains(file);
+    assertThat(readRecords()).isEqualTo(acknowledged);
   }
 
   @Test
