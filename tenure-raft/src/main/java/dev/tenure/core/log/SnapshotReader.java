@@ -20,8 +20,14 @@ public final class SnapshotReader {
   private boolean isCancelled;
 
   public SnapshotReader(Disk disk, SnapshotFile file, Consumer<byte[]> chunkConsumer) {
+    this(disk, file, 0, chunkConsumer);
+  }
+
+  /** Reads only from {@code offset} on, which must be the start of a chunk. */
+  public SnapshotReader(Disk disk, SnapshotFile file, long offset, Consumer<byte[]> chunkConsumer) {
     this.disk = disk;
     this.file = file;
+    this.offset = offset;
     this.chunkConsumer = chunkConsumer;
   }
 

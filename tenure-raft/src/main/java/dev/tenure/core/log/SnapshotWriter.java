@@ -50,6 +50,11 @@ public final class SnapshotWriter {
     return failure;
   }
 
+  /** Returns the chunks so far, which the background queue can read but which are not durable. */
+  public SnapshotFile getFile() {
+    return new SnapshotFile(name, sizeBytes);
+  }
+
   public void writeChunk(byte[] chunk, Runnable onWritten) {
     writeChunk(new ByteReader(chunk), onWritten);
   }
@@ -79,7 +84,7 @@ public final class SnapshotWriter {
         name,
         continueWith(() -> {
           isClosed = true;
-          onDurable.accept(new SnapshotFile(name, sizeBytes));
+          onDurable.accept(getFile());
         }));
   }
 

@@ -22,6 +22,9 @@ final class Follower {
    */
   private static final int APPLY_BATCH_BYTES = 32 << 10;
 
+  /** Bounds the entries that wait in memory while the state machine restores a snapshot. */
+  private static final int MAX_UNAPPLIED_BYTES = 8 << 20;
+
   /** How often the leader is expected to send. */
   private enum Mode {
     ACTIVE,
@@ -103,7 +106,7 @@ final class Follower {
       isCaughtUp = false;
       return;
     }
-    if (!group.host.sharedLog().isBacklogged()) {
+    if (!isBacklogged()) {
       for (Entry entry : append.entries()) {
         log.putEntry(++index, entry);
       }
@@ -167,6 +170,11 @@ final class Follower {
       group.installSnapshot(lastChunk, file);
     }
     matchIndex = Math.max(matchIndex, position.index());
+  }
+
+  private boolean isBacklogged() {
+    return group.host.sharedLog().isBacklogged()
+        || (group.applier.isRestoring() && group.applier.getUnappliedBytes() > MAX_UNAPPLIED_BYTES);
   }
 
   private long getDurableMatchIndex() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * timer: every append, including the empty one of each tick, names its predecessor, so a loss
  * causes a rejection. The link then <em>probes</em>: it sends one message, and no more until that
  * is acknowledged, by when the rejections of everything that was in flight have arrived. A follower
- * that needs evicted entries gets a snapshot.
+ * that needs evicted entries gets a snapshot, and then the later entries from an {@link
+ * EntrySpool}.
  */
 final class FollowerLink {
   private static final long WINDOW_BYTES = 2 << 20;
@@ -26,6 +27,7 @@ final class FollowerLink {
   private final RaftGroup group;
   private final Leader leader;
   private final EntryCache entries;
+  private final EntrySpool spool;
   private final Address address;
 
   /** The entries of the next append. It is empty between two calls. */
@@ -61,6 +63,7 @@ final class FollowerLink {
     this.group = group;
     this.leader = leader;
     this.entries = group.log.getEntries();
+    spool = new EntrySpool(group, this::sendPending);
     this.address = address;
     sentIndex = entries.getLastIndex();
     windowStartIndex = sentIndex;
@@ -92,9 +95,16 @@ final class FollowerLink {
     return silentTicks == 0;
   }
 
-  /** Returns how many bytes of entries are cheaper to keep than to replace by another snapshot. */
-  long getCatchUpBytes() {
-    return catchUpBytes;
+  /** Keeps the entries up to {@code index}, unless another snapshot would be cheaper. */
+  void spoolEntries(long index) {
+    long neededIndex = transfer == null ? matchIndex : transfer.getSnapshotIndex();
+    spool.spoolEntries(neededIndex, index, catchUpBytes);
+  }
+
+  /** Deletes the spooled entries, and spools no more until the next snapshot. */
+  void endCatchUp() {
+    catchUpBytes = 0;
+    spool.releaseThrough(Long.MAX_VALUE);
   }
 
   /** Returns whether the follower can be expected to contribute to a majority. */
@@ -117,8 +127,7 @@ final class FollowerLink {
 
   /** Sends the entries that the window allows, and the confirmation round if it is new. */
   void sendPending() {
-    while (canSendEntries()) {
-      collectEntries();
+    while (canSendEntries() && collectEntries()) {
       sendAppend();
     }
     if (sentRound < leader.getRound()) {
@@ -134,15 +143,16 @@ final class FollowerLink {
     boolean isLost = silentTicks >= Ticks.TRANSFER_TIMEOUT || diskHealth == DiskHealth.FAILED;
     if (transfer == null) {
       if (isLost
-          || entries.getBytesBetween(matchIndex, getLastSendableIndex()) < MAX_APPEND_BYTES) {
-        catchUpBytes = 0;
+          || (spool.isEmpty()
+              && entries.getBytesBetween(matchIndex, getLastSendableIndex()) < MAX_APPEND_BYTES)) {
+        endCatchUp();
       }
     } else if (isLost
         || transfer.hasFailed()
-        || transfer.getSnapshotIndex() < entries.getBaseIndex()) {
+        || transfer.getSnapshotIndex() < spool.getBaseIndex()) {
       group.host.incrementCounter("replication.snapshot_transfers_abandoned");
       transfer = null;
-      catchUpBytes = 0;
+      endCatchUp();
     } else {
       transfer.sendProbe();
     }
@@ -165,13 +175,13 @@ final class FollowerLink {
 
   boolean canSendEntries() {
     return sentIndex < getLastSendableIndex()
-        && sentIndex >= entries.getBaseIndex()
+        && sentIndex >= spool.getBaseIndex()
         && transfer == null
         && silentTicks < Ticks.QUORUM_TIMEOUT
         && diskHealth != DiskHealth.FAILED
         && (isProbing
             ? sentIndex == windowStartIndex
-            : entries.getBytesBetween(windowStartIndex, sentIndex) < WINDOW_BYTES);
+            : spool.getBytesBetween(windowStartIndex, sentIndex) < WINDOW_BYTES);
   }
 
   /**
@@ -195,16 +205,18 @@ final class FollowerLink {
       acknowledgedIndex = Math.max(acknowledgedIndex, reply.durableIndex());
       acknowledgedRound = Math.max(acknowledgedRound, reply.round());
     }
-    if (matchIndex >= entries.getBaseIndex()) {
+    if (matchIndex >= spool.getBaseIndex()) {
       transfer = null;
+      spool.releaseThrough(matchIndex);
     }
   }
 
   private void handleRejection(AppendRejection rejection) {
-    long baseIndex = entries.getBaseIndex();
+    long baseIndex = spool.getBaseIndex();
     long retryIndex = Math.clamp(rejection.retryIndex(), baseIndex, entries.getLastIndex());
     matchIndex = Math.min(matchIndex, rejection.retryIndex());
-    if (rejection.rejectedIndex() == baseIndex && rejection.retryIndex() < baseIndex) {
+    // Under writes, the base may advance while each probe crosses a slow link.
+    if (rejection.rejectedIndex() <= baseIndex && rejection.retryIndex() < baseIndex) {
       startTransfer();
     } else if (!isProbing
         || retryIndex < windowStartIndex
@@ -221,6 +233,7 @@ final class FollowerLink {
   private void startTransfer() {
     if (diskHealth == DiskHealth.HEALTHY) {
       group.host.incrementCounter("replication.snapshot_transfers_started");
+      endCatchUp();
       transfer = new SnapshotSender(group, address, leader.allocateTransferId());
       sentIndex = transfer.getSnapshotIndex();
       windowStartIndex = sentIndex;
@@ -229,16 +242,21 @@ final class FollowerLink {
     }
   }
 
-  private void collectEntries() {
+  /** Returns false if the next entries have yet to be read from the spool. */
+  private boolean collectEntries() {
+    if (sentIndex < entries.getBaseIndex()) {
+      return batch.addAll(spool.readEntriesAfter(sentIndex));
+    }
     long index = sentIndex;
     while (index < getLastSendableIndex()
         && entries.getBytesBetween(sentIndex, index) < MAX_APPEND_BYTES) {
       batch.add(entries.getEntry(++index));
     }
+    return true;
   }
 
   private void sendAppend() {
-    LogPosition previous = entries.getPosition(Math.max(sentIndex, entries.getBaseIndex()));
+    LogPosition previous = spool.getPosition(Math.max(sentIndex, spool.getBaseIndex()));
     sentIndex += batch.size();
     sentRound = leader.getRound();
     group.sendMessage(

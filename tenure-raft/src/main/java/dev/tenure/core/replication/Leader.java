@@ -101,13 +101,9 @@ final class Leader implements Replica {
     return lagByMember;
   }
 
-  /** Returns how many bytes of entries to keep for followers that catch up from a snapshot. */
-  long getCatchUpBytes() {
-    long bytes = 0;
-    for (FollowerLink link : links) {
-      bytes = Math.max(bytes, link.getCatchUpBytes());
-    }
-    return bytes;
+  /** Must precede an eviction through {@code index} of entries that a follower may lack. */
+  void spoolEntries(long index) {
+    links.forEach(link -> link.spoolEntries(index));
   }
 
   /** Returns whether {@code member} is this node or can be expected to contribute to a majority. */
@@ -132,7 +128,9 @@ final class Leader implements Replica {
    */
   void appendMembership(Membership membership) {
     List<Address> members = membership.getMembers();
-    links.removeIf(link -> !members.contains(link.getAddress()));
+    Predicate<FollowerLink> isRemoved = link -> !members.contains(link.getAddress());
+    links.stream().filter(isRemoved).forEach(FollowerLink::endCatchUp);
+    links.removeIf(isRemoved);
     for (Address member : members) {
       if (!member.equals(group.host.getLocalAddress()) && findLink(member) == null) {
         links.add(new FollowerLink(group, this, member));
@@ -224,6 +222,7 @@ final class Leader implements Replica {
   void endLeadership() {
     hasEnded = true;
     confirmations.clear();
+    links.forEach(FollowerLink::endCatchUp);
     if (isEstablished) {
       group.applier.getStateMachine().onLeadershipLost();
     }

@@ -72,6 +72,7 @@ final class RaftHost implements ReplicationHost {
     environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
     registerGauge("replication.leaderless_replicas", ReplicaMonitor::isLeaderless);
     registerGauge("replication.lagging_replicas", ReplicaMonitor::isLagging);
+    environment.counters().registerGauge("replication.cached_bytes", this::sumCachedBytes);
     compactor = new LogCompactor(getServices(), groups.values(), options.minLogBytes());
     scheduleTick(compactor, new Scrubber(getServices(), groups.values()));
   }
@@ -301,15 +302,20 @@ final class RaftHost implements ReplicationHost {
     return new LogRecord.Summary(positions);
   }
 
-  /**
-   * Shrinks all caches in proportion when they exceed their shared limit. A leader may also keep as
-   * many bytes as it has sent of a snapshot, until that follower has caught up.
-   */
-  private void limitEntryCaches() {
+  private long sumCachedBytes() {
     long totalBytes = 0;
     for (RaftGroup replica : groups.values()) {
       totalBytes += replica.applier.getCachedBytes();
     }
+    return totalBytes;
+  }
+
+  /**
+   * Shrinks all caches in proportion when they exceed their shared limit. A leader first spools the
+   * entries that a follower needs after its snapshot.
+   */
+  private void limitEntryCaches() {
+    long totalBytes = sumCachedBytes();
     if (totalBytes <= options.entryCacheBytes()) {
       return;
     }
@@ -317,7 +323,10 @@ final class RaftHost implements ReplicationHost {
     for (RaftGroup replica : groups.values()) {
       Leader leader = replica.getLeaderRole();
       long share = replica.applier.getCachedBytes() * options.entryCacheBytes() / totalBytes;
-      replica.applier.limitCachedBytes(share + (leader == null ? 0 : leader.getCatchUpBytes()));
+      if (leader != null) {
+        leader.spoolEntries(replica.applier.findEvictionIndex(share));
+      }
+      replica.applier.limitCachedBytes(share);
     }
   }
 }

@@ -82,9 +82,16 @@ final class StateApplier {
 
   /** Evicts the oldest applied entries until at most {@code maxBytes} of them remain. */
   void limitCachedBytes(long maxBytes) {
-    while (getCachedBytes() > maxBytes) {
-      log.evictThrough(log.getEntries().getBaseIndex() + 1);
+    log.evictThrough(findEvictionIndex(maxBytes));
+  }
+
+  /** Returns the index through which {@link #limitCachedBytes} would evict. */
+  long findEvictionIndex(long maxBytes) {
+    long index = log.getEntries().getBaseIndex();
+    while (log.getEntries().getBytesBetween(index, appliedIndex) > maxBytes) {
+      index++;
     }
+    return index;
   }
 
   /** Restores {@code checkpoint} into the empty state machine at startup. */

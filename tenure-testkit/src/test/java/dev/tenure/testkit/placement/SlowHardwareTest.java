@@ -7,18 +7,21 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
+import dev.tenure.core.log.SnapshotFile;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow links and disks cost time, but cause no election and no repeated transfer. */
@@ -69,6 +72,85 @@ class SlowHardwareTest {
 
     assertThat(getLagEntries()).isLessThan(4);
     assertThat(cluster.getCounters()).containsEntry("replication.snapshots_installed", 1L);
+  }
+
+  /** What happens while the leader holds spooled entries. */
+  enum CatchUpFault {
+    NONE,
+    LOST_APPEND,
+    DAMAGED_SPOOL,
+    LOST_FOLLOWER,
+    RESTARTED_LEADER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void entriesThatFollowASnapshotWaitOnTheLeadersDisk(CatchUpFault fault) {
+    startCluster(MEBIBYTE / 2);
+    follower.crash();
+    for (int index = 0; index < 12; index++) {
+      cluster.await(submitWrite(index, 64)).getOrThrow();
+    }
+    List<String> initialFiles = listSnapshotFiles();
+    cluster.getNetwork().limitBandwidth(MEBIBYTE);
+    follower.restart();
+    boolean isFaultDue = true;
+    for (int count = 0; count < 400; count++) {
+      var _ = submitWrite(count % 100, 4);
+      cluster.runFor(Duration.ofMillis(125));
+      if (fault != CatchUpFault.RESTARTED_LEADER) {
+        assertThat(leader.getCounters().readGauges().get("replication.cached_bytes"))
+            .isLessThan(MEBIBYTE);
+      }
+      if (isFaultDue && cluster.getCounters().containsKey("replication.snapshots_installed")) {
+        isFaultDue = false;
+        List<String> spoolFiles = new ArrayList<>(listSnapshotFiles());
+        spoolFiles.removeAll(initialFiles);
+        assertThat(spoolFiles).isNotEmpty();
+        injectFault(fault, spoolFiles);
+      }
+    }
+
+    assertThat(listSnapshotFiles()).isEqualTo(initialFiles);
+    assertThat(cluster.getCounters())
+        .containsEntry(
+            "replication.snapshots_installed",
+            fault == CatchUpFault.DAMAGED_SPOOL || fault == CatchUpFault.RESTARTED_LEADER
+                ? 2L
+                : 1L);
+    if (fault != CatchUpFault.LOST_FOLLOWER) {
+      assertThat(getLagEntries()).isLessThan(4);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.checkInvariants();
+    }
+  }
+
+  private void injectFault(CatchUpFault fault, List<String> spoolFiles) {
+    switch (fault) {
+      case NONE -> {}
+      case LOST_APPEND -> {
+        cluster.runFor(Duration.ofSeconds(1));
+        PacketFilter loss =
+            cluster
+                .getNetwork()
+                .holdPackets(packet ->
+                    packet.destination().equals(follower.getAddress())
+                        && packet.payload().length > DOCUMENT_BYTES);
+        cluster.runUntil(loss::hasPackets, "an append is lost");
+        loss.stopCapture();
+      }
+      case DAMAGED_SPOOL -> {
+        byte[] contents = leader.getDisk().getContents(spoolFiles.getFirst());
+        contents[contents.length - 100] ^= 1;
+        leader.getDisk().setContents(spoolFiles.getFirst(), contents);
+      }
+      case LOST_FOLLOWER -> follower.crash();
+      case RESTARTED_LEADER -> leader.restart();
+    }
+  }
+
+  private List<String> listSnapshotFiles() {
+    return leader.getDisk().listFiles().stream().filter(SnapshotFile::isSnapshotName).toList();
   }
 
   @Test
