@@ -7,6 +7,8 @@ import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.log.RecoveredLog;
 import dev.tenure.core.log.SharedLog;
+import dev.tenure.core.replication.RaftMessage.AbsentLoopQuery;
+import dev.tenure.core.replication.RaftMessage.AbsentLoopReply;
 import dev.tenure.core.replication.RaftMessage.Heartbeat;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryReply;
@@ -255,23 +257,27 @@ final class RaftHost implements ReplicationHost {
 
   private void handleMessage(Address sender, ByteReader reader) {
     Envelope envelope = Envelope.readFrom(reader);
-    RaftGroup replica = groups.get(envelope.group());
+    int group = envelope.group();
+    RaftGroup replica = groups.get(group);
     if (envelope.body() instanceof Heartbeat heartbeat) {
       peers.handleHeartbeat(sender, heartbeat);
+    } else if (envelope.body() instanceof AbsentLoopQuery(long nonce, Address loop)) {
+      if (loop.loop() >= environment.process().getLoopCount()) {
+        sendWithoutReplica(
+            sender, group, new AbsentLoopReply(nonce, loop, listener.getHosts(group)));
+      }
+    } else if (replica != null && envelope.body() instanceof AbsentLoopReply reply) {
+      replica.getRecovery().handleReply(reply.loop(), 0, reply.toRecoveryReply());
     } else if (replica != null) {
       replica.handleMessage(sender, envelope);
     } else if (envelope.body() instanceof RecoveryQuery query) {
-      environment
-          .network()
-          .send(
-              sender,
-              Channel.REPLICATION,
-              new Envelope(
-                  envelope.group(),
-                  0,
-                  RecoveryReply.ofMissingReplica(
-                      query.nonce(), listener.getHosts(envelope.group()))));
+      sendWithoutReplica(
+          sender, group, RecoveryReply.ofMissingReplica(query.nonce(), listener.getHosts(group)));
     }
+  }
+
+  private void sendWithoutReplica(Address destination, int group, RaftMessage message) {
+    environment.network().send(destination, Channel.REPLICATION, new Envelope(group, 0, message));
   }
 
   private void scheduleTick(LogCompactor logCompactor, Scrubber scrubber) {

@@ -28,7 +28,9 @@ sealed interface RaftMessage extends Message {
     VOTE_PENDING,
     REPAIR_ENTRIES,
     WAKE_UP,
-    STALE_EPOCH
+    STALE_EPOCH,
+    ABSENT_LOOP_QUERY,
+    ABSENT_LOOP_REPLY
   }
 
   static RaftMessage readFrom(Kind kind, ByteReader reader) {
@@ -74,6 +76,10 @@ sealed interface RaftMessage extends Message {
       case WAKE_UP -> new WakeUp();
       case STALE_EPOCH -> new StaleEpoch(Epochs.readFrom(reader));
       case RECOVERY_QUERY -> new RecoveryQuery(reader.readLong(), reader.readVarLong());
+      case ABSENT_LOOP_QUERY -> new AbsentLoopQuery(reader.readLong(), Address.readFrom(reader));
+      case ABSENT_LOOP_REPLY ->
+          new AbsentLoopReply(
+              reader.readLong(), Address.readFrom(reader), reader.readList(Address::readFrom));
       case REPAIR_ENTRIES -> new RepairEntries(reader.readList(LogRecord.Append::readFields));
       case RECOVERY_REPLY ->
           new RecoveryReply(
@@ -284,6 +290,37 @@ sealed interface RaftMessage extends Message {
     }
   }
 
+  /** To loop 0 of the node of {@code loop}, which has not answered a {@link RecoveryQuery}. */
+  record AbsentLoopQuery(long nonce, Address loop) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      loop.writeTo(writer.writeEnum(Kind.ABSENT_LOOP_QUERY).writeLong(nonce));
+    }
+  }
+
+  /**
+   * The sender's node does not run {@code loop}. Every stored loop runs, so that loop has no data.
+   *
+   * @param mappedHosts the group's hosts according to the sender's cluster map
+   */
+  record AbsentLoopReply(long nonce, Address loop, List<Address> mappedHosts)
+      implements RaftMessage {
+    /** Differs from that of every replica, which is odd. */
+    private static final long INCARNATION = 2;
+
+    /** Returns what {@code loop} would reply: it would have an empty replica if it is mapped. */
+    RecoveryReply toRecoveryReply() {
+      return RecoveryReply.ofEmptyDisk(
+          nonce, mappedHosts.contains(loop) ? INCARNATION : 0, mappedHosts);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      loop.writeTo(writer.writeEnum(Kind.ABSENT_LOOP_REPLY).writeLong(nonce));
+      writer.writeList(mappedHosts, Address::writeTo);
+    }
+  }
+
   /**
    * The sender's state, including what it has not synced yet.
    *
@@ -314,10 +351,15 @@ sealed interface RaftMessage extends Message {
     }
 
     static RecoveryReply ofMissingReplica(long nonce, List<Address> mappedHosts) {
+      return ofEmptyDisk(nonce, 0, mappedHosts);
+    }
+
+    private static RecoveryReply ofEmptyDisk(
+        long nonce, long incarnation, List<Address> mappedHosts) {
       LogPosition start = LogPosition.START;
       return new RecoveryReply(
           nonce,
-          0,
+          incarnation,
           Trust.EMPTY,
           start,
           start,

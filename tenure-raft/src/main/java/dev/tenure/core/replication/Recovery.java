@@ -1,6 +1,7 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.replication.RaftMessage.AbsentLoopQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryReply;
 import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
@@ -159,6 +160,7 @@ final class Recovery {
     if (!group.store.isVerified()) {
       roundTicks++;
       sendQueries();
+      queryAbsentLoops();
       finishRoundIfComplete();
     }
   }
@@ -212,6 +214,15 @@ final class Recovery {
     for (Address contact : contacts) {
       if (isRefreshDue || !round.hasReplicaReplied(contact)) {
         group.sendMessage(contact, new RecoveryQuery(nonce, fenceTerm));
+      }
+    }
+  }
+
+  /** A node that was replaced may run fewer loops than before, and answers for those it lacks. */
+  private void queryAbsentLoops() {
+    for (Address contact : contacts) {
+      if (contact.loop() > 0 && roundTicks > 1 && !round.hasReplicaReplied(contact)) {
+        group.sendMessage(contact.getProcess(), new AbsentLoopQuery(nonce, contact));
       }
     }
   }

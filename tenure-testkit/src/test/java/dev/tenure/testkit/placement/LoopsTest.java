@@ -125,6 +125,44 @@ class LoopsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 2, 1})
+  void resumesAfterAPowerLossInWhichANodeWasReplaced(int loopCount) {
+    SimulatedCluster cluster = startCluster(3, 4);
+    IncrementLoad load = IncrementLoad.startOnAllShards(cluster);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode replaced = cluster.getNodes().getFirst();
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    replaced.forEachDisk(SimulatedDisk::eraseFiles);
+    cluster.getNodes().forEach(node -> node.restartWithLoops(node == replaced ? loopCount : 4));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    Clusters.waitUntil(
+        cluster,
+        "the map lists the loops of the new node",
+        () -> Clusters.getMap(cluster).getLoops(replaced.getAddress()).size() == loopCount);
+    awaitHealth(cluster);
+    load.verifyAllCommitted(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void absentLoopsCountTowardAnEmptyMajority() {
+    SimulatedCluster cluster = startCluster(3, 4);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode survivor = cluster.getNodes().getLast();
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    survivor.restart();
+    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
+      node.forEachDisk(SimulatedDisk::eraseFiles);
+      node.restartWithLoops(1);
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getLoops()).allMatch(loop -> loop.getNode().getLeaders().isEmpty());
+  }
+
+  @ParameterizedTest
   @MethodSource("getSeeds")
   void survivesTheLossOfAnyNodeAtEachStepOfAMoveWithinAProcess(int seed) {
     SimulatedCluster cluster =
