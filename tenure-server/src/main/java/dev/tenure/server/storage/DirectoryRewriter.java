@@ -18,6 +18,8 @@ import dev.tenure.transport.EventLoop;
 import dev.tenure.transport.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -142,8 +144,11 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
     if (group == ClusterMap.METADATA_SHARD) {
       new SnapshotReader(source, snapshot, this::offerMap).readBlocking();
     }
-    Path copy = output.resolveFile(snapshot.name());
-    PrivateFiles.syncPath(Files.copy(source.getDirectory().resolveFile(snapshot.name()), copy));
+    try (FileChannel copy = PrivateFiles.openOrCreateFile(output.resolveFile(snapshot.name()))) {
+      Files.copy(
+          source.getDirectory().resolveFile(snapshot.name()), Channels.newOutputStream(copy));
+      copy.force(true);
+    }
   }
 
   @Override

@@ -6,13 +6,11 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Counters.Counter;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +43,9 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Only the background thread uses it. */
   private final UncachedReader uncachedReader = new UncachedReader();
+
+  /** Only the background thread uses it. */
+  private final UnsyncedFiles unsyncedFiles = new UnsyncedFiles();
 
   /** Opens and locks {@code path}. */
   public FileDisk(Path path, Address address, Scheduler scheduler, Counters counters)
@@ -110,9 +111,8 @@ public final class FileDisk implements Disk, Closeable {
         file,
         completion::onComplete,
         () -> {
-          try (FileChannel channel = PrivateFiles.openOrCreateFile(directory.resolveFile(file))) {
-            writeFully(channel, offset, data, data.length);
-          }
+          writeFully(
+              unsyncedFiles.openFile(directory.resolveFile(file)), offset, data, data.length);
           return () -> completion.onComplete(null);
         });
   }
@@ -124,7 +124,7 @@ public final class FileDisk implements Disk, Closeable {
         file,
         completion::onComplete,
         () -> {
-          PrivateFiles.syncPath(directory.resolveFile(file));
+          unsyncedFiles.syncFile(directory.resolveFile(file));
           directory.syncEntries();
           return () -> completion.onComplete(null);
         });
@@ -173,7 +173,7 @@ public final class FileDisk implements Disk, Closeable {
         file,
         completion::onComplete,
         () -> {
-          Files.deleteIfExists(directory.resolveFile(file));
+          unsyncedFiles.deleteFile(directory.resolveFile(file));
           return () -> completion.onComplete(null);
         });
   }
@@ -194,6 +194,7 @@ public final class FileDisk implements Disk, Closeable {
     backgroundQueue.close();
     logQueue.close();
     segmentWriter.close();
+    unsyncedFiles.close();
     marker.close();
     directory.close();
   }

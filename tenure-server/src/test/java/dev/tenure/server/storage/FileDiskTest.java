@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.transport.EventLoop;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,8 +24,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
+  private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
+
   private final Address address = new Address("test-" + UUID.randomUUID(), 1);
   @AutoClose private final EventLoop loop = new EventLoop("test-loop", Throwable::printStackTrace);
   @TempDir Path directory;
@@ -65,6 +70,52 @@ class FileDiskTest {
       assertThat(awaitFailure(done -> disk.writeAndSync("log-0", 0, data, 1, done))).isNull();
       assertThat(disk.readBlocking("log-0", 0, 1)).isEqualTo(data);
     }
+  }
+
+  /** The kernel may forget a write-back error of a file that no descriptor keeps open. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAWrittenFileOpenUntilItIsSyncedOrDeleted(boolean isSynced) throws Exception {
+    assumeTrue(Files.isDirectory(DESCRIPTOR_DIRECTORY));
+    assertThat(awaitFailure(done -> disk.writeFile("snapshot-0", 0, new byte[9], done))).isNull();
+    assertThat(awaitFailure(done -> disk.writeFile("snapshot-0", 9, new byte[9], done))).isNull();
+    Path file = disk.getDirectory().resolveFile("snapshot-0").toRealPath();
+    assertThat(countDescriptors(file)).isOne();
+
+    assertThat(
+            awaitFailure(done -> {
+              if (isSynced) {
+                disk.syncFile("snapshot-0", done);
+              } else {
+                disk.deleteFile("snapshot-0", done);
+              }
+            }))
+        .isNull();
+    assertThat(countDescriptors(file)).isZero();
+  }
+
+  @Test
+  void syncFailsIfUnsyncedBytesWereDeleted() throws Exception {
+    assertThat(awaitFailure(done -> disk.writeFile("snapshot-0", 0, new byte[9], done))).isNull();
+    Files.delete(disk.getDirectory().resolveFile("snapshot-0"));
+    assertThat(awaitFailure(done -> disk.writeFile("snapshot-0", 9, new byte[9], done))).isNull();
+
+    assertThat(awaitFailure(done -> disk.syncFile("snapshot-0", done))).isNotNull();
+  }
+
+  private static int countDescriptors(Path file) throws IOException {
+    int descriptorCount = 0;
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(DESCRIPTOR_DIRECTORY)) {
+      for (Path descriptor : descriptors) {
+        try {
+          String target = Files.readSymbolicLink(descriptor).toString();
+          descriptorCount += target.startsWith(file.toString()) ? 1 : 0;
+        } catch (NoSuchFileException _) {
+          // Another thread has closed the descriptor.
+        }
+      }
+    }
+    return descriptorCount;
   }
 
   @Test
