@@ -15,4 +15,4 @@ advanced while each probe was in flight, so the follower was probed for ever. A 
 
 **Cost.** During a catch-up, the leader writes each entry twice, and needs disk space of up to the snapshot's size for each such follower.
 
-**Test.** `SlowHardwareTest.entriesThatFollowASnapshotWaitOnTheLeadersDisk`.
+**Test.** `SlowHardwareTest.entriesThatFollowASnapshotWaitOnTheLeadersDisk` and `followerThatLoadsASnapshotAcceptsABoundedBacklog`.

@@ -125,6 +125,32 @@ class SlowHardwareTest {
     }
   }
 
+  @Test
+  void followerThatLoadsASnapshotAcceptsABoundedBacklog() {
+    startCluster(32 * MEBIBYTE);
+    for (int index = 0; index < 12; index++) {
+      cluster.await(submitWrite(index, 64)).getOrThrow();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    follower.getDisk().setLatencyFactor(40);
+    Clusters.restartEmpty(follower);
+    cluster.runUntil(
+        () -> cluster.getCounters().containsKey("replication.snapshot_transfers_started"),
+        "the transfer starts");
+    cluster.runFor(Duration.ofSeconds(1));
+    for (int count = 0; count < 20; count++) {
+      cluster.await(submitWrite(0, 64)).getOrThrow();
+    }
+    long lastIndex = leader.getReplicaStatus(0).lastIndex();
+    cluster.runUntil(
+        () -> follower.getReplicaStatus(0).commitIndex() > 0, "the snapshot is stored");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    // Each of the 20 writes is one entry of 1 MiB.
+    assertThat(follower.getReplicaStatus(0).commitIndex()).isLessThan(lastIndex - 8);
+    waitUntil(cluster, "the follower has caught up", () -> getLagEntries() == 0);
+  }
+
   private void injectFault(CatchUpFault fault, List<String> spoolFiles) {
     switch (fault) {
       case NONE -> {}
