@@ -30,7 +30,7 @@ events instead:
   can be timed to precede that. The grants of the one large event are held until participants report
   10,000 contexts, and then the process is stopped.
 
-A failover repeats steps, so a failed trial during which a term changed is replaced.
+A failover repeats steps, so a failed trial during which a term changed was at first replaced, up to 19 times. That could also hide a wrong result, and each test now runs once.
 
 Confining the suite to two cores of a busy machine exposed two faults of the tests. Changing the faults
 node by node released decisions that the coordinator had sent meanwhile. And a fixed burst did not fill a

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -41,37 +42,35 @@ final class AdmissionIT {
     exclusiveClient = client.withExclusiveAdmission();
   }
 
+  @AfterEach
+  void clearFaults() throws IOException {
+    cluster.setFaultsOnAllNodes();
+  }
+
   @Test
   void slowEventsWithoutConflictOverlapBeneathOneDepartment() throws IOException {
-    fixture.runWithoutFailover(() -> {
-      Ref<Vertex> department = fixture.createVertices(1).getFirst();
-      List<Ref<Vertex>> courses = new ArrayList<>(fixture.createVertices(3));
-      // A second course on each of the same shards, so that events also overlap within a node.
-      courses.addAll(fixture.createVertices(3));
-      courses.forEach(course -> fixture.addMember(department, course));
+    Ref<Vertex> department = fixture.createVertices(1).getFirst();
+    List<Ref<Vertex>> courses = new ArrayList<>(fixture.createVertices(3));
+    // A second course on each of the same shards, so that events also overlap within a node.
+    courses.addAll(fixture.createVertices(3));
+    courses.forEach(course -> fixture.addMember(department, course));
 
-      assertThat(
-              countOverlappingRuns(courses, course -> submitSlowEvent(client, department, course)))
-          .isEqualTo(6);
-    });
+    assertThat(countOverlappingRuns(courses, course -> submitSlowEvent(client, department, course)))
+        .isEqualTo(6);
   }
 
   @Test
   void exclusiveEventsUnderDifferentDominatorsOverlap() throws IOException {
-    fixture.runWithoutFailover(() ->
-        assertThat(countOverlappingRuns(createSiblings(), this::submitExclusiveEvent))
-            .isEqualTo(3));
+    assertThat(countOverlappingRuns(createSiblings(), this::submitExclusiveEvent)).isEqualTo(3);
   }
 
   @Test
   void exclusiveEventsUnderOneDominatorDoNotOverlap() throws IOException {
-    fixture.runWithoutFailover(() -> {
-      List<Ref<Vertex>> siblings = createSiblings();
-      Ref<Vertex> sharedMember = fixture.createVertices(1).getFirst();
-      siblings.forEach(sibling -> fixture.addMember(sibling, sharedMember));
+    List<Ref<Vertex>> siblings = createSiblings();
+    Ref<Vertex> sharedMember = fixture.createVertices(1).getFirst();
+    siblings.forEach(sibling -> fixture.addMember(sibling, sharedMember));
 
-      assertThat(countOverlappingRuns(siblings, this::submitExclusiveEvent)).isEqualTo(1);
-    });
+    assertThat(countOverlappingRuns(siblings, this::submitExclusiveEvent)).isEqualTo(1);
   }
 
   @Test

@@ -18,13 +18,6 @@ import java.util.stream.Gatherers;
 
 /** Places vertices on chosen nodes, and observes the events that run on them. */
 record VertexFixture(ChaosCluster cluster) {
-  private static final int MAX_TRIAL_COUNT = 20;
-
-  /** A scenario with its assertions. */
-  interface Trial {
-    void run() throws IOException;
-  }
-
   /** Creates {@code count} vertices, each on a shard that a different node leads. */
   List<Ref<Vertex>> createVertices(int count) throws IOException {
     ClusterStatus status =
@@ -92,33 +85,5 @@ record VertexFixture(ChaosCluster cluster) {
         cluster.awaitStatus(
             "every node answers", current -> current.nodes().size() == TestCluster.NODE_COUNT);
     return status.sumCounters().getOrDefault(name, 0L);
-  }
-
-  /**
-   * Runs a trial that counts the steps of single events. A failover repeats steps, so a trial
-   * during which a shard changed its term shows nothing, and is replaced. Any other failure is
-   * final.
-   */
-  void runWithoutFailover(Trial trial) throws IOException {
-    for (int trialCount = 1; ; trialCount++) {
-      List<Long> terms = fetchTerms();
-      try {
-        trial.run();
-        return;
-      } catch (AssertionError | RuntimeException failure) {
-        if (trialCount == MAX_TRIAL_COUNT || fetchTerms().equals(terms)) {
-          throw failure;
-        }
-      } finally {
-        cluster.setFaultsOnAllNodes();
-      }
-    }
-  }
-
-  private List<Long> fetchTerms() throws IOException {
-    ClusterStatus status = cluster.awaitHealth();
-    return status.map().getShardIds().stream()
-        .map(shard -> status.findLeader(shard).term())
-        .toList();
   }
 }
