@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param isTimer whether the deletion of its target ends it without a dead letter
  * @param recipients its target and context arguments, apart from those that did not exist when it
  *     was sent
- * @param isFormat1 whether it was decoded from format 1, and so precedes every context that has a
- *     creation time
  */
-public record FollowUp(
-    Invocation invocation, boolean isTimer, List<Recipient> recipients, boolean isFormat1) {
+public record FollowUp(Invocation invocation, boolean isTimer, List<Recipient> recipients) {
   /** No invocation starts with this byte. */
   private static final int RECIPIENTS_MARKER = 0x80;
 
@@ -29,24 +26,30 @@ public record FollowUp(
    *
    * @param incarnation null if the context's shard was silent, or the follow-up was sent in format
    *     1
+   * @param sentMs if {@code incarnation} is null, the time of the sender, which a retry keeps. It
+   *     is 0 for format 1, which precedes every creation time and recorded deletion
    */
-  public record Recipient(ContextKey context, @Nullable Long incarnation) {
+  public record Recipient(ContextKey context, @Nullable Long incarnation, long sentMs) {
+    static Recipient ofIncarnation(ContextKey context, long incarnation) {
+      return new Recipient(context, incarnation, 0);
+    }
+
+    static Recipient ofTime(ContextKey context, long sentMs) {
+      return new Recipient(context, null, sentMs);
+    }
+
     private static Recipient readFrom(ByteReader reader) {
       ContextKey context = ContextKey.readFrom(reader);
-      return new Recipient(context, reader.readBoolean() ? reader.readLong() : null);
+      return reader.readBoolean()
+          ? ofIncarnation(context, reader.readLong())
+          : ofTime(context, reader.readLong());
     }
 
     private void writeTo(ByteWriter writer) {
       context.writeTo(writer);
       writer.writeBoolean(incarnation != null);
-      if (incarnation != null) {
-        writer.writeLong(incarnation);
-      }
+      writer.writeLong(incarnation != null ? incarnation : sentMs);
     }
-  }
-
-  FollowUp(Invocation invocation, boolean isTimer, List<Recipient> recipients) {
-    this(invocation, isTimer, recipients, false);
   }
 
   /** Returns the target and the context arguments of {@code invocation}, if it is a call. */
@@ -65,9 +68,9 @@ public record FollowUp(
       Invocation invocation = Invocation.decode(value);
       List<Recipient> recipients =
           findAddressedContexts(invocation).stream()
-              .map(context -> new Recipient(context, null))
+              .map(context -> Recipient.ofTime(context, 0))
               .toList();
-      return new FollowUp(invocation, false, recipients, true);
+      return new FollowUp(invocation, false, recipients);
     }
     return new FollowUp(
         Invocation.decode(reader.readBytes()),

@@ -1,6 +1,7 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.ContextNotFoundException;
+import dev.tenure.core.environment.ClusterClock;
 import dev.tenure.core.execution.FollowUp.Recipient;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.StateView;
@@ -8,8 +9,8 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Header;
-import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
@@ -22,10 +23,16 @@ import org.jspecify.annotations.Nullable;
  * Keeps a follow-up from reaching a context that has reused the id of the one that it addresses.
  *
  * <p>The sender guards each recipient's header and stores its incarnation. It does not wait for a
- * silent shard: the follow-up then accepts any context that was created before it was sent. So does
- * one of format 1, which has no incarnations.
+ * silent shard: the follow-up then accepts a context only if times prove that it is no successor.
+ * So does one of format 1, which has no incarnations.
  */
 final class Recipients {
+  /** Each of two clocks may differ from the reference, in opposite directions. */
+  private static final long MAX_CLOCK_DIFFERENCE_MS = 2 * ClusterClock.MAX_SKEW_US / 1_000;
+
+  /** A creation time is taken when the event starts, which may commit until its deadline. */
+  private static final long MAX_CREATION_DELAY_MS = 10_000;
+
   private final ApplicationCatalog catalog;
   private final ContextTable table;
   private final Transaction transaction;
@@ -56,7 +63,7 @@ final class Recipients {
   boolean checkRecipients(FollowUp followUp) {
     for (Recipient recipient : followUp.recipients()) {
       ContextUnits units = transaction.openContext(recipient.context());
-      if (units.isResident() && isAddressed(followUp, recipient, units.peekHeader())) {
+      if (units.isResident() && isAddressed(recipient, units.peekHeader())) {
         continue;
       }
       units.claimHeader();
@@ -73,21 +80,22 @@ final class Recipients {
     return true;
   }
 
-  private boolean isAddressed(FollowUp followUp, Recipient recipient, Header.Resident header) {
+  private boolean isAddressed(Recipient recipient, Header.Resident header) {
     if (recipient.incarnation() != null) {
       return recipient.incarnation() == header.incarnation();
     }
+    long earliestSentMs = recipient.sentMs() - MAX_CLOCK_DIFFERENCE_MS;
     if (!header.hasCreationTime()
-        || (!followUp.isFormat1()
-            && header.getCreationTimeUs() / 1_000
-                <= OutboxKeys.getStreamId(input.payload()).sentMs())) {
+        || header.getCreationTimeUs() / 1_000 + MAX_CREATION_DELAY_MS < earliestSentMs) {
       return true;
     }
-    // The id may have been unused, or a clock wrong, so it also takes a deletion to prove a reuse.
+    // The id may have been unused, or the context new, so a reuse also takes a later deletion.
     int hashShard = recipient.context().getHashShard(transaction.getView().getShardCount());
-    return !transaction
-        .openSystemContext(hashShard, SystemContexts.DELETIONS)
-        .isUnitPresent(SystemContexts.createDeletionKey(recipient.context()));
+    byte[] deletionTime =
+        transaction
+            .openSystemContext(hashShard, SystemContexts.DELETIONS)
+            .readUnit(SystemContexts.createDeletionKey(recipient.context()));
+    return deletionTime == null || CounterCodec.decode(deletionTime) < earliestSentMs;
   }
 
   /** Returns the recipient for {@code context}, or none if it does not exist. */
@@ -102,12 +110,12 @@ final class Recipients {
     } else {
       units = openUnlessSilent(context);
       if (units == null) {
-        return Optional.of(new Recipient(context, null));
+        return Optional.of(Recipient.ofTime(context, input.timeUs() / 1_000));
       }
       units.claimHeader();
     }
     return units.isResident()
-        ? Optional.of(new Recipient(context, units.peekHeader().incarnation()))
+        ? Optional.of(Recipient.ofIncarnation(context, units.peekHeader().incarnation()))
         : Optional.empty();
   }
 

@@ -8,6 +8,7 @@ import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,12 +141,15 @@ final class ShardUnits {
     }
   }
 
-  /** Needs no access, since the unit never changes again and precedes any reuse of the id. */
+  /** Needs no access, since the time only grows, and is written before any reuse of the id. */
   private void recordDeletion(ContextKey context) {
+    if (context.getHashShard(leader.getLinks().getShardCount()) != leader.getShard()) {
+      return;
+    }
     byte[] key = SystemContexts.createDeletionKey(context);
-    if (context.getHashShard(leader.getLinks().getShardCount()) == leader.getShard()
-        && log.getStore().getValue(SystemContexts.DELETIONS, key) == null) {
-      log.writeUnit(SystemContexts.DELETIONS, key, new byte[0]);
+    long nowMs = leader.getEnvironment().clock().getTimeUs() / 1_000;
+    if (nowMs > CounterCodec.decode(log.getStore().getValue(SystemContexts.DELETIONS, key))) {
+      log.writeUnit(SystemContexts.DELETIONS, key, CounterCodec.encode(nowMs));
     }
   }
 }

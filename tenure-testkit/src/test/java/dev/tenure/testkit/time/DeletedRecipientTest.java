@@ -20,6 +20,7 @@ import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,25 +107,61 @@ class DeletedRecipientTest extends RecorderScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void timerThatIsScheduledWhileTheShardIsSilentReachesNoSuccessor(boolean isRecreated) {
-    PacketFilter filter = holdCommitMessages();
-    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
-    filter.stopCapture();
+    scheduleWhileShardIsSilent();
     if (isRecreated) {
       recreateContext(remote);
     }
     cluster.advanceClock(DELAY);
 
     assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
+    cluster.listDeadLetters().forEach(letter -> retryDeadLetter(0, letter));
     assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
+  }
+
+  @Test
+  void timerReachesNoSuccessorWhoseCreationStartedBeforeItWasScheduled() {
+    PacketFilter filter = holdCommitMessages();
+    var creation = client.submit(sender, Recorder::createIfAbsent, remote.getId());
+    cluster.runFor(Duration.ofSeconds(1));
+    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
+    client.call(remote, Recorder::delete);
+    filter.releasePackets();
+    assertThat(cluster.await(creation).getOrThrow()).isTrue();
+    cluster.advanceClock(DELAY);
+
+    assertThat(client.call(remote, Recorder::getValues)).isEmpty();
+    assertThat(cluster.listDeadLetters()).hasSize(1);
+  }
+
+  @Test
+  void timerThatIsScheduledWhileTheShardIsSilentReachesAContextThatReusedItsIdEarlier() {
+    recreateContext(remote);
+    cluster.runFor(Duration.ofSeconds(4));
+    scheduleWhileShardIsSilent();
+    cluster.advanceClock(DELAY);
+
+    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
+  }
+
+  @Test
+  void timerThatIsScheduledWhileTheShardIsSilentReachesAnOldContextDespiteOtherDeletions() {
+    cluster.advanceClock(Duration.ofSeconds(20));
+    scheduleWhileShardIsSilent();
+    Ref<Recorder> other;
+    do {
+      other = generateRef(cluster.findHomeShard(remote));
+    } while (!Arrays.equals(createDeletionKey(other), createDeletionKey(remote)));
+    client.call(client.create(Recorder::new, other.getId()), Recorder::delete);
+    cluster.advanceClock(DELAY);
+
+    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
   }
 
   @Test
   void timerThatWrongClocksScheduleWhileTheShardIsSilentIsDelivered() {
     cluster.getNodes().forEach(node -> node.setClockSkew(Duration.ofMinutes(-10)));
     cluster.runFor(Duration.ofSeconds(2));
-    PacketFilter filter = holdCommitMessages();
-    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
-    filter.stopCapture();
+    scheduleWhileShardIsSilent();
     cluster.advanceClock(DELAY.multipliedBy(2));
 
     assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
@@ -144,6 +181,7 @@ class DeletedRecipientTest extends RecorderScenario {
     }
     cluster.advanceClock(DELAY.multipliedBy(2));
 
+    cluster.listDeadLetters().forEach(letter -> retryDeadLetter(0, letter));
     assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
     assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
   }
@@ -156,6 +194,16 @@ class DeletedRecipientTest extends RecorderScenario {
     cluster.advanceClock(DELAY);
 
     assertThat(client.call(target, Recorder::getValues)).containsExactly(1);
+  }
+
+  private void scheduleWhileShardIsSilent() {
+    PacketFilter filter = holdCommitMessages();
+    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
+    filter.stopCapture();
+  }
+
+  private static byte[] createDeletionKey(Ref<Recorder> context) {
+    return SystemContexts.createDeletionKey(StoredNames.getContextKey(context));
   }
 
   private byte[] createFormat1Header(ContextKey context) {

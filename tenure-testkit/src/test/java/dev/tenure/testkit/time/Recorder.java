@@ -112,6 +112,12 @@ public class Recorder {
     Tenure.deleteContext(this);
   }
 
+  /** Returns whether it has created a context with {@code otherId}. */
+  public boolean createIfAbsent(String otherId) {
+    return Tenure.findContext(Recorder.class, otherId).isEmpty()
+        && new Recorder(otherId).getId().equals(otherId);
+  }
+
   public void sendValue(Ref<Recorder> target, int value) {
     Tenure.sendEvent(target, Recorder::addValue, value);
   }

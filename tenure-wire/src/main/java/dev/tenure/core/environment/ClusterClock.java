@@ -20,7 +20,7 @@ public final class ClusterClock {
   /** The gauge of {@link #getSkewMs}, as an absolute value. */
   public static final String SKEW_GAUGE = "clock.skew_ms";
 
-  private static final long MAX_SKEW_US = 1_000_000;
+  public static final long MAX_SKEW_US = 1_000_000;
 
   /** A reading with a longer round trip is ignored, since its delay would pass for skew. */
   private static final long MAX_ROUND_TRIP_US = 500_000;

@@ -37,8 +37,8 @@ public final class SystemContexts {
   public static final ContextKey LATEST_TIME = new ContextKey(20, "");
 
   /**
-   * Has an empty unit at the {@link #createDeletionKey} of each id of this hash shard that was
-   * deleted.
+   * Has a unit at the {@link #createDeletionKey} of each id of this hash shard that was deleted:
+   * the time in ms of the last such deletion, as a counter.
    */
   public static final ContextKey DELETIONS = new ContextKey(21, "");
 
