@@ -59,7 +59,8 @@ public final class Tenure {
   /**
    * Sends a follow-up event that calls {@code method} on {@code target}, which need not be owned.
    * It is saved with the current event and takes effect exactly once, after that event commits. The
-   * follow-ups from one event to one target take effect in the order sent.
+   * follow-ups from one event to one target take effect in the order sent. One that is rejected or
+   * exceeds a limit has no effect, and is kept as a dead letter.
    */
   public static <T> void sendEvent(Ref<T> target, MethodReference.Procedure0<T> method) {
     CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {});

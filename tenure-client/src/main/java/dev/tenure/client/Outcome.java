@@ -64,7 +64,10 @@ public sealed interface Outcome<R extends @Nullable Object> {
     }
   }
 
-  /** The event has not taken effect and never will, so it is safe to submit it again. */
+  /**
+   * The event has not taken effect and never will, so it is safe to submit it again, with a new
+   * idempotency key if it had one.
+   */
   record Refused<R extends @Nullable Object>(String reason) implements Outcome<R> {
     @Override
     public R getOrThrow() {
