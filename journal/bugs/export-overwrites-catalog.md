@@ -7,6 +7,8 @@
 **Fix.** `StagedOutput` replaces a file only if it starts like that command's output, and `generate`, whose output looks like a user's, replaces nothing. Files are written under
 temporary names, synced, and renamed after the earlier ones are deleted.
 
+A tester of the fix added a column of notes to an export, which still started like one. The whole header must now match.
+
 **Cost.** `generate` needs a new directory each time. `--history` cannot name a pipe or a device. A killed command leaves a `.partial-*` directory.
 
 **Tests.** `ImportExportTest.exportReplacesOnlyAnEarlierExport` and `failedExportKeepsTheEarlierOne`; `OutputFilesTest`.

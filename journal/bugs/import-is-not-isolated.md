@@ -8,6 +8,8 @@ suspended one. An enrollment took a seat that the catalog fills, after which eve
 **Fix.** The university itself records that an import runs or has ended. Its operations are rejected with `IMPORT_INCOMPLETE` during one, and its batches after one. A student,
 section or department cannot read its owner, so each is created closed, and a last phase opens them when all enrollments are in. The export refuses an incomplete import.
 
+A tester of the fix found that courses, quotas and the lists of ids were still readable. They are closed too.
+
 **Rejected.** Reading `CatalogImport` in each operation: it is a root without members, whose reads get no standing copy, so every request would visit its shard.
 A `boolean` in `Student`: it would take 10 bytes for good. A closed student has version -1 instead, a field that the student's first change stores anyway.
 

@@ -29,8 +29,8 @@ class StarvedNodesTest {
       this.id = id;
     }
 
-    public void incrementCount() {
-      count++;
+    public int incrementCount() {
+      return ++count;
     }
   }
 
@@ -46,7 +46,7 @@ class StarvedNodesTest {
   @Test
   @ExpectedFailure(message = "unknown outcomes")
   void overloadLeavesNoOutcomeUnknown(SimulatedCluster cluster) {
-    List<Outcome<Void>> outcomes = runStarved(cluster, Duration.ofMillis(2));
+    List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(2));
     assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
         .as("unknown outcomes")
         .isZero();
@@ -59,7 +59,7 @@ class StarvedNodesTest {
   }
 
   /** Sends 1,000 requests/s for 20 s to nodes that each get a fifth of a core. */
-  private static List<Outcome<Void>> runStarved(SimulatedCluster cluster, Duration messageCost) {
+  private static List<Outcome<Integer>> runStarved(SimulatedCluster cluster, Duration messageCost) {
     TenureClient client = cluster.getClient();
     List<Ref<Tally>> tallies =
         IntStream.range(0, 200).mapToObj(index -> client.create(Tally::new, "t" + index)).toList();
@@ -69,7 +69,7 @@ class StarvedNodesTest {
       node.throttle(Duration.ofMillis(20), Duration.ofMillis(80));
       cluster.runFor(Duration.ofMillis(26));
     }
-    List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
+    List<CompletableFuture<Outcome<Integer>>> outcomes = new ArrayList<>();
     for (int index = 0; index < 20_000; index++) {
       outcomes.add(client.submit(tallies.get(index % tallies.size()), Tally::incrementCount));
       cluster.runFor(Duration.ofMillis(1));

@@ -22,6 +22,7 @@ public class Course {
   private int enrolled;
 
   private int heldSeatCount;
+  private boolean isImporting;
 
   Course(
       String departmentId,
@@ -30,6 +31,7 @@ public class Course {
       boolean isImporting) {
     this.id = course.id();
     this.title = course.title();
+    this.isImporting = isImporting;
     this.capacity = Limits.requireNonNegative("capacity", course.capacity());
     int credits = Limits.requireNonNegative("credits", course.credits());
     for (Section.Definition section : sectionDefinitions) {
@@ -44,6 +46,7 @@ public class Course {
   }
 
   public int getEnrolled() {
+    CatalogImport.requireComplete(isImporting);
     return enrolled - heldSeatCount;
   }
 
@@ -78,6 +81,7 @@ public class Course {
   }
 
   void completeImport() {
+    isImporting = false;
     sections.values().forEach(Section::completeImport);
   }
 

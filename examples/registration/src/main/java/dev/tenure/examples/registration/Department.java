@@ -45,7 +45,7 @@ public class Department {
     this.isImporting = isImporting;
     this.id = id;
     this.name = name;
-    this.quota = new Quota(id, quotaLimit);
+    this.quota = new Quota(id, quotaLimit, isImporting);
   }
 
   public String getId() {
@@ -57,6 +57,7 @@ public class Department {
   }
 
   public List<String> getCourseIds() {
+    CatalogImport.requireComplete(isImporting);
     return Ids.sortIds(courses.keySet());
   }
 
@@ -66,6 +67,7 @@ public class Department {
 
   /** Returns up to {@code limit} student ids after {@code previousId}, which is "" at first. */
   public List<String> getStudentIds(String previousId, int limit) {
+    CatalogImport.requireComplete(isImporting);
     List<String> page = new ArrayList<>();
     for (String studentId : students.tailMap(previousId, false).keySet()) {
       if (page.size() >= limit) {
@@ -99,6 +101,7 @@ public class Department {
 
   /** Opens an imported department, after its courses. Idempotent. */
   public void completeImport() {
+    quota.completeImport();
     isImporting = false;
   }
 

@@ -14,7 +14,10 @@ public class Quota {
 
   private int heldSeatCount;
 
-  Quota(String id, int limit) {
+  private boolean isImporting;
+
+  Quota(String id, int limit, boolean isImporting) {
+    this.isImporting = isImporting;
     this.id = id;
     this.limit = Limits.requireNonNegative("quotaLimit", limit);
   }
@@ -24,7 +27,12 @@ public class Quota {
   }
 
   public int getUsed() {
+    CatalogImport.requireComplete(isImporting);
     return used - heldSeatCount;
+  }
+
+  void completeImport() {
+    isImporting = false;
   }
 
   void addEnrollment() {

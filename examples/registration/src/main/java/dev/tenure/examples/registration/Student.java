@@ -26,12 +26,6 @@ public class Student {
   private final Map<String, Listing> listingsBySectionId = new HashMap<>();
   private int version;
 
-  /**
-   * The sections whose waitlist the student has joined, and may have left. Enrolling in any other
-   * section does not read its waitlist.
-   */
-  private final Set<String> waitlistedSectionIds = new HashSet<>();
-
   public Student(String id, int maxCredits) {
     this(id, maxCredits, false);
   }
@@ -114,15 +108,6 @@ public class Student {
     if (listingsBySectionId.remove(sectionId) == null) {
       throw new RegistrationException(Reason.NOT_ENROLLED);
     }
-  }
-
-  void addWaitlist(String sectionId) {
-    waitlistedSectionIds.add(sectionId);
-  }
-
-  /** Returns whether the student had joined the waitlist of {@code sectionId}. */
-  boolean removeWaitlist(String sectionId) {
-    return waitlistedSectionIds.remove(sectionId);
   }
 
   void addDepartment(String departmentId) {

@@ -39,6 +39,7 @@ public class University {
   }
 
   public List<String> getDepartmentIds() {
+    CatalogImport.requireComplete(isImporting);
     return Ids.sortIds(departments.keySet());
   }
 
@@ -82,7 +83,6 @@ public class University {
     requireMembership(student, listing);
     findDepartment(listing.departmentId())
         .joinWaitlist(findCourse(listing.courseId()), section, student.getId());
-    student.addWaitlist(listing.sectionId());
   }
 
   /**
@@ -237,9 +237,7 @@ public class University {
     student.addSection(listing);
     Department department = findDepartment(listing.departmentId());
     Course course = findCourse(listing.courseId());
-    if (student.removeWaitlist(listing.sectionId())) {
-      department.removeCandidate(course, section, student.getId());
-    }
+    department.removeCandidate(course, section, student.getId());
     department.enroll(course, section, student.getId());
   }
 

@@ -9,6 +9,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.examples.registration.Course;
 import dev.tenure.examples.registration.Department;
 import dev.tenure.examples.registration.Quota;
+import dev.tenure.examples.registration.RegistrationException;
 import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
 import dev.tenure.examples.registration.University;
@@ -73,7 +74,7 @@ final class Exporter {
         stagedFiles.put(
             file.getKey(),
             output.stageReplacement(
-                directory.resolve(file.getKey()), String.join(",", file.getValue())));
+                directory.resolve(file.getKey()), String.join(",", file.getValue()) + "\r\n"));
       }
       writeFiles();
       output.publishFiles();
@@ -81,14 +82,7 @@ final class Exporter {
   }
 
   private void writeFiles() throws IOException {
-    Optional<Boolean> isImportComplete = Importer.readCompletion(client, pipeline);
-    List<String> departmentIds =
-        pipeline.call(() -> client.submit(UNIVERSITY, University::getDepartmentIds));
-    // A university that was built by single requests has departments and no import.
-    if (!isImportComplete.orElse(!departmentIds.isEmpty())) {
-      throw new InputException(
-          "the cluster's catalog is incomplete; run 'registration import' again");
-    }
+    List<String> departmentIds = listDepartmentIds();
     List<String> courseIds =
         listMemberIds(Department.class, departmentIds, Department::getCourseIds);
     List<String> sectionIds = listMemberIds(Course.class, courseIds, Course::getSectionIds);
@@ -103,6 +97,23 @@ final class Exporter {
     exportSections(sectionIds);
     exportStudents(listStudentIds(departmentIds));
     exportCrossListings(departmentIds);
+  }
+
+  /** Throws {@link InputException} unless the catalog is complete. */
+  private List<String> listDepartmentIds() {
+    String message = "the cluster's catalog is incomplete; run 'registration import' again";
+    Optional<Boolean> isImportComplete = Importer.readCompletion(client, pipeline);
+    List<String> departmentIds;
+    try {
+      departmentIds = pipeline.call(() -> client.submit(UNIVERSITY, University::getDepartmentIds));
+    } catch (RegistrationException e) {
+      throw new InputException(message, e);
+    }
+    // A university that was built by single requests has departments and no import.
+    if (!isImportComplete.orElse(!departmentIds.isEmpty())) {
+      throw new InputException(message);
+    }
+    return departmentIds;
   }
 
   /** The file exists only if some section is cross-listed. */

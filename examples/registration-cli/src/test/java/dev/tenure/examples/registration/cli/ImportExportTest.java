@@ -16,7 +16,9 @@ import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.examples.registration.CatalogImport;
+import dev.tenure.examples.registration.Course;
 import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Quota;
 import dev.tenure.examples.registration.Reason;
 import dev.tenure.examples.registration.RegistrationException;
 import dev.tenure.examples.registration.Section;
@@ -138,6 +140,14 @@ class ImportExportTest {
                     .call(Ref.of(Department.class, "math"), Department::auditEnrollments)
                     .quotaUsed()))
         .isIn(null, 1);
+    Ref<Department> math = Ref.of(Department.class, "math");
+    assertThat(callIfOpen(() -> client.call(Ref.of(Course.class, "algebra"), Course::getEnrolled)))
+        .isIn(null, 1);
+    assertThat(callIfOpen(() -> client.call(Ref.of(Quota.class, "math"), Quota::getUsed)))
+        .isIn(null, 1);
+    assertThat(callIfOpen(() -> client.call(math, Department::getCourseIds).size())).isIn(null, 3);
+    assertThat(callIfOpen(() -> client.call(math, Department::getStudentIds, "", 9).size()))
+        .isIn(null, 3);
     assertThatThrownBy(() -> client.call(section, Section::setCapacity, 0))
         .isInstanceOfAny(RegistrationException.class, ContextNotFoundException.class);
     assertThatThrownBy(() ->
@@ -234,6 +244,9 @@ class ImportExportTest {
     dropImportedSection();
     exportState();
     assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isZero();
+
+    SampleCatalog.replaceText(exportDirectory.resolve("courses.csv"), "enrolled", "enrolled,notes");
+    assertThatThrownBy(this::exportState).hasMessageContaining("is not an earlier output");
 
     exportDirectory = catalogDirectory;
     assertThatThrownBy(this::exportState).hasMessageContaining("is not an earlier output");
