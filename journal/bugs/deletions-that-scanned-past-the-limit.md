@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `LargeDeletionTest`.
+
+**Still open.** A commit applies all its writes in one task, since its log entry must be atomic. On a busy machine, 150,000 writes outlasted the election timeout, and the event was lost with its leader and repeated.
+`SaturationIssueTest.largeWriteLetsHeartbeatsPass` shows the size of that task.

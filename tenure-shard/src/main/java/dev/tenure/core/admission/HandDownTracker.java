@@ -13,8 +13,11 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.ResendBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +33,8 @@ final class HandDownTracker {
   private final BiConsumer<PendingRequest, EventOutcome> onOutcome;
   private final Consumer<PendingRequest> onTakenBack;
   private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
+  private final Map<Integer, HandDownWindow> windows = new TreeMap<>();
+  private boolean isServiceScheduled;
 
   /**
    * Creates a tracker that ends each hand-down with at most one of two callbacks.
@@ -56,22 +61,30 @@ final class HandDownTracker {
     pending.handedToShard = target.shard();
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
-    pending.handDownTimer = new RetryTimer(pending.handedDownNs);
+    pending.handDownSequence = 0;
     Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), target.context());
     handedDown.add(pending);
-    sendHandDown(pending);
     leader.requestTick();
+    HandDownWindow window = getWindow(target.shard());
+    boolean isLagging = leader.getLinks().isLagging(target.shard());
+    if (window.backlog.isEmpty() && window.hasRoom(isLagging)) {
+      sendFirstCopy(pending);
+    } else if (!window.tryEnqueue(pending, isLagging, leader.getNowNs())) {
+      refuseAsOverloaded(pending);
+    }
   }
 
   void handleHandBack(PendingRequest pending, EventOutcome outcome) {
-    if (pending.handedFor == null || outcome.status() == Reply.Status.READY) {
+    if (pending.handedFor == null) {
       return;
     }
-    if (outcome.status() == Reply.Status.NOT_LEADER) {
+    if (outcome.status() == Reply.Status.READY) {
+      acknowledgeHandDown(pending);
+    } else if (outcome.status() == Reply.Status.NOT_LEADER) {
       events.forgetContext(pending.handedToShard, pending.handedFor);
       pending.declineCount++;
       takeBack(pending);
-    } else if (handedDown.remove(pending)) {
+    } else if (removeRequest(pending)) {
       onOutcome.accept(pending, outcome);
     }
   }
@@ -91,11 +104,68 @@ final class HandDownTracker {
     for (PendingRequest pending : new ArrayList<>(handedDown)) {
       checkHandDown(pending, nowNs);
     }
+    serveBacklogs();
     return !handedDown.isEmpty();
   }
 
-  void removeRequest(PendingRequest pending) {
-    handedDown.remove(pending);
+  /** Ends the hand-down of {@code pending}, and returns false if it has none. */
+  boolean removeRequest(PendingRequest pending) {
+    boolean wasHandedDown = handedDown.remove(pending);
+    if (wasHandedDown && pending.handDownSequence > 0) {
+      getWindow(pending.handedToShard).unfinishedCount--;
+      acknowledgeHandDown(pending);
+    }
+    return wasHandedDown;
+  }
+
+  private HandDownWindow getWindow(int shard) {
+    return windows.computeIfAbsent(shard, _ -> new HandDownWindow());
+  }
+
+  private void acknowledgeHandDown(PendingRequest pending) {
+    HandDownWindow window = getWindow(pending.handedToShard);
+    window.acknowledgeUpTo(pending.handDownSequence);
+    if (!window.backlog.isEmpty() && !isServiceScheduled) {
+      isServiceScheduled = true;
+      leader.runBeforeFlush(this::serveBacklogs);
+    }
+  }
+
+  private void serveBacklogs() {
+    isServiceScheduled = false;
+    List.copyOf(windows.keySet()).forEach(this::serveBacklog);
+  }
+
+  private void serveBacklog(int shard) {
+    HandDownWindow window = getWindow(shard);
+    long nowNs = leader.getNowNs();
+    while (!window.backlog.isEmpty()) {
+      boolean isOverdue = window.backlog.isFirstOverdue(nowNs);
+      if (!isOverdue && !window.hasRoom(leader.getLinks().isLagging(shard))) {
+        return;
+      }
+      PendingRequest first = window.backlog.removeFirst(nowNs);
+      // It may have ended, or been taken back and handed down again, since it was queued.
+      if (handedDown.contains(first)
+          && first.handDownSequence == 0
+          && first.handedToShard == shard) {
+        if (isOverdue) {
+          refuseAsOverloaded(first);
+        } else {
+          sendFirstCopy(first);
+        }
+      }
+    }
+  }
+
+  private void sendFirstCopy(PendingRequest pending) {
+    getWindow(pending.handedToShard).unfinishedCount++;
+    pending.handDownTimer = new RetryTimer(leader.getNowNs());
+    sendHandDown(pending);
+  }
+
+  private void refuseAsOverloaded(PendingRequest pending) {
+    refuseHandedDown(pending, leader.getLinks().describeBacklog(pending.handedToShard));
   }
 
   private void checkHandDown(PendingRequest pending, long nowNs) {
@@ -105,7 +175,8 @@ final class HandDownTracker {
         links.findHandDownRefusal(shard, pending.handedDownNs, pending.deadlineNs, nowNs);
     if (reason != null) {
       refuseHandedDown(pending, reason);
-    } else if (Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
+    } else if (pending.handDownSequence > 0
+        && Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
         && resendBudget.tryAcquirePermit(nowNs)
         && pending.handDownTimer.pollDue(links, shard, nowNs)) {
       leader.incrementCounter("admission.resent_hand_downs");
@@ -114,12 +185,13 @@ final class HandDownTracker {
   }
 
   private void refuseHandedDown(PendingRequest pending, String reason) {
-    if (handedDown.remove(pending)) {
+    if (removeRequest(pending)) {
       onOutcome.accept(pending, EventOutcome.createRefusal(reason));
     }
   }
 
   private void sendHandDown(PendingRequest pending) {
+    pending.handDownSequence = getWindow(pending.handedToShard).takeSequence();
     int timeoutMs =
         (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - leader.getNowNs()));
     leader.sendMessage(
@@ -136,7 +208,7 @@ final class HandDownTracker {
   }
 
   private void takeBack(PendingRequest pending) {
-    if (handedDown.remove(pending)) {
+    if (removeRequest(pending)) {
       leader.incrementCounter("admission.take_backs");
       Objects.requireNonNull(pending.ticket).releaseTicket();
       pending.ticket = null;

@@ -60,6 +60,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   byte @Nullable [] handedSlices;
   @Nullable RetryTimer handDownTimer;
 
+  /** That of its last message in the {@link HandDownWindow}, or 0 while it waits for room there. */
+  long handDownSequence;
+
   PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
 
     this.request = request;

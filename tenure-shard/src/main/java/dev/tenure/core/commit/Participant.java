@@ -294,7 +294,8 @@ public final class Participant {
 
     @Override
     public void onContention() {
-      if (leader.getNowNs() - lastInquiryNs >= leader.getLinks().getStuckTimeoutNs()) {
+      if (leader.getNowNs() - lastInquiryNs
+          >= leader.getLinks().getInquiryIntervalNs(attemptId.shard())) {
         sendInquiry(true);
       }
     }

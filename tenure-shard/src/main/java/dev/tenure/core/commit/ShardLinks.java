@@ -24,6 +24,8 @@ public final class ShardLinks {
   static final long MIN_STUCK_TIMEOUT_NS = 25_000_000;
   private static final long MAX_STUCK_TIMEOUT_NS = 1_000_000_000;
 
+  private static final int INQUIRY_INTERVAL_PER_LAG = 16;
+
   private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
 
   private static final long BLIND_RESEND_INTERVAL_NS = 20_000_000;
@@ -32,6 +34,7 @@ public final class ShardLinks {
   private static final class Link {
     final PrepareWindow prepareWindow;
     final ResendBudget blindResends;
+    final ResendBudget laggingResends = ResendBudget.createForLaggingShard();
 
     /** When the latest request that has been answered was sent. */
     long answeredUpToNs;
@@ -95,6 +98,15 @@ public final class ShardLinks {
    */
   public boolean isSilent(int shard) {
     return links[shard].isSilent;
+  }
+
+  public boolean isLagging(int shard) {
+    return router.getLagNs(shard) > 0;
+  }
+
+  /** Returns how often to tell {@code shard} that others wait for one of its attempts. */
+  long getInquiryIntervalNs(int shard) {
+    return getStuckTimeoutNs() + INQUIRY_INTERVAL_PER_LAG * router.getLagNs(shard);
   }
 
   boolean isLeaderMissing(int shard) {
@@ -168,10 +180,14 @@ public final class ShardLinks {
   /**
    * Returns whether to resend a request whose answer has been overdue since {@code dueNs}. It is
    * lost if the shard has answered one that was sent after that. Otherwise the shard may just be
-   * slow, and resending everything would make it slower, so such resends are few.
+   * slow, and resending everything would make it slower, so such resends are few. So are all to a
+   * shard that lags.
    */
   boolean tryResend(int shard, long dueNs, long nowNs) {
     Link link = links[shard];
+    if (isLagging(shard)) {
+      return link.laggingResends.tryAcquirePermit(nowNs);
+    }
     return link.answeredUpToNs >= dueNs || link.blindResends.tryAcquirePermit(nowNs);
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Admission queues, prepare windows and resends, under overload and beside a silent shard. */
 class OverloadTest {
@@ -133,7 +137,7 @@ class OverloadTest {
       // both shards coordinate some of them.
       assertThat(committedCount - previousCount)
           .as("goodput in second %d", elapsedSeconds)
-          .isGreaterThan(60);
+          .isGreaterThan(90);
       previousCount = committedCount;
     }
     cluster.clock.runFor(1_000);
@@ -145,6 +149,52 @@ class OverloadTest {
 
   @Test
   void contextWindowGrowsWhileItsEventsAreSlowButNotQueued() {
+    assertThat(countHandedRunsOfABurst()).isEqualTo(162);
+  }
+
+  /** Is expected to fail: a window that grows this fast lets hand-downs depose a slow leader. */
+  @Test
+  void contextWindowReaches256EventsWithin60Ms() {
+    long handedRunCount = countHandedRunsOfABurst();
+
+    assertThatThrownBy(() -> assertThat(handedRunCount).isBetween(256L, 512L))
+        .as("the expected failure")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("failed as expected: the window has " + handedRunCount + " events");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 256, 1000", "100, 16, 272"})
+  void excessHandDownsWaitOrAreRefusedAtTheirSender(int lagMs, int sentCount, int acceptedCount) {
+    makeContended(first);
+    cluster.setLagMs(lagMs);
+    cluster.sentEnvelopes.clear();
+    Gate input = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
+    List<Call> calls = submitEvents(1_000, 0, increment(first));
+    cluster.clock.runFor(50);
+
+    assertThat(countMessages(ShardMessage.HandDown.class)).isEqualTo(sentCount);
+    input.deliverMessages();
+    assertThat(listRefusals(calls))
+        .hasSize(calls.size() - acceptedCount)
+        .allMatch(reason -> reason.startsWith("overloaded"));
+  }
+
+  @Test
+  void fewPreparesAreResentToAShardThatLags() {
+    cluster.submitEvent(0, addTo(first)).awaitResult();
+    cluster.setLagMs(100);
+    Gate loss = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
+    List<Call> calls = submitEvents(10, 0, addTo(first));
+    cluster.clock.runFor(1_000);
+
+    assertThat(cluster.getCount("coordinator.resent_requests")).isEqualTo(2);
+    loss.stopHolding();
+    cluster.setLagMs(0);
+    calls.forEach(Call::awaitResult);
+  }
+
+  private long countHandedRunsOfABurst() {
     makeContended(first);
     long initialRunCount = cluster.getCount("event.runs");
     cluster.getLeaderNode(0).stallReplication();
@@ -152,9 +202,9 @@ class OverloadTest {
     cluster.clock.runFor(60);
 
     long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
-    assertThat(handedRunCount).isEqualTo(162);
     cluster.getLeaderNode(0).resumeReplication();
     calls.forEach(Call::awaitResult);
+    return handedRunCount;
   }
 
   @Test

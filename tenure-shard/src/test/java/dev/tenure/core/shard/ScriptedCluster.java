@@ -48,6 +48,8 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   private static final Address CLIENT = new Address("client", 0);
   private static final UUID SESSION = new UUID(1, 1);
 
+  private long lagNs;
+
   /** The code of an event. */
   interface Script extends Function<ScriptedRun, Object> {}
 
@@ -261,6 +263,16 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   @Override
   public void suspectLeader(int shard) {}
+
+  @Override
+  public long getLagNs(int shard) {
+    return lagNs;
+  }
+
+  /** Makes every shard count as lagging by {@code lagMs}, without delaying a message. */
+  void setLagMs(int lagMs) {
+    lagNs = lagMs * 1_000_000L;
+  }
 
   @Override
   public void addLeaderListener(IntConsumer listener) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.Tenure;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -40,6 +42,10 @@ class FailedShardIssueTest {
 
     public void incrementCount() {
       count++;
+    }
+
+    public void scheduleIncrement() {
+      Tenure.scheduleEvent(Duration.ofSeconds(5), Tenure.getRef(this), Tally::incrementCount);
     }
 
     public int getMemberCount() {
@@ -100,6 +106,18 @@ class FailedShardIssueTest {
     client.call(member, Tally::incrementCount);
 
     assertThat(client.call(member, Tally::getCount)).isOne();
+  }
+
+  /** An idempotency key selects the coordinator just as {@code withShard} does. */
+  @Test
+  @ExpectedFailure(message = "runs of the timer")
+  void timerFiresAfterItsSendersCoordinatorFails() {
+    client.withShard(0).call(member, Tally::scheduleIncrement);
+    cluster.runFor(Duration.ofSeconds(1));
+    lostNodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.call(member, Tally::getCount)).as("runs of the timer").isOne();
   }
 
   private Ref<Tally> createTally(IntPredicate acceptsShard) {

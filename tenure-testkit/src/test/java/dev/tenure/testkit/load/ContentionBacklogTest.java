@@ -86,6 +86,21 @@ class ContentionBacklogTest {
         .allMatch(reason -> reason.toString().startsWith("overloaded"));
   }
 
+  /** At this cost, the copies and queries that timeouts cause could alone saturate the nodes. */
+  @Test
+  void slowNodesRecoverFromSixfoldLoad(SimulatedCluster cluster, Random random) {
+    OpenLoad load = createLoad(cluster, () -> random.ints(3, 0, OpenLoad.COUNTER_COUNT));
+    load.runPhase(40, 3_000);
+    cluster.getNodes().forEach(node -> node.setMessageCost(Duration.ofMillis(1)));
+    load.runPhase(1_000, 16_000);
+    Phase overload = load.runPhase(1_000, 4_000);
+    load.runPhase(40, 4_000);
+
+    assertLatencyIsNormal(cluster, load, 40);
+    assertThat(overload.failureReasons).allMatch(reason -> reason.startsWith("overloaded"));
+    assertThat(overload.commitCount / 4).isGreaterThan(50);
+  }
+
   private static OpenLoad createLoad(SimulatedCluster cluster, Supplier<IntStream> counterIndexes) {
     OpenLoad load =
         new OpenLoad(

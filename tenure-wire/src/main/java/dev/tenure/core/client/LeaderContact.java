@@ -51,6 +51,10 @@ final class LeaderContact {
     return router.isMajorityLost(shard, sinceNs);
   }
 
+  boolean isLagging() {
+    return router.getLagNs(shard) > 0;
+  }
+
   boolean isLeaderMissing() {
     return router.isLeaderMissing(shard);
   }

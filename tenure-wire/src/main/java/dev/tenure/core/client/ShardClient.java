@@ -36,6 +36,7 @@ final class ShardClient {
   private final RequestIndex index;
   private final OverloadThrottle throttle = new OverloadThrottle();
   private final ResendBudget resendBudget = new ResendBudget();
+  private final ResendBudget laggingResendBudget = ResendBudget.createForLaggingShard();
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
   private boolean hasMisdirectedRequests;
@@ -297,6 +298,7 @@ final class ShardClient {
   }
 
   private void resendDueRequests(long nowNs) {
+    ResendBudget budget = contact.isLagging() ? laggingResendBudget : resendBudget;
     for (PendingRequest request : sent) {
       if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
         break;
@@ -309,7 +311,7 @@ final class ShardClient {
       }
       // A second copy would make the client ignore the unlogged reply that it is receiving.
       if (request.isMisdirected()
-          || (!contact.isReceivingReply() && resendBudget.tryAcquirePermit(nowNs))) {
+          || (!contact.isReceivingReply() && budget.tryAcquirePermit(nowNs))) {
         counters.increment("client.resent_requests");
         request.increaseBackoff();
         contact.sendRequest(request.createCopy(nowNs));

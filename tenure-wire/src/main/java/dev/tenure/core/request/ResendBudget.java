@@ -7,6 +7,7 @@ package dev.tenure.core.request;
 public final class ResendBudget {
   private static final long REQUEST_INTERVAL_NS = 5_000_000;
   private static final int MAX_REQUEST_BURST = 256;
+  private static final long LAGGING_INTERVAL_NS = 2_000_000_000;
 
   private final long intervalNs;
   private final int maxBurst;
@@ -24,6 +25,11 @@ public final class ResendBudget {
     this.intervalNs = intervalNs;
     this.maxBurst = maxBurst;
     this.nextResendNs = startNs;
+  }
+
+  /** Creates the budget for a shard that lags, whose answers are late and rarely lost. */
+  public static ResendBudget createForLaggingShard() {
+    return new ResendBudget(LAGGING_INTERVAL_NS, 1, Long.MIN_VALUE);
   }
 
   /** Returns whether a copy may be sent, and if so counts it. */

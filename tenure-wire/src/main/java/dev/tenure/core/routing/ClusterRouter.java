@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterRouter implements ShardRouter {
   private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long SLOW_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
+  private static final long MAX_QUERY_INTERVAL_NS = SECONDS.toNanos(1);
   private static final long MAP_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(100);
   private static final long MAP_REFRESH_INTERVAL_NS = SECONDS.toNanos(5);
 
@@ -43,6 +44,10 @@ public final class ClusterRouter implements ShardRouter {
 
   /** A search that lasts longer than this is not explained by an ordinary election. */
   private static final long LONG_SEARCH_NS = SECONDS.toNanos(1);
+
+  private static final long MIN_LAG_NS = MILLISECONDS.toNanos(40);
+  private static final long LAG_TTL_NS = SECONDS.toNanos(4);
+  private static final int QUERY_INTERVAL_PER_LAG = 16;
 
   private static final long MISSING_LEADER_NS = MILLISECONDS.toNanos(750);
 
@@ -66,6 +71,11 @@ public final class ClusterRouter implements ShardRouter {
     long lastSuspicionNs;
     long lastQueryNs;
 
+    /** By how much the last answer of {@link #leader} exceeded the fastest, and when it came. */
+    long lagNs;
+
+    long answeredNs;
+
     /** Not null exactly during a search. */
     Scheduler.@Nullable Cancellable nextQuery;
 
@@ -87,6 +97,7 @@ public final class ClusterRouter implements ShardRouter {
   private final HandshakeFailures handshakeFailures;
   private Consumer<Address> suspicionListener = _ -> {};
   private @Nullable ClusterMap map;
+  private long minRoundTripNs = Long.MAX_VALUE;
   private long lastMapQueryNs;
   private long highestAnnouncedVersion;
 
@@ -177,7 +188,8 @@ public final class ClusterRouter implements ShardRouter {
       route.searchStartNs = nowNs;
       route.majorityLoss.clearEvidence();
       route.respondents.clear();
-      scheduleQuery(route, Math.max(0, route.lastQueryNs + MIN_SEARCH_GAP_NS - nowNs));
+      scheduleQuery(
+          route, Math.max(0, route.lastQueryNs + extendInterval(route, MIN_SEARCH_GAP_NS) - nowNs));
     }
   }
 
@@ -196,7 +208,15 @@ public final class ClusterRouter implements ShardRouter {
   public boolean isLeaderMissing(int shard) {
     Route route = getRoute(shard);
     return route.nextQuery != null
-        && scheduler.getNowNs() - route.searchStartNs > MISSING_LEADER_NS;
+        && scheduler.getNowNs() - route.searchStartNs > MISSING_LEADER_NS + 2 * getLagNs(shard);
+  }
+
+  @Override
+  public long getLagNs(int shard) {
+    Route route = getRoute(shard);
+    return route.lagNs >= MIN_LAG_NS && scheduler.getNowNs() - route.answeredNs < LAG_TTL_NS
+        ? route.lagNs
+        : 0;
   }
 
   @Override
@@ -221,6 +241,14 @@ public final class ClusterRouter implements ShardRouter {
   void handleReply(Address sender, RoutingMessage message) {
     handshakeFailures.recordSuccess(sender);
     if (message instanceof MapReply reply) {
+      if (map == null) {
+        // The answer shows the round trip before this process has added any load.
+        network.send(
+            sender,
+            Channel.ROUTING,
+            new LeaderQuery(
+                reply.map().clusterId(), ClusterMap.METADATA_SHARD, scheduler.getNowNs()));
+      }
       updateMap(reply.map());
     } else if (message instanceof LeaderReply reply && map != null && map.hasShard(reply.shard())) {
       handleLeaderReply(sender, reply);
@@ -269,6 +297,9 @@ public final class ClusterRouter implements ShardRouter {
     }
     Route route = getRoute(reply.shard());
     route.respondents.add(sender);
+    if (reply.querySentNs() != LeaderReply.NO_QUERY) {
+      measureLag(route, sender, reply.querySentNs());
+    }
     route.majorityLoss.recordReply(reply.isWaitingForMajority());
     // A lower term is normally a deposed leader's. But old or damaged disks can lose terms, so it
     // is accepted once a long search has found nothing better. A lower generation never is.
@@ -286,12 +317,31 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
+  /** Subtracts the fastest round trip, so that distance alone is no lag. */
+  private void measureLag(Route route, Address sender, long querySentNs) {
+    long nowNs = scheduler.getNowNs();
+    if (!sender.equals(network.getLocalAddress())) {
+      minRoundTripNs = Math.min(minRoundTripNs, nowNs - querySentNs);
+    }
+    if (sender.equals(route.leader)) {
+      route.answeredNs = nowNs;
+      route.lagNs = nowNs - querySentNs - minRoundTripNs;
+    }
+  }
+
   private void setLeader(Route route, Address leader, long term) {
     route.leader = leader;
     route.term = term;
+    route.lagNs = 0;
     if (route.shard != ClusterMap.METADATA_SHARD) {
       leaderListeners.forEach(listener -> listener.accept(route.shard));
     }
+  }
+
+  /** Queries to a leader that lags would only add to its backlog. */
+  private long extendInterval(Route route, long intervalNs) {
+    return Math.clamp(
+        QUERY_INTERVAL_PER_LAG * getLagNs(route.shard), intervalNs, MAX_QUERY_INTERVAL_NS);
   }
 
   private void scheduleQuery(Route route, long delayNs) {
@@ -311,7 +361,8 @@ public final class ClusterRouter implements ShardRouter {
       // Every replica that this map names may have left the cluster.
       queryMap(pickMember());
     }
-    scheduleQuery(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS);
+    scheduleQuery(
+        route, extendInterval(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS));
   }
 
   /** The silent replica of a long search may be a leader that only this process cannot reach. */
@@ -337,7 +388,7 @@ public final class ClusterRouter implements ShardRouter {
 
   private void queryReplicas(Route route) {
     route.lastQueryNs = scheduler.getNowNs();
-    LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard);
+    LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard, route.lastQueryNs);
     for (Address host : getMap().getAssignment(route.shard).getHosts()) {
       network.send(host, Channel.ROUTING, query);
     }

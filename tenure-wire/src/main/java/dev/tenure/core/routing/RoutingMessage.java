@@ -14,10 +14,15 @@ sealed interface RoutingMessage extends Message {
     return switch (tag) {
       case MapQuery.TAG -> new MapQuery(reader.readVarLong());
       case MapReply.TAG -> new MapReply(ClusterMap.readFrom(reader));
-      case LeaderQuery.TAG -> new LeaderQuery(reader.readLong(), reader.readInt());
+      case LeaderQuery.TAG ->
+          new LeaderQuery(reader.readLong(), reader.readInt(), reader.readLong());
       case LeaderReply.TAG ->
           new LeaderReply(
-              reader.readInt(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+              reader.readInt(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readLong());
       case GenerationQuery.TAG -> new GenerationQuery(reader.readInt(), reader.readVarLong());
       case UnreachableNode.TAG -> new UnreachableNode(Address.readFrom(reader));
       default -> throw new MalformedDataException("unknown routing message " + tag);
@@ -44,13 +49,15 @@ sealed interface RoutingMessage extends Message {
     }
   }
 
-  /** Asks whether the receiver leads {@code shard}. */
-  record LeaderQuery(long clusterId, int shard) implements RoutingMessage {
+  /**
+   * Asks whether the receiver leads {@code shard}. {@code sentNs} is the sender's monotonic time.
+   */
+  record LeaderQuery(long clusterId, int shard, long sentNs) implements RoutingMessage {
     static final int TAG = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeLong(clusterId).writeInt(shard);
+      writer.writeByte(TAG).writeLong(clusterId).writeInt(shard).writeLong(sentNs);
     }
   }
 
@@ -59,11 +66,15 @@ sealed interface RoutingMessage extends Message {
    *
    * @param isWaitingForMajority whether the sender has a replica with no leader and no election in
    *     progress
+   * @param querySentNs that of the {@link LeaderQuery} that this answers at once, or {@link
+   *     #NO_QUERY}
    */
-  record LeaderReply(int shard, long term, long mapVersion, boolean isWaitingForMajority)
+  record LeaderReply(
+      int shard, long term, long mapVersion, boolean isWaitingForMajority, long querySentNs)
       implements RoutingMessage {
     static final int TAG = 3;
     static final long NOT_LEADING = 0;
+    static final long NO_QUERY = Long.MIN_VALUE;
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -72,7 +83,8 @@ sealed interface RoutingMessage extends Message {
           .writeInt(shard)
           .writeVarLong(term)
           .writeVarLong(mapVersion)
-          .writeBoolean(isWaitingForMajority);
+          .writeBoolean(isWaitingForMajority)
+          .writeLong(querySentNs);
     }
   }
 

@@ -93,10 +93,10 @@ public final class RoutingService {
     denialTimesNs.values().removeIf(timeNs -> nowNs - timeNs > DENIED_QUERY_TTL_NS);
     for (DeniedQuery query : denialTimesNs.keySet()) {
       if (query.shard() == shard) {
-        sendLeaderReply(query.sender(), shard);
+        sendLeaderReply(query.sender(), shard, LeaderReply.NO_QUERY);
       }
     }
-    sendLeaderReply(network.getLocalAddress(), shard);
+    sendLeaderReply(network.getLocalAddress(), shard, LeaderReply.NO_QUERY);
   }
 
   public void onLeadershipLost(int shard) {
@@ -117,13 +117,13 @@ public final class RoutingService {
       }
       case LeaderQuery query -> {
         if (query.clusterId() == map.clusterId()) {
-          handleLeaderQuery(sender, query.shard());
+          handleLeaderQuery(sender, query.shard(), query.sentNs());
         }
       }
       case RoutingMessage.GenerationQuery(int shard, long knownGeneration) -> {
         long term = leaderTerms.getOrDefault(shard, LeaderReply.NOT_LEADING);
         if (Generations.getGeneration(term) > knownGeneration) {
-          sendLeaderReply(sender, shard);
+          sendLeaderReply(sender, shard, LeaderReply.NO_QUERY);
         }
       }
       case RoutingMessage.UnreachableNode(Address node) -> {
@@ -141,7 +141,7 @@ public final class RoutingService {
     }
   }
 
-  private void handleLeaderQuery(Address sender, int shard) {
+  private void handleLeaderQuery(Address sender, int shard, long sentNs) {
     if (!leaderTerms.containsKey(shard)) {
       leaderSearchListener.accept(shard);
       denialTimesNs.putLast(new DeniedQuery(sender, shard), scheduler.getNowNs());
@@ -149,10 +149,10 @@ public final class RoutingService {
         denialTimesNs.pollFirstEntry();
       }
     }
-    sendLeaderReply(sender, shard);
+    sendLeaderReply(sender, shard, sentNs);
   }
 
-  private void sendLeaderReply(Address destination, int shard) {
+  private void sendLeaderReply(Address destination, int shard, long querySentNs) {
     long term = leaderTerms.getOrDefault(shard, LeaderReply.NOT_LEADING);
     boolean isWaitingForMajority = majorityWaitPredicate.test(shard);
     if (isWaitingForMajority) {
@@ -161,6 +161,6 @@ public final class RoutingService {
     network.send(
         destination,
         Channel.ROUTING,
-        new LeaderReply(shard, term, router.getMap().version(), isWaitingForMajority));
+        new LeaderReply(shard, term, router.getMap().version(), isWaitingForMajority, querySentNs));
   }
 }

@@ -1,0 +1,122 @@
+package dev.tenure.system.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Work that occupies an event loop for longer than the protocol's timeouts. */
+@TenureTest(
+    value = SaturationIssueTest.Table.class,
+    nodeCount = 5,
+    placement = PlacementPolicy.SCATTER)
+class SaturationIssueTest {
+  private static final int MEMBER_COUNT = 500;
+
+  /** About the most that the nodes commit per second at 1 ms a message. */
+  private static final int CAPACITY = 170;
+
+  @Context
+  public static class Table {
+    @Id final String id;
+    private final Set<Table> members = new HashSet<>();
+    private final Set<Integer> rows = new HashSet<>();
+    private long version;
+
+    public Table(String id, int memberCount) {
+      this.id = id;
+      IntStream.range(0, memberCount).forEach(index -> members.add(new Table("member" + index, 0)));
+    }
+
+    public long advanceVersions(List<Table> tables) {
+      long sum = 0;
+      for (Table table : tables) {
+        sum += ++table.version;
+      }
+      return sum;
+    }
+
+    public void addRows(int count) {
+      for (int row = 0; row < count; row++) {
+        rows.add(row);
+      }
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+  private final Ref<Table> root;
+  private final AtomicInteger commitCount = new AtomicInteger();
+
+  SaturationIssueTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.getClient();
+    this.root = client.create(Table::new, "root", MEMBER_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(message = "goodput after 3 s")
+  void sixfoldLoadOnSlowNodesKeepsGoodput(Random random) {
+    runLoad(CAPACITY / 4, 3, random);
+    cluster.getNodes().forEach(node -> node.setMessageCost(Duration.ofMillis(1)));
+    runLoad(6 * CAPACITY, 3, random);
+    commitCount.set(0);
+    runLoad(6 * CAPACITY, 2, random);
+
+    assertThat(commitCount.get() / 2).as("goodput after 3 s").isGreaterThan(CAPACITY * 8 / 10);
+  }
+
+  /** On a real node, a task of several MiB of small writes can outlast the election timeout. */
+  @Test
+  @ExpectedFailure(message = "bytes that one task applies")
+  void largeWriteLetsHeartbeatsPass() {
+    UnitStore store =
+        cluster.awaitLeader(root).getShardHost().getStores().get(cluster.findHomeShard(root));
+    AtomicLong lastBytes = new AtomicLong(store.getByteCount());
+    LongSummaryStatistics growth = new LongSummaryStatistics();
+    Future<?> outcome = client.submit(root, Table::addRows, 200_000);
+    cluster.runUntil(
+        () -> {
+          growth.accept(store.getByteCount() - lastBytes.getAndSet(store.getByteCount()));
+          return outcome.isDone();
+        },
+        "the write has an outcome");
+
+    assertThat(outcome.resultNow()).isInstanceOf(Outcome.Committed.class);
+    assertThat(growth.getMax()).as("bytes that one task applies").isLessThan(growth.getSum() / 4);
+  }
+
+  private void runLoad(int rate, int seconds, Random random) {
+    for (int count = 0; count < rate * seconds; count++) {
+      List<Table> tables =
+          random
+              .ints(3, 0, MEMBER_COUNT)
+              .mapToObj(index -> TenureClient.asContext(Ref.of(Table.class, "member" + index)))
+              .toList();
+      var _ =
+          client
+              .submit(root, Table::advanceVersions, tables)
+              .thenAccept(
+                  outcome -> commitCount.addAndGet(outcome instanceof Outcome.Committed ? 1 : 0));
+      cluster.runFor(Duration.ofSeconds(1).dividedBy(rate));
+    }
+  }
+}
