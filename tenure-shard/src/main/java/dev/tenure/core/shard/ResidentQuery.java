@@ -27,11 +27,9 @@ final class ResidentQuery {
             .filter(
                 context -> Header.isResident(leader.getStore().getValue(context, UnitKeys.HEADER)))
             .toList();
-    if (!residents.isEmpty()) {
-      byte[] body = new ByteWriter().writeList(residents, ContextKey::writeTo).toByteArray();
-      Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
-      leader.getEnvironment().network().send(client, Channel.CLIENT, reply);
-    }
+    byte[] body = new ByteWriter().writeList(residents, ContextKey::writeTo).toByteArray();
+    Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
+    leader.getEnvironment().network().send(client, Channel.CLIENT, reply);
   }
 
   /** Returns the first contexts of {@code payload}, or none if it is malformed. */

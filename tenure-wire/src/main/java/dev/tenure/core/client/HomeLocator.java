@@ -54,6 +54,9 @@ final class HomeLocator {
   void handleAnswer(int homeShard, byte[] answer, long nowNs) {
     Set<ContextKey> residents =
         new LinkedHashSet<>(new ByteReader(answer).readList(ContextKey::readFrom));
+    if (residents.isEmpty()) {
+      return;
+    }
     residents.forEach(context -> homeShards.putHomeShard(context, homeShard));
     for (int shard = 0; shard < shards.length; shard++) {
       for (PendingRequest request : shards[shard].listBlockedRequests(nowNs)) {

@@ -106,9 +106,7 @@ final class LeaderContact {
     sendProbe(nowNs);
   }
 
-  /**
-   * Asks which of the encoded {@code contexts} live on this shard. There is no answer if none does.
-   */
+  /** Asks which of the encoded {@code contexts} live on this shard. */
   void sendHomeProbe(byte[] contexts, long nowNs) {
     if (!isFresh(nowNs)) {
       checkSilence(nowNs);

@@ -50,8 +50,8 @@ public record Request(
     /** Like {@link #LOOK_UP}, for a request whose deadline has passed while a copy is live. */
     TIMED_OUT,
     /**
-     * Answer with a READY that lists those contexts of the payload that live on the shard, unless
-     * none does. Admits nothing.
+     * Answer with a READY that lists those contexts of the payload that live on the shard. Admits
+     * nothing.
      */
     LOCATE
   }
