@@ -7,4 +7,7 @@
 **Fix.** A sorted set or map whose keys hold contexts keeps the order in which the node wrote it. If it is declared sorted, its comparator uses that order.
 Rejecting such results on the node would have broken them for HTTP, where they work.
 
-**Test.** `ClientValuesTest.sortedContextsInResultKeepTheirOrder`.
+Another tester found two gaps in that fix. Such a result could not be sent back, since its comparator passed for the application's; it is now encoded as natural order.
+And a `HashSet` or `HashMap` still merged keys whose `equals` reads a field of a context. Any result that would lose a key is now unreadable.
+
+**Tests.** `ClientValuesTest.sortedContextsInResultKeepTheirOrder` and `resultWhoseElementsAreEqualWithoutStateIsUnreadable`.

@@ -13,14 +13,17 @@ import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.client.UnreadableResultException;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -52,6 +55,19 @@ class ClientValuesTest {
 
   public record Ranking(
       Collection<Wallet> wallets, SortedSet<Wallet> sorted, SortedMap<Wallet, Long> balances) {}
+
+  /** Its equality reads a field that a placeholder leaves at 0. */
+  public record Tier(Wallet wallet) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Tier tier && tier.wallet.balance == wallet.balance;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(wallet.balance);
+    }
+  }
 
   public record Holding(Wallet wallet) {}
 
@@ -104,6 +120,14 @@ class ClientValuesTest {
       SortedMap<Wallet, Long> balances = new TreeMap<>();
       wallets.forEach(wallet -> balances.put(wallet, wallet.getBalance()));
       return new Ranking(new TreeSet<>(wallets), new TreeSet<>(wallets), balances);
+    }
+
+    public List<Long> listBalances(SortedSet<Wallet> wallets) {
+      return wallets.stream().map(Wallet::getBalance).toList();
+    }
+
+    public Set<Tier> getTiers() {
+      return new HashSet<>(List.of(new Tier(this), new Tier(subwallet)));
     }
 
     public Holding getHolding() {
@@ -198,6 +222,19 @@ class ClientValuesTest {
     assertThat(List.copyOf(ranking.sorted())).isEqualTo(expected);
     assertThat(ranking.balances().get(asContext(wallet))).isEqualTo(7);
     assertThat(List.copyOf(ranking.balances().values())).containsExactly(0L, 7L);
+    assertThat(client.call(wallet, Wallet::listBalances, ranking.sorted())).containsExactly(0L, 7L);
+    assertThat(client.call(wallet, Wallet::listBalances, ranking.sorted().reversed()))
+        .containsExactly(7L, 0L);
+  }
+
+  @Test
+  void resultWhoseElementsAreEqualWithoutStateIsUnreadable() {
+    client.call(wallet, Wallet::openWallet, "empty");
+    client.call(wallet, Wallet::deposit, new Money(7));
+
+    assertThatThrownBy(() -> client.call(wallet, Wallet::getTiers))
+        .isInstanceOf(UnreadableResultException.class)
+        .hasStackTraceContaining("only 1 of the 2");
   }
 
   @Test

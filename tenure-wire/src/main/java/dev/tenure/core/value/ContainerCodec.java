@@ -204,9 +204,16 @@ abstract class ContainerCodec extends ValueCodec {
     return decodedCount != encodedCount && isStoredState(reader.resolver);
   }
 
-  /** Refuses to drop stored keys that a changed class or context has made equal. */
+  /**
+   * Refuses to drop stored keys that a changed class or context has made equal, and keys of a
+   * result that are equal without the state of their contexts.
+   */
   final void checkCount(int decodedCount, int encodedCount, ValueReader reader) {
-    if (hasMergedKeys(decodedCount, encodedCount, reader)) {
+    if (decodedCount != encodedCount && !reader.resolver.hasContextState()) {
+      throw new MalformedDataException(
+          "only %d of the %d keys or elements of a %s are distinct in a client, whose contexts have no state"
+              .formatted(decodedCount, encodedCount, getType()));
+    } else if (hasMergedKeys(decodedCount, encodedCount, reader)) {
       throw new MalformedDataException(
           "only "
               + decodedCount

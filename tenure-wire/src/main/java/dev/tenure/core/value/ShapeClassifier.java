@@ -211,8 +211,11 @@ public final class ShapeClassifier {
                 || HASH_TABLES.contains(content.getClass().getNestHost());
     return switch (content) {
       case SortedMap<?, ?> map ->
-          ContainerShape.ofComparator(Implementation.TREE, map.comparator());
-      case SortedSet<?> set -> ContainerShape.ofComparator(Implementation.TREE, set.comparator());
+          ContainerShape.ofComparator(
+              Implementation.TREE, SortedResults.resolveComparator(map.comparator()));
+      case SortedSet<?> set ->
+          ContainerShape.ofComparator(
+              Implementation.TREE, SortedResults.resolveComparator(set.comparator()));
       case Map<?, ?> _, Set<?> _ ->
           (isUnordered ? Implementation.HASH : Implementation.INSERTION_ORDER).getShape();
       case List<?> _ ->

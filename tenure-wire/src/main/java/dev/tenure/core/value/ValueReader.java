@@ -79,11 +79,6 @@ final class ValueReader {
     return value;
   }
 
-  /** Returns the count that the input has next, without consuming it. */
-  int peekCount() {
-    return new ByteReader(bytes, input.getPosition(), input.getRemaining()).readCount();
-  }
-
   String readText() {
     int length = input.readVarInt();
     return Text.decode(bytes, input.skipBytes(length), length);
