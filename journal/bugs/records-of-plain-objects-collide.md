@@ -8,4 +8,7 @@
 nothing observes it. The application's own calls compute the stable value from the components. A hand-written `hashCode` over
 plain objects still collides, since it can store what it computes.
 
+**Regression.** An independent tester found that `Slot::hashCode` reached the compiler's method, so entries partitioned by it were lost after a restart.
+Such references are now rewritten like calls (`HashCodeTest.enumHashesLikeItsName`).
+
 **Test.** `HashCodeTest.recordsThatHoldPlainObjectsDoNotCollide`.

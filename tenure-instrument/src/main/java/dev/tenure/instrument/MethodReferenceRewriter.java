@@ -15,9 +15,9 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * Turns each reference to a library method into a reference to a new method that makes the call.
- * The JVM generates the classes of method references, so the other passes could not rewrite the
- * call there.
+ * Turns each reference to a library method or to {@code hashCode} into a reference to a new method
+ * that makes the call. The JVM generates the classes of method references, so the other passes
+ * could not rewrite the call there.
  */
 final class MethodReferenceRewriter {
   private final ClassHierarchy hierarchy;
@@ -39,8 +39,10 @@ final class MethodReferenceRewriter {
   }
 
   private boolean needsBridge(Handle target) {
-    return hierarchy.findLibraryOwner(target.getOwner(), target.getName(), target.getDesc())
-        != null;
+    // The implicit method of a record hashes identities, so every call of hashCode is rewritten.
+    return (target.getName().equals("hashCode") && target.getDesc().equals("()I"))
+        || hierarchy.findLibraryOwner(target.getOwner(), target.getName(), target.getDesc())
+            != null;
   }
 
   private static Handle addBridge(ClassNode owner, InvokeDynamicInsnNode reference, Handle target) {

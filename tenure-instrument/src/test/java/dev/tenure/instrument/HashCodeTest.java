@@ -29,6 +29,8 @@ class HashCodeTest {
         "new ArrayList<>(List.of(item)) { public int hashCode() { return super.hashCode(); } }.hashCode()",
         "new AbstractMap.SimpleEntry<>(item, 1) {}.hashCode()",
         "new Holder(new HashSet<>(List.of(item))).hashCode()",
+        "Optional.of(new Holder(item)).map(Holder::hashCode)",
+        "Optional.empty().orElseGet(new Holder(item)::hashCode)",
         "Arrays.deepHashCode(new Object[] {item, new Object[] {item}, new int[] {3}, null})",
         "String.format(\"%d %h\", 1, new Holder(item))",
         "String.format(\"%2$s %<H %1$h %%h %s\", item, new Holder(item))"
