@@ -1,14 +1,13 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.core.schema.ClassModel;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Derives the initial level of each context class from the class graph, in which an edge leads from
@@ -22,40 +21,46 @@ final class ClassLevels {
   /** Leaves room for recursive structures between two ranks. */
   private static final long RANK_GAP = 1L << 46;
 
-  private final Map<ClassModel, Set<ClassModel>> reachableClasses = new LinkedHashMap<>();
+  private final List<ClassModel> classes;
+
+  /** By index in {@link #classes}, the indexes of the classes that it reaches. */
+  private final List<BitSet> reachableIndexes = new ArrayList<>();
 
   ClassLevels(Collection<ClassModel> classes) {
-    classes.forEach(model -> reachableClasses.put(model, findReachableClasses(model, classes)));
+    this.classes = List.copyOf(classes);
+    Map<Class<?>, BitSet> subclassIndexes = new HashMap<>();
+    for (ClassModel owner : classes) {
+      BitSet members = new BitSet();
+      owner.getFields().stream()
+          .flatMap(field -> field.getMemberClasses().stream())
+          .forEach(type -> members.or(subclassIndexes.computeIfAbsent(type, this::findSubclasses)));
+      reachableIndexes.add(members);
+    }
+    // Warshall's algorithm computes the transitive closure.
+    for (int index = 0; index < classes.size(); index++) {
+      for (BitSet reachable : reachableIndexes) {
+        if (reachable.get(index)) {
+          reachable.or(reachableIndexes.get(index));
+        }
+      }
+    }
   }
 
   long getInitialLevel(ClassModel model) {
-    Set<ClassModel> reachable = Objects.requireNonNull(reachableClasses.get(model));
+    int index = classes.indexOf(model);
+    BitSet reachable = reachableIndexes.get(index);
     long rank =
-        reachableClasses.entrySet().stream()
-            .filter(
-                other -> other.getValue().contains(model) && !reachable.contains(other.getKey()))
+        IntStream.range(0, classes.size())
+            .filter(other -> reachableIndexes.get(other).get(index) && !reachable.get(other))
             .count();
     return (rank + 1) * RANK_GAP;
   }
 
-  private static Set<ClassModel> findReachableClasses(
-      ClassModel start, Collection<ClassModel> classes) {
-    Set<ClassModel> reachable = new HashSet<>();
-    ArrayDeque<ClassModel> unvisited = new ArrayDeque<>(List.of(start));
-    while (!unvisited.isEmpty()) {
-      ClassModel owner = unvisited.remove();
-      for (ClassModel member : classes) {
-        if (canHold(owner, member) && reachable.add(member)) {
-          unvisited.add(member);
-        }
-      }
-    }
-    return reachable;
-  }
-
-  private static boolean canHold(ClassModel owner, ClassModel member) {
-    return owner.getFields().stream()
-        .flatMap(field -> field.getMemberClasses().stream())
-        .anyMatch(type -> type.isAssignableFrom(member.getType()));
+  private BitSet findSubclasses(Class<?> type) {
+    BitSet indexes = new BitSet();
+    IntStream.range(0, classes.size())
+        .filter(index -> type.isAssignableFrom(classes.get(index).getType()))
+        .forEach(indexes::set);
+    return indexes;
   }
 }
