@@ -269,18 +269,19 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private List<String> createClusterArguments(LocalNode node) throws IOException {
+  List<String> createClusterArguments(LocalNode node) throws IOException {
     List<String> arguments = new ArrayList<>();
     arguments.add("--credentials=" + getCredentialsDirectory());
-    boolean isJoining = clusterId != ClusterMap.NO_CLUSTER && !node.hasClusterMap();
-    boolean isInitial = !isJoining && node.getId() < settings.initialNodeCount();
+    boolean hasGrown = nodes.getLast().getId() >= settings.initialNodeCount();
+    boolean listsAllNodes =
+        clusterId != ClusterMap.NO_CLUSTER && (hasGrown || !node.hasClusterMap());
+    boolean isInitial = !listsAllNodes && node.getId() < settings.initialNodeCount();
     if (isInitial) {
       arguments.add("--initial-nodes=" + settings.initialNodeCount());
     }
-    // The first seeds may have left the cluster, so a later node lists all earlier ones, and an
-    // empty node of a founded cluster lists all.
+    // The first seeds may have left the cluster, and an old disk may not know the later nodes.
     int seedCount;
-    if (isJoining) {
+    if (listsAllNodes) {
       seedCount = nodes.size();
     } else if (isInitial) {
       seedCount = Math.min(MAX_SEED_COUNT, settings.initialNodeCount());

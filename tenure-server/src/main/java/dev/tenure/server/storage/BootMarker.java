@@ -6,17 +6,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The marker of {@link Disk#readMarker}: a mapped file in shared memory, named after the loop's
- * address. A missing marker is always safe, since the node then asks the other replicas. So where
- * shared memory is absent, full or backed by a disk, the marker lasts only as long as the process.
+ * address, and valid for the directory that last ran there. A missing marker is always safe, since
+ * the node then asks the other replicas. So where shared memory is absent, full or backed by a
+ * disk, the marker lasts only as long as the process.
  */
 public final class BootMarker implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BootMarker.class);
@@ -36,17 +39,28 @@ public final class BootMarker implements Closeable {
     }
   }
 
-  static BootMarker open(Address address) throws IOException {
+  static BootMarker open(Address address, Path directory) throws IOException {
     if (!RuntimeDirectory.isInMemory()) {
       return new BootMarker(ByteBuffer.allocate(Disk.MARKER_BYTES), () -> {});
     }
-    return mapFile(FileLocks.openLocked(getPath(address), "the address " + address));
+    return mapFile(FileLocks.openLocked(getPath(address), "the address " + address), directory);
   }
 
-  /** Returns the marker in {@code file}, which it closes when it is closed itself. */
-  static BootMarker mapFile(FileChannel file) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(Disk.MARKER_BYTES);
+  /**
+   * Returns the marker in {@code file}, which it closes when it is closed itself. A copy of {@code
+   * directory} has the same log id, so its marker is discarded.
+   */
+  static BootMarker mapFile(FileChannel file, Path directory) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(Disk.MARKER_BYTES + Long.BYTES);
     file.read(content, 0);
+    long owner =
+        UUID.nameUUIDFromBytes(directory.toRealPath().toString().getBytes(StandardCharsets.UTF_8))
+            .getLeastSignificantBits();
+    long storedOwner = content.getLong(Disk.MARKER_BYTES);
+    if (storedOwner != 0 && storedOwner != owner) {
+      Arrays.fill(content.array(), (byte) 0);
+    }
+    content.putLong(Disk.MARKER_BYTES, owner);
     try {
       // A write allocates the page. An access through the mapping would get SIGBUS if it cannot.
       file.write(content.clear(), 0);

@@ -52,7 +52,7 @@ public final class FileDisk implements Disk, Closeable {
       throws IOException {
     this.scheduler = scheduler;
     directory = new DataDirectory(path);
-    marker = BootMarker.open(address);
+    marker = BootMarker.open(address, path);
     segmentWriter = new SegmentWriter(LinuxAio.tryCreate());
     logSyncMicroseconds = counters.getCounter("disk.log_sync_microseconds");
   }

@@ -35,6 +35,24 @@ class LocalClusterTest {
   }
 
   @Test
+  void founderOfAGrownClusterHasEveryNodeAsASeed() throws IOException {
+    LocalCluster cluster =
+        LocalCluster.open(directory, LaunchSettings.of(1, Path.of("unused.jar")));
+    cluster.defineNodes(2);
+    Files.writeString(Files.createDirectory(directory.resolve("node-0")).resolve("map-0"), "map");
+    new ClusterDescriptor(cluster.getDescriptor().nodes(), cluster.getCredentialsDirectory(), 7)
+        .write(cluster.getDescriptorFile());
+
+    LocalCluster founded = LocalCluster.openExisting(directory);
+
+    assertThat(founded.getNode(0).hasClusterMap()).isTrue();
+    assertThat(founded.createClusterArguments(founded.getNode(0)).getLast())
+        .startsWith("--seeds=")
+        .contains(
+            founded.getNode(1).getAddress().toString(), founded.getNode(2).getAddress().toString());
+  }
+
+  @Test
   void dataWithoutADescriptorIsNoNewCluster() throws IOException {
     Files.createDirectory(directory.resolve("node-0"));
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class BootMarkerTest {
   /** Every write to it fails with ENOSPC. */
@@ -24,10 +25,32 @@ final class BootMarkerTest {
 
     try (BootMarker marker =
         BootMarker.mapFile(
-            FileChannel.open(FULL_DEVICE, StandardOpenOption.READ, StandardOpenOption.WRITE))) {
+            FileChannel.open(FULL_DEVICE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+            Path.of("."))) {
       assertThat(marker.read()).isNull();
       marker.write(content);
       assertThat(marker.read()).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void markerIsValidOnlyForTheDirectoryThatRanLast(
+      @TempDir Path original, @TempDir Path copy, @TempDir Path memory) throws IOException {
+    Path file = Files.createFile(memory.resolve("marker"));
+    assertThat(replaceMarker(file, original)).isNull();
+    assertThat(replaceMarker(file, original)).isNotNull();
+    assertThat(replaceMarker(file, copy)).isNull();
+    assertThat(replaceMarker(file, original)).isNull();
+  }
+
+  /** Returns the marker that a node on {@code directory} finds, and writes another. */
+  private static byte[] replaceMarker(Path file, Path directory) throws IOException {
+    try (BootMarker marker =
+        BootMarker.mapFile(
+            FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE), directory)) {
+      byte[] previous = marker.read();
+      marker.write(new byte[] {7});
+      return previous;
     }
   }
 

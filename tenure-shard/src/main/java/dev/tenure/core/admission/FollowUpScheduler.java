@@ -66,6 +66,12 @@ public final class FollowUpScheduler {
     /** The key of its last follow-up to overrun a short run. */
     byte @Nullable [] longRunKey;
 
+    /** The key of a follow-up that another shard has refused, and that runs here next. */
+    byte @Nullable [] localKey;
+
+    /** Whether that refusal was for its size, so that it is not handed down again. */
+    boolean isTooLargeToHandDown;
+
     Stream(StreamId id) {
       this.id = id;
     }
@@ -77,6 +83,7 @@ public final class FollowUpScheduler {
     final byte[] key;
     final boolean isLong;
     boolean isStoringDeadLetter;
+    boolean isHandedDown;
     @Nullable RunningEvent event;
     @Nullable Stall suspension;
 
@@ -228,6 +235,10 @@ public final class FollowUpScheduler {
     }
     if (key == null) {
       streams.remove(stream.id);
+      // A cancelled timer passes its turn on, or the suspended streams would stop draining.
+      if (stream.stall != null && resumeStream(stream.stall)) {
+        scheduleScan();
+      }
       if (holdsSlot) {
         releaseSlot();
       }
@@ -236,9 +247,10 @@ public final class FollowUpScheduler {
     } else {
       leader.incrementCounter("outbox.started_events");
       long stepBudget = holdsSlot ? EventInput.MAX_FOLLOW_UP_STEPS : SHORT_RUN_STEPS;
+      boolean canHandDown = !Arrays.equals(key, stream.localKey);
       startRun(
           new Run(stream, key, holdsSlot),
-          EventSpec.createFollowUp(key, stepBudget, leader.getNowNs()));
+          EventSpec.createFollowUp(key, stepBudget, leader.getNowNs(), canHandDown));
     }
   }
 
@@ -256,6 +268,7 @@ public final class FollowUpScheduler {
     scheduleScan();
     if (end instanceof EventEnd.HandedDown target && run.stream.run == run) {
       run.stream.stall = new Stall(target.shard(), target.context());
+      run.isHandedDown = true;
       if (handDowns.tryHandDown(
           run.key,
           spec.followUpStepBudget(),
@@ -302,6 +315,9 @@ public final class FollowUpScheduler {
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
       readyStreams.add(stream);
+    } else if (refusal != null && switchShard(run, refusal)) {
+      refusals.reportRefusal(run.key, refusal);
+      enqueueStream(stream, RETRY_DELAY_NS);
     } else if (refusal != null && refusal.isPermanentRefusal() && !run.isStoringDeadLetter) {
       storeDeadLetter(run, new String(refusal.body(), StandardCharsets.UTF_8));
     } else {
@@ -310,6 +326,29 @@ public final class FollowUpScheduler {
       }
       enqueueStream(stream, RETRY_DELAY_NS);
     }
+  }
+
+  /**
+   * Returns whether the next try runs on the other of this shard and the one that the follow-up was
+   * handed to. Its size and its duration depend on which of its units are remote.
+   */
+  private static boolean switchShard(Run run, EventOutcome refusal) {
+    Stream stream = run.stream;
+    boolean isTooLarge =
+        new String(refusal.body(), StandardCharsets.UTF_8).startsWith("too large: the footprint");
+    if (run.isStoringDeadLetter || (refusal.isPermanentRefusal() && !isTooLarge)) {
+      return false;
+    }
+    if (run.isHandedDown) {
+      stream.localKey = run.key;
+      stream.isTooLargeToHandDown = isTooLarge;
+      return true;
+    }
+    if (Arrays.equals(run.key, stream.localKey) && !stream.isTooLargeToHandDown) {
+      stream.localKey = null;
+      return true;
+    }
+    return false;
   }
 
   private void storeDeadLetter(Run failed, String reason) {

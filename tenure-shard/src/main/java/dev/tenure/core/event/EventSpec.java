@@ -45,14 +45,15 @@ public record EventSpec(
   }
 
   /** Describes the follow-up with the outbox key {@code key}, which starts at {@code nowNs}. */
-  public static EventSpec createFollowUp(byte[] key, long stepBudget, long nowNs) {
+  public static EventSpec createFollowUp(
+      byte[] key, long stepBudget, long nowNs, boolean canHandDown) {
     return new EventSpec(
         EventInput.Origin.FOLLOW_UP,
         key,
         null,
         nowNs + MAX_TIMEOUT_NS,
         false,
-        true,
+        canHandDown,
         null,
         stepBudget);
   }

@@ -7,6 +7,7 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.Tenure;
+import dev.tenure.Timer;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
@@ -66,6 +67,26 @@ class FollowUpHandDownTest {
         labels.put(key, labels.get(key).replace('a', 'b'));
       }
       runCount++;
+    }
+
+    public void readAndRewriteLabels() {
+      readLabels(0);
+      rewriteLabels();
+    }
+
+    public void sendReadAndRewrite() {
+      Tenure.sendEvent(Tenure.getRef(this), Ledger::readAndRewriteLabels);
+    }
+
+    public List<Timer> scheduleReads(List<Ref<Ledger>> targets) {
+      return targets.stream()
+          .map(
+              target -> Tenure.scheduleEvent(Duration.ofSeconds(2), target, Ledger::readLabels, 0L))
+          .toList();
+    }
+
+    public void cancelTimers(List<Timer> timers) {
+      timers.forEach(Tenure::cancelTimer);
     }
 
     public void appendOrder(int order) {
@@ -151,6 +172,47 @@ class FollowUpHandDownTest {
 
     assertThat(cluster.listDeadLetters()).isEmpty();
     assertThat(client.call(target, Ledger::getRunCount)).isOne();
+  }
+
+  @Test
+  void followUpThatIsTooLargeToHandDownRunsAtItsTarget() {
+    for (int start = 0; start < 150_000; start += 50_000) {
+      client.call(target, Ledger::addLabels, start, 50_000);
+    }
+    client.call(sender, Ledger::addLabels, 0, 250);
+    client.call(target, Ledger::setMember, asContext(sender));
+
+    client.call(target, Ledger::sendReadAndRewrite);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(target, Ledger::getRunCount)).isEqualTo(2);
+    assertThat(cluster.getCounters()).containsKey("outbox.hand_downs");
+  }
+
+  @Test
+  void cancelledTimersDoNotDelayTheSuspendedOnes() {
+    List<Ref<Ledger>> targets =
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> createLedger("order" + index + "-", 0))
+            .toList();
+    List<Timer> timers = client.call(sender, Ledger::scheduleReads, targets);
+    var outage = cluster.getNetwork().holdPackets(packet -> packet.findShardMessage() != null);
+    cluster.runFor(Duration.ofSeconds(4));
+    client.call(
+        sender,
+        Ledger::cancelTimers,
+        IntStream.range(0, timers.size())
+            .filter(index -> index % 10 != 0)
+            .mapToObj(timers::get)
+            .toList());
+    outage.releasePackets();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getCounters().get("outbox.suspended_events")).isGreaterThan(1_000);
+    for (int index = 0; index < targets.size(); index += 10) {
+      assertThat(client.call(targets.get(index), Ledger::getRunCount)).isOne();
+    }
   }
 
   @ParameterizedTest
