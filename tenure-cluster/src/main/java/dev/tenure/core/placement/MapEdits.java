@@ -112,8 +112,8 @@ public final class MapEdits {
   /**
    * Lists as retiring each replica in {@code report} that {@code map} omits, if the metadata group
    * was ever recovered. Its shard can then be found, and the replica is dropped only once the shard
-   * has committed a membership without it. A node that the map omits becomes a member again: an
-   * active one if it has a voter with a leader, which no drained node has, and else a draining one.
+   * has committed a membership without it. A node that the map omits becomes an active member
+   * again.
    */
   static ClusterMap adoptReplicas(ClusterMap map, ClusterMessage.Report report) {
     Member member = report.member();
@@ -129,12 +129,7 @@ public final class MapEdits {
     }
     ClusterMap editedMap = map;
     if (map.findMember(member.address()) == null) {
-      boolean isServing =
-          omitted.stream()
-              .anyMatch(
-                  replica -> replica.isLeader() || replica.role() == ReplicaReport.Role.FOLLOWER);
-      Member adopted = member.withState(isServing ? State.ACTIVE : State.DRAINING);
-      for (Member loop : adopted.createLoops(report.loopCount())) {
+      for (Member loop : member.withState(State.ACTIVE).createLoops(report.loopCount())) {
         if (map.findMember(loop.address()) == null) {
           editedMap = editedMap.withMember(loop);
         }

@@ -3,6 +3,7 @@ package dev.tenure.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
@@ -52,6 +53,7 @@ import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -709,6 +711,21 @@ class EventRoutesTest {
     deployedSchema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
     forcedStatus = status;
     assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
+  }
+
+  /** Expected to fail: see the README's known issues. */
+  @Test
+  void committedKeyIsNotCalledMissingAfterItsMethodIsRemoved() throws Exception {
+    assertResponse(postKeyed("Echo/e1/getId", ""), 200, "committed");
+    schema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
+    deployedSchema = schema;
+
+    var repetition = postKeyed("Echo/e1/getId", "");
+
+    assertThatThrownBy(() -> assertResponse(repetition, 200, "committed"))
+        .isInstanceOf(AssertionError.class);
+    assertResponse(repetition, 404, "has no public method");
+    Assumptions.abort("known issue: the repetition of a committed key gets 404");
   }
 
   @Test

@@ -74,6 +74,9 @@ class MetadataRecoveryTest {
                     .filter(node -> node.isRunning() && node.getReplicaStatus(SHARD) != null)
                     .allMatch(sources::contains));
     assertThat(cluster.getClient().call(counter, TreeNode::getCount)).isEqualTo(1);
+    assertThat(Clusters.getMap(cluster).getActiveMembers())
+        .extracting(member -> member.address())
+        .containsAll(destinations.stream().map(SimulatedNode::getAddress).toList());
   }
 
   private static void moveReplica(SimulatedCluster cluster, Address source, Address destination) {
