@@ -90,3 +90,156 @@ One file for each key design decision: the problem, the options with their numbe
 - [Checking the rewritten data path](checking-the-data-path.md)
 - [A flat footprint, and a cheaper run](flat-footprint.md)
 - [An event's cost, against the budget](event-cost.md)
+- [What the fixes cost the main job](cost-of-fixes.md)
+
+## Bugs
+
+One file for each bug: who found it, its cause, the fix, its cost and its test.
+
+- [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
+- [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
+- [A bridge partition refuses half of the events](bugs/bridge-partition.md)
+- [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
+- [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
+- [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
+- [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
+- [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
+- [A committed keyed HTTP request is repeated as 404 or 400 after a deployment (open)](bugs/repeated-key-gets-404.md)
+- [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md)
+- [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
+- [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
+- [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
+- [A deposit committed to a context whose constructor had thrown](bugs/failed-constructor-keeps-id.md)
+- [A directory of an unreleased build fails with a decoding error](bugs/unreleased-map-layout.md)
+- [A dominator refresh that walked every path](bugs/dominator-walk-of-every-path.md)
+- [A dropped field returns when a final field reuses its name](bugs/dropped-final-field-returns.md)
+- [A dropped subtype left its ownership edges](bugs/dropped-subtype-keeps-its-edges.md)
+- [A failed `stat` passed for an absent file](bugs/failed-stat-passes-for-absent-file.md)
+- [A file is synced through another descriptor than the one that wrote it](bugs/sync-through-another-descriptor.md)
+- [A final field with two values after a failover](bugs/final-field-with-two-values.md)
+- [A follow-up was handed away from its target, and failed there](bugs/follow-up-handed-away-from-its-target.md)
+- [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md)
+- [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
+- [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
+- [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
+- [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
+- [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
+- [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
+- [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
+- [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
+- [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
+- [A look-up returns the outcome of a later call with its expired key](bugs/look-up-gets-outcome-of-later-call.md)
+- [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
+- [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
+- [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md)
+- [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
+- [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
+- [A pause that made follow-ups dead letters](bugs/pause-makes-follow-ups-dead-letters.md)
+- [A range hid its size, and a sublist stayed valid](bugs/range-size-and-stale-sublist.md)
+- [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
+- [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
+- [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
+- [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
+- [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
+- [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
+- [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
+- [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
+- [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
+- [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
+- [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
+- [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
+- [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
+- [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
+- [A sorted set of contexts loses elements on its way to a Java client](bugs/sorted-contexts-in-result-lose-elements.md)
+- [A static constant was null](bugs/static-constant-is-null.md)
+- [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
+- [A stored array lost its class](bugs/array-loses-its-class.md)
+- [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
+- [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
+- [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
+- [A test harness gave a node only 10 s to start](bugs/test-harness-times-a-start.md)
+- [A torn frame blocks every start](bugs/torn-frame-blocks-start.md)
+- [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
+- [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
+- [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
+- [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
+- [An element was lost from a list that had just been assigned](bugs/add-to-assigned-list-lost.md)
+- [An event across shards survives `recover` in part](bugs/partial-events-after-recovery.md)
+- [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
+- [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
+- [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
+- [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
+- [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
+- [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
+- [An overload that fed itself](bugs/overload-that-fed-itself.md)
+- [Backup and restore fail on a slow link](bugs/commands-on-slow-link.md)
+- [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
+- [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
+- [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md)
+- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
+- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
+- [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
+- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
+- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
+- [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
+- [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md)
+- [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
+- [Contexts that become equal make a stored hash set unreadable (open)](bugs/equal-contexts-make-a-hash-set-unreadable.md)
+- [Corrections and fetches above the size of a message](bugs/oversized-corrections-and-fetches.md)
+- [Ctrl-C did not end `cluster restart`](bugs/interrupted-restart-continues.md)
+- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
+- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
+- [Deletions that scanned past the limit of an event](bugs/deletions-that-scanned-past-the-limit.md)
+- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
+- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
+- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
+- [Empty replicas revive an old membership](bugs/empty-replicas-revive-old-membership.md)
+- [Equal values had different hash codes](bugs/unstable-hash-codes.md)
+- [Events read an outdated copy after `recover`](bugs/stale-copies-after-recovery.md)
+- [Events that waited for a shard that they did not need](bugs/events-that-waited-for-unneeded-shards.md)
+- [Exclusive events at a stale or unavailable dominator](bugs/exclusive-events-at-a-stale-dominator.md)
+- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
+- [Follow-ups that never ended far from their targets](bugs/follow-ups-far-from-their-targets.md)
+- [General-purpose libraries do not load (open)](bugs/bundled-libraries-are-refused.md)
+- [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
+- [HTTP answers late under faults, or on a joining node](bugs/http-answers-late-or-undocumented.md)
+- [HTTP results are ambiguous, or are refused as arguments](bugs/http-result-names-ambiguous.md)
+- [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
+- [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
+- [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
+- [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
+- [One cut link refuses half of the events](bugs/cut-link-refuses-events.md)
+- [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
+- [One stack overflow made later events fail](bugs/stack-overflow-poisons-later-events.md)
+- [Pipelined HTTPS requests get no answer](bugs/pipelined-https-requests-get-no-answer.md)
+- [Polling a deque in a loop over it skipped elements](bugs/deque-iteration-ends-early.md)
+- [Reading a sorted set dropped a member](bugs/read-drops-sorted-member.md)
+- [Reads that exhausted the heap](bugs/uncounted-reads.md)
+- [Records that hold plain objects all collided](bugs/records-of-plain-objects-collide.md)
+- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
+- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
+- [Recovering the metadata group deletes a healthy shard](bugs/metadata-recovery-deletes-shard.md)
+- [Removing a field broke a stored view of it](bugs/removed-field-breaks-its-view.md)
+- [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
+- [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
+- [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
+- [Snapshots outgrow the data](bugs/snapshots-follow-a-queue.md)
+- [Some keys that 0.1.0 stored could not be read](bugs/released-keys-are-unreadable.md)
+- [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
+- [Starved nodes depose leaders and leave outcomes unknown (open)](bugs/starved-nodes-depose-leaders.md)
+- [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
+- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
+- [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
+- [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
+- [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
+- [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
+- [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
+- [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
+- [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
+- [The look-up of an unsent keyed request stays unknown](bugs/unsent-keyed-request-stays-unknown.md)
+- [The runtime called methods of a `HashMap` subclass](bugs/runtime-calls-hash-map-subclass.md)
+- [The status page stays green while its node is paused](bugs/status-page-stays-green.md)
+- [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
+- [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
+- [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
+- [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
