@@ -90,6 +90,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Checking the rewritten data path](checking-the-data-path.md)
 - [A flat footprint, and a cheaper run](flat-footprint.md)
 - [An event's cost, against the budget](event-cost.md)
+- [A review of the tests that were changed](review-of-changed-tests.md)
 - [What the fixes cost the main job](cost-of-fixes.md)
 
 ## Bugs

@@ -7,6 +7,8 @@ and only the fallback of one a second remained.
 
 **Fix.** A cancelled one resumes the next.
 
+**A lead that remains.** Under contention alone, 201 timers stalled in one of two runs. `handleEventEnd` may overwrite the stall whose queue a success should resume.
+
 **Cost.** None.
 
 **Test.** `FollowUpHandDownTest.cancelledTimersDoNotDelayTheSuspendedOnes`.

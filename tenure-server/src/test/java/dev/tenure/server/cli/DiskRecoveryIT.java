@@ -52,6 +52,8 @@ class DiskRecoveryIT {
       cluster.startNode(0, options);
       cluster.runCommand(0, "found");
       cluster.awaitHealth();
+      // The metadata group's last entry must not share the frame that is damaged.
+      cluster.awaitStatus("the second map", status -> status.map().version() > 1);
       createAccount(cluster, "before");
       createAccount(cluster, DAMAGED_ID);
       cluster.runCommand(0, "status --check");

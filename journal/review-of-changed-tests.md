@@ -1,0 +1,20 @@
+# A review of the tests that were changed
+
+A reviewer who had written none of them compared each changed test with its earlier versions.
+
+| test | verdict |
+| --- | --- |
+| `HttpOverloadIT.unfinishedBodies` | It reads at least 96 refusals, and passed 20 runs in a row. Its first version is lost, so it was compared with the journal's account, by a developer who had not changed it |
+| `DiskRecoveryIT` | The same assertions and limit. The added reboot leaves damage without a later summary to the simulator, and a node may take 60 s to start instead of 10 |
+| `MonitoringIT`, `ElasticityIT` | Their five minutes bound only progress. Neither safety nor the 10 s deadline depends on them |
+| `TlsTest`, `HistoryCheckerTest`, `NodeLossTest`, `SoleNodeDamageTest` | As strict |
+| `OverloadTest` | The goodput is restored, and the first window bound is an expected failure. **Not restored:** 128 runs (now 320), 128 shards (now 64), and a wait of 1,100 ms (now 4,100) |
+| `SimulatedDeploymentTest` | It combines more faults, but **declares the disks intact for any shard that is leaderless for 10 s**, which can hide a failed election |
+| `LostMembersTest` | **Lost** the case of one shard that serves while the others stay down, since a recovered shard now waits for them |
+| The history of `replay --retries` | **Can hide** a refused attempt that took effect, if its retry is rejected |
+| `ClientProtocolTest`, `UnitStoreTest` | The first no longer checks an unsent request's raw id, and the second allows 1,100 bytes instead of 1,050 |
+
+The rate of `FaultIT` and the client's heap in `benchmark overload` have not been restored.
+
+The tests that are expected to fail gave the same messages with other heaps, core counts and compilers. By reading, a spontaneous election can fail `ChainIT` and `AdmissionIT`,
+and a refusal just after a restart `RestoredVersionIT` and `LocalClusterIT`. Neither has been seen.
