@@ -4,10 +4,13 @@
 
 **Cause.** A boot marker was named by the address alone, and a copy has the same log id. The copy's markers were ahead of the original's logs, which passed for lost writes on all nodes.
 
-**Fix.** A marker records the real path of its directory, and another directory discards it, as a reboot would.
+**Fix.** A marker lists the directories that have run at its address. One that returns after another has run discards it, as a reboot would.
+
+**A failed attempt.** The first fix discarded the marker for every other directory. An old copy at a new path was then no longer detected,
+which `FileDiskTest.keepsMarkerWhenDataDirectoryIsReplaced` showed in the next full test run. That test is unchanged.
 
 **Rejected.** A marker for each path: a node that went back to an earlier directory would find its old marker, and vote at once.
 
-**Cost.** Starting every node on old copies at other paths is no longer detected without a reboot. Copies that are put back at the same paths still are.
+**Cost.** If every node moves to a copy, and later back to its outdated original, nothing detects that. It cannot be told from the tester's steps.
 
-**Test.** `BootMarkerTest.markerIsValidOnlyForTheDirectoryThatRanLast`.
+**Test.** `BootMarkerTest.directoryThatReturnsAfterItsCopyHasNoMarker`.

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,9 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The marker of {@link Disk#readMarker}: a mapped file in shared memory, named after the loop's
- * address, and valid for the directory that last ran there. A missing marker is always safe, since
- * the node then asks the other replicas. So where shared memory is absent, full or backed by a
- * disk, the marker lasts only as long as the process.
+ * address. A missing marker is always safe, since the node then asks the other replicas. So where
+ * shared memory is absent, full or backed by a disk, the marker lasts only as long as the process.
  */
 public final class BootMarker implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BootMarker.class);
@@ -47,20 +48,32 @@ public final class BootMarker implements Closeable {
   }
 
   /**
-   * Returns the marker in {@code file}, which it closes when it is closed itself. A copy of {@code
-   * directory} has the same log id, so its marker is discarded.
+   * Returns the marker in {@code file}, which it closes when it is closed itself.
+   *
+   * <p>The marker is followed by hashes of the directories that have run at the address, the latest
+   * last. A new {@code directory} inherits the marker, which reveals an old copy. One that returns
+   * after another has run gets none, since the marker now describes a log that diverged from its
+   * own.
    */
   static BootMarker mapFile(FileChannel file, Path directory) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(Disk.MARKER_BYTES + Long.BYTES);
-    file.read(content, 0);
-    long owner =
+    ByteBuffer stored = ByteBuffer.allocate(Math.max(Disk.MARKER_BYTES, (int) file.size()));
+    file.read(stored, 0);
+    stored.position(Disk.MARKER_BYTES);
+    SequencedSet<Long> directoryHashes = new LinkedHashSet<>();
+    while (stored.remaining() >= Long.BYTES) {
+      directoryHashes.add(stored.getLong());
+    }
+    long directoryHash =
         UUID.nameUUIDFromBytes(directory.toRealPath().toString().getBytes(StandardCharsets.UTF_8))
             .getLeastSignificantBits();
-    long storedOwner = content.getLong(Disk.MARKER_BYTES);
-    if (storedOwner != 0 && storedOwner != owner) {
-      Arrays.fill(content.array(), (byte) 0);
+    if (directoryHashes.contains(directoryHash) && directoryHashes.getLast() != directoryHash) {
+      Arrays.fill(stored.array(), (byte) 0);
     }
-    content.putLong(Disk.MARKER_BYTES, owner);
+    directoryHashes.addLast(directoryHash);
+    ByteBuffer content =
+        ByteBuffer.allocate(Disk.MARKER_BYTES + directoryHashes.size() * Long.BYTES);
+    content.put(stored.array(), 0, Disk.MARKER_BYTES);
+    directoryHashes.forEach(content::putLong);
     try {
       // A write allocates the page. An access through the mapping would get SIGBUS if it cannot.
       file.write(content.clear(), 0);

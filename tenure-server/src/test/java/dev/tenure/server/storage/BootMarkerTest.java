@@ -34,13 +34,15 @@ final class BootMarkerTest {
   }
 
   @Test
-  void markerIsValidOnlyForTheDirectoryThatRanLast(
+  void directoryThatReturnsAfterItsCopyHasNoMarker(
       @TempDir Path original, @TempDir Path copy, @TempDir Path memory) throws IOException {
     Path file = Files.createFile(memory.resolve("marker"));
     assertThat(replaceMarker(file, original)).isNull();
     assertThat(replaceMarker(file, original)).isNotNull();
-    assertThat(replaceMarker(file, copy)).isNull();
+    assertThat(replaceMarker(file, copy)).isNotNull();
     assertThat(replaceMarker(file, original)).isNull();
+    assertThat(replaceMarker(file, original)).isNotNull();
+    assertThat(replaceMarker(file, copy)).isNull();
   }
 
   /** Returns the marker that a node on {@code directory} finds, and writes another. */
