@@ -60,7 +60,7 @@ public final class FollowUpScheduler {
     /** The undecided run of its first follow-up. */
     @Nullable Run run;
 
-    /** The stall for which it was last suspended, until it next makes progress. */
+    /** The stall that it has last met, until a run of it ends without a suspension. */
     @Nullable Stall stall;
 
     /** The key of its last follow-up to overrun a short run. */
@@ -102,7 +102,7 @@ public final class FollowUpScheduler {
   private final FollowUpHandDowns handDowns;
   private final Map<StreamId, Stream> streams = new HashMap<>();
   private final ArrayDeque<Stream> readyStreams = new ArrayDeque<>();
-  private final Map<Stall, ArrayDeque<Stream>> suspendedStreams = new HashMap<>();
+  private final SuspensionQueues<Stream> suspendedStreams;
 
   /** In order of starting. */
   private final Set<Run> runs = new LinkedHashSet<>();
@@ -119,6 +119,7 @@ public final class FollowUpScheduler {
     this.refusals = new FollowUpRefusals(leader);
     this.cursor = new OutboxCursor(leader.getStore());
     this.handDowns = new FollowUpHandDowns(leader, events);
+    this.suspendedStreams = new SuspensionQueues<>(leader, this::addReadyStream);
     scheduleScan();
   }
 
@@ -184,6 +185,7 @@ public final class FollowUpScheduler {
       return;
     }
     enqueueDueBatches(nowMs);
+    suspendedStreams.resumeUnconfirmed(MAX_RUNNING_EVENTS - runs.size() - readyStreams.size());
     byte[] timer = cursor.findNextTimer();
     if (!readyStreams.isEmpty()) {
       scheduleScan();
@@ -216,12 +218,12 @@ public final class FollowUpScheduler {
       readyStreams.add(stream);
       return;
     }
-    leader.scheduleTask(
-        delayNs,
-        () -> {
-          readyStreams.add(stream);
-          scheduleScan();
-        });
+    leader.scheduleTask(delayNs, () -> addReadyStream(stream));
+  }
+
+  private void addReadyStream(Stream stream) {
+    readyStreams.add(stream);
+    scheduleScan();
   }
 
   /** Starts the first follow-up of {@code stream}, or forgets the stream if none is due. */
@@ -235,10 +237,7 @@ public final class FollowUpScheduler {
     }
     if (key == null) {
       streams.remove(stream.id);
-      // A cancelled timer passes its turn on, or the suspended streams would stop draining.
-      if (stream.stall != null && resumeStream(stream.stall)) {
-        scheduleScan();
-      }
+      replaceStall(stream, null);
       if (holdsSlot) {
         releaseSlot();
       }
@@ -267,7 +266,7 @@ public final class FollowUpScheduler {
     runs.remove(run);
     scheduleScan();
     if (end instanceof EventEnd.HandedDown target && run.stream.run == run) {
-      run.stream.stall = new Stall(target.shard(), target.context());
+      replaceStall(run.stream, new Stall(target.shard(), target.context()));
       run.isHandedDown = true;
       if (handDowns.tryHandDown(
           run.key,
@@ -290,10 +289,17 @@ public final class FollowUpScheduler {
     readyStreams.add(stream);
     if (stream.stall != null) {
       // Each success resumes two, so the suspended streams drain at a growing rate.
-      resumeStream(stream.stall);
-      resumeStream(stream.stall);
-      stream.stall = null;
+      suspendedStreams.resumeFirst(stream.stall);
+      replaceStall(stream, null);
     }
+  }
+
+  /** Resumes a successor for the previous stall, whose streams would otherwise stop draining. */
+  private void replaceStall(Stream stream, @Nullable Stall stall) {
+    if (stream.stall != null && !stream.stall.equals(stall)) {
+      suspendedStreams.resumeFirst(stream.stall);
+    }
+    stream.stall = stall;
   }
 
   private void endRun(Run run, @Nullable EventOutcome outcome, boolean hasOverrun) {
@@ -309,8 +315,11 @@ public final class FollowUpScheduler {
     EventOutcome refusal =
         outcome != null && outcome.status() == Reply.Status.REFUSED ? outcome : null;
     if (run.suspension != null) {
-      suspendStream(stream, run.suspension);
-    } else if (hasOverrun && run.isLong) {
+      suspendedStreams.addLast(run.suspension, stream);
+      return;
+    }
+    replaceStall(stream, null);
+    if (hasOverrun && run.isLong) {
       storeDeadLetter(run, "the event's code ran until its deadline");
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
@@ -365,41 +374,13 @@ public final class FollowUpScheduler {
       RunningEvent event = Objects.requireNonNull(run.event);
       Stall stall = event.findStall();
       if (stall != null) {
-        run.stream.stall = stall;
+        replaceStall(run.stream, stall);
         if (!stalls.add(stall)) {
           run.suspension = stall;
           event.refuseEvent("suspended");
         }
       }
     }
-  }
-
-  private void suspendStream(Stream stream, Stall stall) {
-    leader.incrementCounter("outbox.suspended_events");
-    if (!suspendedStreams.containsKey(stall)) {
-      scheduleResumption(stall);
-    }
-    suspendedStreams.computeIfAbsent(stall, _ -> new ArrayDeque<>()).add(stream);
-  }
-
-  /** Resumes a stream periodically, since the run that was kept may never succeed. */
-  private void scheduleResumption(Stall stall) {
-    leader.scheduleTask(
-        RETRY_DELAY_NS,
-        () -> {
-          if (resumeStream(stall)) {
-            scheduleResumption(stall);
-            scheduleScan();
-          } else {
-            suspendedStreams.remove(stall);
-          }
-        });
-  }
-
-  /** Resumes the first stream that is suspended for {@code stall}, and returns false if none is. */
-  private boolean resumeStream(Stall stall) {
-    ArrayDeque<Stream> suspended = suspendedStreams.get(stall);
-    return suspended != null && !suspended.isEmpty() && readyStreams.add(suspended.remove());
   }
 
   private boolean acceptSlot(Stream stream) {

@@ -9,12 +9,14 @@ import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.Timer;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.TestIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,10 @@ class FollowUpHandDownTest {
 
     public void scheduleRead(Ref<Ledger> target, long stepCount) {
       Tenure.scheduleEvent(Duration.ofMillis(100), target, Ledger::readLabels, stepCount);
+    }
+
+    public void scheduleOrder(Ref<Ledger> target) {
+      Tenure.scheduleEvent(Duration.ofSeconds(2), target, Ledger::appendOrder, 0);
     }
 
     public void sendRewrite(Ref<Ledger> target) {
@@ -213,6 +219,62 @@ class FollowUpHandDownTest {
     for (int index = 0; index < targets.size(); index += 10) {
       assertThat(client.call(targets.get(index), Ledger::getRunCount)).isOne();
     }
+  }
+
+  @Test
+  void suspendedTimersDrainAlthoughTheResumedOnesAreHandedDown() {
+    scheduleOrders(Collections.nCopies(1_000, target));
+    delayShardMessagesPastDueTime();
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(client.call(target, Ledger::listOrders).size()).isEqualTo(1_000);
+  }
+
+  @Test
+  void suspendedTimersDrainAlthoughTheResumedOnesAreBlocked() {
+    int holderShard = cluster.findHomeShard(sender) == 1 ? 2 : 1;
+    List<Ref<Ledger>> targets =
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> index % 10 == 0 ? createLedger("order" + index + "-", 0) : target)
+            .toList();
+    scheduleOrders(targets);
+    var decision =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.findShardMessage() instanceof ShardMessage.Commit commit
+                    && commit.attempt().shard() == holderShard);
+    var _ = client.withShard(holderShard).submit(target, Ledger::appendOrder, 0);
+    cluster.runFor(Duration.ofMillis(100));
+    delayShardMessagesPastDueTime();
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    var orderLists =
+        targets.stream()
+            .filter(ledger -> !ledger.equals(target))
+            .map(ledger -> client.submit(ledger, Ledger::listOrders))
+            .toList();
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(orderLists.stream().mapToInt(orders -> orders.resultNow().getOrThrow().size()).sum())
+        .isEqualTo(orderLists.size());
+    decision.releasePackets();
+  }
+
+  /** Uses one event for each timer, so that the timers of one target run concurrently. */
+  private void scheduleOrders(List<Ref<Ledger>> targets) {
+    targets.stream()
+        .map(ledger -> client.submit(sender, Ledger::scheduleOrder, ledger))
+        .toList()
+        .forEach(outcome -> cluster.await(outcome).getOrThrow());
+  }
+
+  private void delayShardMessagesPastDueTime() {
+    var delay = cluster.getNetwork().holdPackets(packet -> packet.findShardMessage() != null);
+    cluster.runFor(Duration.ofMillis(2_700));
+    delay.releasePackets();
+    assertThat(cluster.getCounters().get("outbox.suspended_events")).isGreaterThan(200);
   }
 
   @ParameterizedTest
