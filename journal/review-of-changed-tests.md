@@ -11,7 +11,7 @@ A reviewer who had written none of them compared each changed test with its earl
 | `OverloadTest` | The goodput is restored, and the first window bound is an expected failure. **Not restored:** 128 runs (now 320), 128 shards (now 64), and a wait of 1,100 ms (now 4,100) |
 | `SimulatedDeploymentTest` | It combines more faults, but **declares the disks intact for any shard that is leaderless for 10 s**, which can hide a failed election |
 | `LostMembersTest` | **Lost** the case of one shard that serves while the others stay down, since a recovered shard now waits for them |
-| The history of `replay --retries` | **Can hide** a refused attempt that took effect, if its retry is rejected |
+| The history of `replay --retries` | Suspected of hiding a refused attempt that took effect, if its retry is rejected. A test of that history, added later, shows that the checker reports it |
 | `ClientProtocolTest`, `UnitStoreTest` | The first no longer checks an unsent request's raw id, and the second allows 1,100 bytes instead of 1,050 |
 
 The rate of `FaultIT` and the client's heap in `benchmark overload` have not been restored.

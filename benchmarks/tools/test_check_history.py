@@ -205,6 +205,11 @@ class StudentFaultTest(HistoryTestCase):
         self.write_run([create_record("enroll s0 x0", 0, 10, "refused", reason="OVERLOADED")], ["enroll s0 x0"])
         self.assert_violation("export_students_mismatch")
 
+    def test_refused_attempt_applied_before_its_recorded_retry(self) -> None:
+        self.write_run([create_rejection("enroll s0 x0", 0, 10, "ALREADY_ENROLLED")], ["enroll s0 x0"])
+        self.assert_violation("unjustified_rejection")
+        self.assert_violation("export_students_mismatch")
+
 
 class CounterFaultTest(HistoryTestCase):
     def test_section_overbooked_temporarily(self) -> None:
