@@ -11,6 +11,6 @@ A start also frees a file that begins with a header of this log, once the log no
 **Rejected.** Filtering by the log id of the other segments leaves an upgraded directory exposed, because every frame of format 1 has the same id. A budget for the search could miss
 the frame that tells damage from a torn tail.
 
-**Cost.** One more pass over a segment that has an invalid frame. A segment that a large frame has extended still keeps its size.
+**Cost.** One more pass over a segment that has an invalid frame.
 
 **Test.** `SharedLogTest.findsAFrameAfterAValueThatResemblesHeaders`, `segmentWithALargeTornFrameIsReusedOnceThatFrameIsReleased` and `checksumIndexAcceptsExactlyTheIntactBlocks`.

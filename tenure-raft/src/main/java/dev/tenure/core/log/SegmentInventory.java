@@ -84,6 +84,7 @@ final class SegmentInventory {
       return;
     }
     segment.isPrepared = bytes.length >= segment.capacityBytes;
+    segment.recordFileSize(bytes.length);
     List<Frame> frames = SegmentReader.readFrames(segment.file, bytes);
     if (!frames.isEmpty()) {
       Frame last = frames.getLast();
@@ -139,8 +140,11 @@ final class SegmentInventory {
   private void releaseTornSegments(int logId) {
     Marker firstLiveFrame = new Marker(firstLiveSequence, 0, logId);
     foreignHeaders.forEach((segment, header) -> {
-      if (segment.number < nextNumber && firstLiveFrame.isAheadOf(header)) {
+      if (segment.number <= nextNumber && firstLiveFrame.isAheadOf(header)) {
+        nextNumber = Math.max(nextNumber, segment.number + 1);
         foreignNumbers.remove(segment.number);
+        // A crash may have interrupted its truncation, which is repeated.
+        segment.isExtended = true;
         freeSegments.add(segment);
       }
     });

@@ -115,7 +115,7 @@ final class SegmentPool {
     while (liveSegments.size() > 1 && liveSegments.getFirst().lastSequence < firstLiveSequence) {
       Segment segment = liveSegments.removeFirst();
       counters.increment("log.segments_recycled");
-      if (segment.isPrepared) {
+      if (segment.isPrepared && !segment.isExtended) {
         freeSegments.add(segment);
       } else {
         unpreparedSegments.add(segment);
@@ -223,12 +223,36 @@ final class SegmentPool {
           }
           completion.onComplete(failure);
         };
-    if (segment.isPrepared) {
+    if (segment.isExtended) {
+      truncateSegment(
+          segment,
+          continueWith(
+              () -> {
+                segment.isExtended = false;
+                writeZeros(segment, 0, onPrepared);
+              },
+              onPrepared));
+    } else if (segment.isPrepared) {
       // A killed process may have left the zeros in the page cache only.
       disk.syncFile(segment.file, onPrepared);
     } else {
       writeZeros(segment, 0, onPrepared);
     }
+  }
+
+  /**
+   * After a crash, {@link SegmentInventory} recognizes the file by its frame's header, or by its
+   * size and a final zero. So the last two are made durable before the header is overwritten.
+   */
+  private void truncateSegment(Segment segment, Disk.Completion completion) {
+    Disk.Completion onWritten =
+        continueWith(() -> disk.syncFile(segment.file, completion), completion);
+    disk.truncateFile(
+        segment.file,
+        segment.capacityBytes,
+        continueWith(
+            () -> disk.writeFile(segment.file, segment.capacityBytes - 1, new byte[1], onWritten),
+            completion));
   }
 
   private void writeZeros(Segment segment, long offset, Disk.Completion completion) {

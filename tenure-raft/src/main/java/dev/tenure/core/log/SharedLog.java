@@ -288,6 +288,7 @@ public final class SharedLog {
       return;
     }
     state = WriteState.WRITING;
+    segment.recordFileSize(segment.usedBytes + bytes.getSize());
     disk.writeAndSync(
         segment.file,
         segment.usedBytes,

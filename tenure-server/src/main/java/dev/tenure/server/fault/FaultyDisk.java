@@ -57,6 +57,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void truncateFile(String file, long sizeBytes, Completion completion) {
+    submitOperation(() -> delegate.truncateFile(file, sizeBytes, completion));
+  }
+
+  @Override
   public void syncFile(String file, Completion completion) {
     submitOperation(() -> delegate.syncFile(file, decorateSync(completion)));
   }

@@ -118,6 +118,18 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void truncateFile(String file, long sizeBytes, Completion completion) {
+    submitOperation(
+        backgroundQueue,
+        file,
+        completion::onComplete,
+        () -> {
+          unsyncedFiles.openFile(directory.resolveFile(file)).truncate(sizeBytes);
+          return () -> completion.onComplete(null);
+        });
+  }
+
+  @Override
   public void syncFile(String file, Completion completion) {
     submitOperation(
         backgroundQueue,

@@ -62,6 +62,19 @@ class FileDiskTest {
   }
 
   @Test
+  void truncatesAnExtendedSegment() throws Exception {
+    createSegment();
+    byte[] data = new byte[10_000];
+    new SplittableRandom(1).nextBytes(data);
+    assertThat(awaitFailure(done -> disk.writeAndSync("log-0", 0, data, data.length, done)))
+        .isNull();
+    assertThat(awaitFailure(done -> disk.truncateFile("log-0", 4_096, done))).isNull();
+    assertThat(awaitFailure(done -> disk.syncFile("log-0", done))).isNull();
+
+    assertThat(disk.readBlocking("log-0", 0, data.length)).isEqualTo(Arrays.copyOf(data, 4_096));
+  }
+
+  @Test
   void writesToNewFileThatHasNameOfDeletedSegment() throws Exception {
     for (byte value = 1; value <= 2; value++) {
       byte[] data = {value};

@@ -78,6 +78,11 @@ final class MountedDisk implements Disk {
   }
 
   @Override
+  public void truncateFile(String file, long sizeBytes, Disk.Completion completion) {
+    backgroundQueue.addOperation(completion, () -> disk.truncateFile(file, sizeBytes));
+  }
+
+  @Override
   public void syncFile(String file, Disk.Completion completion) {
     backgroundQueue.addOperation(completion, () -> disk.syncFile(file));
   }

@@ -174,6 +174,13 @@ public final class SimulatedDisk {
     }
   }
 
+  void truncateFile(String name, long sizeBytes) throws IOException {
+    failIf(isUnwritable.test(name), name);
+    files
+        .computeIfAbsent(name, _ -> new SimulatedFile())
+        .truncateContents(Math.toIntExact(sizeBytes));
+  }
+
   void syncFile(String name) throws IOException {
     failIf(health == Health.FAILING_SYNCS || isUnwritable.test(name), name);
     openFile(name).syncContents();

@@ -14,6 +14,9 @@ final class SimulatedFile {
   private int syncedLength;
   private boolean isDirectoryEntryDurable;
 
+  /** The contents before the first unsynced truncation; empty if there is none. */
+  private byte[] untruncatedContents = new byte[0];
+
   private record Overwritten(int offset, byte[] previous) {}
 
   int getLength() {
@@ -39,14 +42,30 @@ final class SimulatedFile {
     System.arraycopy(data, 0, contents, offset, length);
   }
 
+  void truncateContents(int length) {
+    if (length >= contents.length) {
+      return;
+    }
+    if (untruncatedContents.length == 0) {
+      untruncatedContents = contents;
+    }
+    contents = Arrays.copyOf(contents, length);
+  }
+
   void syncContents() {
+    untruncatedContents = new byte[0];
     unsynced.clear();
     syncedLength = contents.length;
     isDirectoryEntryDurable = true;
   }
 
-  /** Keeps, undoes or tears each unsynced write independently, and may undo growth of the file. */
+  /** Keeps, undoes or tears each unsynced write independently, and may undo a change of length. */
   void loseUnsyncedWrites(RandomGenerator random) {
+    int length = contents.length;
+    if (untruncatedContents.length > length) {
+      System.arraycopy(contents, 0, untruncatedContents, 0, length);
+      contents = untruncatedContents;
+    }
     for (Overwritten write : unsynced.reversed()) {
       byte[] previous = write.previous();
       int fragmentLength =
@@ -63,8 +82,9 @@ final class SimulatedFile {
       }
     }
     if (random.nextBoolean()) {
-      contents = Arrays.copyOf(contents, random.nextInt(syncedLength, contents.length + 1));
+      length = random.nextInt(syncedLength, contents.length + 1);
     }
+    contents = Arrays.copyOf(contents, length);
     syncContents();
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 
 final class SharedLogTest {
   private static final int SEGMENT_BYTES = 1_024;
+  private static final int LARGE_RECORD_BYTES = 10 * SEGMENT_BYTES;
 
   private final List<String> appended = new ArrayList<>();
   private final List<String> acknowledged = new ArrayList<>();
@@ -232,6 +233,52 @@ final class SharedLogTest {
   }
 
   @Test
+  void extendedSegmentShrinksOnceItsFrameIsReleased() throws IOException {
+    SharedLog log = openLog();
+    appendRecord(log, LARGE_RECORD_BYTES);
+    fixture.completeOperations();
+    String file = log.listLiveFiles().getLast().name();
+    appendRecords(log, 3);
+    assertThat(readRecords()).isEqualTo(acknowledged);
+
+    log.releaseFramesBefore(log.getOpenSequence());
+    appendRecords(log, 1);
+    assertThat(fixture.device.getContents(file)).hasSize(SEGMENT_BYTES).containsOnly(0);
+  }
+
+  @Test
+  void crashWhileASegmentShrinksLosesNoRecordAndNoSegment() throws IOException {
+    for (int seed = 0; seed < 500; seed++) {
+      fixture = new DiskFixture(seed);
+      RandomGenerator random = fixture.simulation.splitRandom();
+      SharedLog log = openLog();
+      recycleSegments(log, random.nextInt(8));
+      appendRecord(log, LARGE_RECORD_BYTES);
+      fixture.completeOperations();
+      Segment extendedSegment =
+          Segment.parseFileName(log.listLiveFiles().getLast().name(), SEGMENT_BYTES);
+      log.releaseFramesBefore(log.getOpenSequence());
+      appendRecord(log, 0);
+      fixture.simulation.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+      fixture.restartProcess();
+      if (random.nextBoolean()) {
+        openLog();
+        fixture.simulation.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+        fixture.restartProcess();
+      }
+      fixture.device.losePower();
+
+      assertThat(RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES).hasGap()).isFalse();
+      assertThat(readRecords().getLast()).isIn(acknowledged.getLast(), appended.getLast());
+      recycleSegments(openLog(), 1);
+      assertThat(new SegmentInventory(fixture.disk, SEGMENT_BYTES).foreignNumbers)
+          .doesNotContain(extendedSegment.number);
+      assertThat(fixture.disk.listFiles())
+          .allMatch(file -> fixture.device.getContents(file).length < LARGE_RECORD_BYTES);
+    }
+  }
+
+  @Test
   void refusesAnUnknownFormatVersion() {
     byte[] frame = new byte[Frame.HEADER_BYTES];
     ByteBuffer.wrap(frame).putInt(0).putInt(frame.length).put((byte) 9);
@@ -269,6 +316,13 @@ final class SharedLogTest {
     for (int count = 0; count < recordCount; count++) {
       appendRecord(log, 950);
       fixture.completeOperations();
+    }
+  }
+
+  private void recycleSegments(SharedLog log, int segmentCount) {
+    for (int count = 0; count < segmentCount; count++) {
+      log.releaseFramesBefore(log.getOpenSequence());
+      appendRecords(log, 1);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * completes.
  *
  * <p>A power loss may keep any subset of the unsynced bytes, lose a file that was never synced, and
- * undo a deletion. It changes no byte outside the ranges being written.
+ * undo a deletion or an unsynced truncation. It changes no byte outside the ranges being written.
  */
 public interface Disk {
   /** The size of the boot marker. */
@@ -53,6 +53,9 @@ public interface Disk {
 
   /** Writes {@code data} without a sync, creating or extending the file as needed. */
   void writeFile(String file, long offset, byte[] data, Completion completion);
+
+  /** Discards the bytes from {@code sizeBytes} on, without a sync. Creates a missing file. */
+  void truncateFile(String file, long sizeBytes, Completion completion);
 
   /** Makes the file's contents, size and directory entry durable. */
   void syncFile(String file, Completion completion);
