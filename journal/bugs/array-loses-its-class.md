@@ -5,7 +5,7 @@
 **Cause.** Only the elements were stored.
 
 **Fix.** An array of a subtype is stored with 7 more bytes that name its class, if that is a built-in value class or the application's.
+That first fix missed the JDK's other classes, such as `Number[]`. Those are stored with their name, which a node resolves only in stored state and only among the JDK's classes.
+A field declared `Object`, which refused such arrays, stores them in the same way.
 
-**Test.** `CollectionBehaviorTest.storedArrayKeepsItsClass`.
-
-**Open.** An array of another JDK class, such as `Number[]`, still loses its class. `StoredValueTest` is expected to fail for it.
+**Test.** `CollectionBehaviorTest.storedArrayKeepsItsClass` and `storedArrayOfAJdkClassKeepsItsClass`, and `StoredValueTest`.

@@ -27,6 +27,7 @@ final class ApplicationRewriter {
 
   /** Returns the class files by binary class name, or throws {@link MethodTooLargeException}. */
   NavigableMap<String, byte[]> rewriteClasses() {
+    LinkedListMarker.markFields(hierarchy, layout);
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
     hierarchy.getClasses().forEach(new ValueClassRewriter(identityAnalysis)::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted

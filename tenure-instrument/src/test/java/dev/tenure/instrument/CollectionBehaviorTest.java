@@ -5,6 +5,7 @@ import static dev.tenure.instrument.EventSteps.assertSameResults;
 import static dev.tenure.instrument.EventSteps.createDriver;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.unit.Guard;
 import java.util.Collections;
 import java.util.HashMap;
@@ -455,6 +456,29 @@ class CollectionBehaviorTest {
         "fill(7); for (var each = queue.descendingIterator(); each.hasNext(); ) if (each.next() % 3 != 1) each.remove(); return queue;");
   }
 
+  /** Format 1 stored every queue as an {@code ArrayDeque} is stored now. */
+  @ParameterizedTest
+  @ValueSource(strings = {"queue.poll()", "queue.add(0)", "if (each == 2) queue.remove(each)"})
+  void linkedListOfFormat1IteratesAsALinkedList(String statement) {
+    String source =
+        SourceCompiler.wrapMembers(
+            """
+            final Queue<Integer> queue = new LinkedList<>(List.of(1, 2, 3));
+            public String iterate() { int sum = 0; for (Integer each : queue) { sum += each; %s; } return sum + " " + queue; }
+            """
+                .formatted(statement));
+    SubjectDriver driver =
+        new SubjectDriver(
+            source.replace("new LinkedList", "new ArrayDeque"),
+            _ ->
+                new ApplicationRunner(
+                    ApplicationLoader.loadClassFiles(SourceCompiler.compileSource(source))));
+    SubjectDriver reference = new SubjectDriver(source);
+
+    assertThat(driver.commitCall("iterate"))
+        .isEqualTo(reference.callOriginal(reference.createOriginal(), "iterate"));
+  }
+
   @Test
   void runtimeCallsNoMethodOfAHashMapSubclass() {
     assertSameResults(
@@ -507,5 +531,24 @@ class CollectionBehaviorTest {
         "shapes = new Circle[1]; names = new String[1]; rows = new Circle[1][1]; return null;",
         "return shapes.getClass() + \" \" + names.getClass() + rows.getClass() + rows[0].getClass();",
         "return shapes[0] = new Square();");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Number[] {1, 2L}",
+        "Integer[] {1}",
+        "CharSequence[] {null}",
+        "Number[][] {{1}, new Integer[] {2}}",
+        "Collection[] {List.of(1)}",
+        "HashMap[] {new HashMap<>()}",
+        "java.time.temporal.Temporal[] {java.time.Instant.EPOCH}"
+      })
+  void storedArrayOfAJdkClassKeepsItsClass(String array) {
+    assertSameResults(
+        "Object[] array; Object object;",
+        "array = new %s; object = new %<s; return null;".formatted(array),
+        "return array.getClass() + \" \" + object.getClass() + Arrays.deepToString(array);",
+        "return array[0] = true;");
   }
 }

@@ -31,6 +31,10 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   }
 
   Iterator<@Nullable Object> createDequeIterator(boolean isDescending) {
+    if (store.getField().getField().isAnnotationPresent(AssignedLinkedList.class)) {
+      // Format 1 stored a LinkedList without its shape.
+      return isDescending ? reversed().iterator() : iterator();
+    }
     return new DequeIterator(this, sequence, isDescending);
   }
 

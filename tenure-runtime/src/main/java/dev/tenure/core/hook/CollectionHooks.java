@@ -5,6 +5,7 @@ import dev.tenure.core.value.ContainerShape;
 import dev.tenure.core.value.FieldView;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Projection;
+import dev.tenure.core.value.TiedContainer;
 import dev.tenure.core.value.UnorderedMap;
 import dev.tenure.core.value.UnorderedSet;
 import java.util.ArrayDeque;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +99,12 @@ public final class CollectionHooks {
     if (type == UnorderedMap.class || type == UnorderedSet.class) {
       return type == UnorderedMap.class ? HashMap.class : HashSet.class;
     }
-    ContainerShape shape = value instanceof FieldView view ? view.findShape() : null;
+    ContainerShape shape =
+        switch (value) {
+          case FieldView view -> view.findShape();
+          case TiedContainer tied -> tied.findShape();
+          default -> null;
+        };
     if (shape == null) {
       return type;
     }
@@ -104,6 +112,8 @@ public final class CollectionHooks {
       case LINKED_LIST -> LinkedList.class;
       case ARRAY_DEQUE -> ArrayDeque.class;
       case HASH -> value instanceof Map ? HashMap.class : HashSet.class;
+      case INSERTION_ORDER, ACCESS_ORDER ->
+          value instanceof Map ? LinkedHashMap.class : LinkedHashSet.class;
       case TREE -> value instanceof Map ? TreeMap.class : TreeSet.class;
       default -> ArrayList.class;
     };

@@ -23,12 +23,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a Java client sends and receives arrives unchanged, or fails loudly. */
@@ -91,6 +93,7 @@ class ClientValuesTest {
     @Id final String id;
     private final Map<String, String> labels = new HashMap<>();
     private final List<Coin> coins = new ArrayList<>();
+    private final List<Wallet> queuedWallets = new ArrayList<>();
     private Wallet subwallet;
     private long balance;
 
@@ -124,6 +127,15 @@ class ClientValuesTest {
 
     public List<Long> listBalances(SortedSet<Wallet> wallets) {
       return wallets.stream().map(Wallet::getBalance).toList();
+    }
+
+    public PriorityQueue<Wallet> queueWallets(List<Wallet> wallets) {
+      queuedWallets.addAll(wallets);
+      return new PriorityQueue<>(wallets);
+    }
+
+    public long peekBalance(PriorityQueue<Wallet> wallets) {
+      return wallets.element().balance;
     }
 
     public Set<Tier> getTiers() {
@@ -225,6 +237,23 @@ class ClientValuesTest {
     assertThat(client.call(wallet, Wallet::listBalances, ranking.sorted())).containsExactly(0L, 7L);
     assertThat(client.call(wallet, Wallet::listBalances, ranking.sorted().reversed()))
         .containsExactly(7L, 0L);
+  }
+
+  @Test
+  void priorityQueueOfContextsInResultKeepsItsPollOrder() {
+    List<Wallet> wallets = new ArrayList<>();
+    for (int cents : List.of(1, 4, 2, 5, 3)) {
+      Ref<Wallet> created = client.create(Wallet::new, "w" + cents);
+      client.call(created, Wallet::deposit, new Money(cents));
+      wallets.add(asContext(created));
+    }
+    wallets.add(wallets.get(1));
+    PriorityQueue<Wallet> queue = client.call(wallet, Wallet::queueWallets, wallets);
+
+    assertThat(queue.remove().getId()).isEqualTo("w1");
+    assertThat(client.call(wallet, Wallet::peekBalance, queue)).isEqualTo(2);
+    assertThat(Stream.generate(queue::remove).limit(queue.size()).map(Wallet::getId))
+        .containsExactly("w2", "w3", "w4", "w4", "w5");
   }
 
   @Test

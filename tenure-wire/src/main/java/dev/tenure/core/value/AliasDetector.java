@@ -105,6 +105,7 @@ public final class AliasDetector {
       Object object, String firstField, String secondField) {
     boolean isRuntimeClass =
         object instanceof FieldView
+            || object instanceof TiedContainer
             || object instanceof UnorderedMap
             || object instanceof UnorderedSet;
     String locations =

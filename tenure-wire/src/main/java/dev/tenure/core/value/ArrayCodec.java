@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores an array as a list, and a {@code byte[]} as its bytes. In stored state, an array of a
  * subtype of the declared class follows a shape: its dimension count and the id of its innermost
- * class.
+ * class, followed by that class's name if it is a JDK class that has no id.
  */
 final class ArrayCodec extends ValueCodec {
   private final ValueCodec elementCodec;
@@ -36,9 +36,7 @@ final class ArrayCodec extends ValueCodec {
       writer.output.writeByte(Tag.BYTES).writeBytes(bytes);
       return;
     }
-    if (writer.isStoredState
-        && writer.purpose == ValueWriter.Purpose.VALUE
-        && array.getClass() != getType().rawClass()) {
+    if (writer.keepsShapes() && array.getClass() != getType().rawClass()) {
       writeArrayClass(array.getClass(), writer);
     }
     writer.output.writeByte(Tag.LIST).writeVarInt(length);
@@ -79,11 +77,14 @@ final class ArrayCodec extends ValueCodec {
     for (; innermostClass.isArray() && !codecs.isSelectable(innermostClass); dimensionCount++) {
       innermostClass = innermostClass.getComponentType();
     }
-    if (getType().rawClass().isAssignableFrom(arrayClass) && codecs.isSelectable(innermostClass)) {
+    if (getType().rawClass().isAssignableFrom(arrayClass)) {
       ByteWriter shape =
           new ByteWriter(1 + Integer.BYTES)
               .writeByte(dimensionCount)
               .writeInt(StoredNames.getClassId(innermostClass));
+      if (!codecs.isSelectable(innermostClass)) {
+        shape.writeString(innermostClass.getName());
+      }
       writer.output.writeByte(Tag.SHAPE).writeBytes(shape.toByteArray());
     }
   }
@@ -94,12 +95,24 @@ final class ArrayCodec extends ValueCodec {
     int dimensionCount = shape.readByte();
     ValueReader.checkDepth(dimensionCount);
     Class<?> type = codecs.findClass(shape.readInt());
+    // A name from a client must not reach a class loader.
+    if (shape.hasRemaining() && reader.resolver instanceof ObjectIdentities.Provider) {
+      type = findJdkClass(shape.readString());
+    }
     for (; type != null && dimensionCount > 0; dimensionCount--) {
       type = type.arrayType();
     }
     return type != null && getType().rawClass().isAssignableFrom(type)
         ? type
         : getType().rawClass();
+  }
+
+  private static @Nullable Class<?> findJdkClass(String name) {
+    try {
+      return Class.forName(name, false, ClassLoader.getPlatformClassLoader());
+    } catch (ClassNotFoundException e) {
+      return null;
+    }
   }
 
   /**

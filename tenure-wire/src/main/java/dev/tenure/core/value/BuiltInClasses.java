@@ -64,6 +64,7 @@ public final class BuiltInClasses {
     if (!(type == UnorderedMap.class
         || type == UnorderedSet.class
         || container instanceof FieldView
+        || container instanceof TiedContainer
         || ClassCatalog.isJdkClass(type))) {
       throw new InvalidValueException(
           type.getName() + " is not a value; copy it to a java.util collection");

@@ -79,6 +79,9 @@ final class CollectionCodec extends ContainerCodec {
   @Override
   void writeContent(Object container, boolean isCanonical, ValueWriter writer) {
     Collection<?> collection = (Collection<?>) container;
+    if (writer.purpose == ValueWriter.Purpose.RESULT) {
+      collection = SortedResults.orderElements(this, collection);
+    }
     writer.output.writeVarInt(collection.size());
     if (isCanonical) {
       writer.writeCanonically(collection, element -> writer.writeValue(keyCodec, element));
@@ -93,17 +96,18 @@ final class CollectionCodec extends ContainerCodec {
   Object readContent(int tag, ContainerShape shape, ValueReader reader) {
     Collection<@Nullable Object> collection = shape.createCollection(tag != Tag.LIST);
     int count = reader.input.readCount();
-    List<@Nullable Object> sortedElements = new ArrayList<>();
+    List<@Nullable Object> setElements = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       Object element = reader.readValue(keyCodec);
       addElement(collection, element);
-      if (shape.implementation() == Implementation.TREE) {
-        sortedElements.add(element);
+      if (tag != Tag.LIST) {
+        setElements.add(element);
       }
     }
-    if (hasMergedKeys(collection.size(), count, reader) && keepsTiedKeys(shape)) {
-      return finishContainer(
-          () -> shape.finishCollection(TiedKeys.createSet(sortedElements, shape.comparator())));
+    if (hasMergedKeys(collection.size(), count, reader) && keepsTiedKeys()) {
+      Set<?> set = new TiedKeys(shape, keyCodec, reader.resolver).createSet(setElements);
+      checkCount(set.size(), count, reader);
+      return finishContainer(() -> shape.wrapper().wrapContainer(set, shape.isReadOnly()));
     }
     checkCount(collection.size(), count, reader);
     return finishContainer(() -> shape.finishCollection(collection));

@@ -69,14 +69,15 @@ abstract class ContainerCodec extends ValueCodec {
     boolean isUnordered = tag == Tag.UNORDERED_SET || tag == Tag.UNORDERED_MAP;
     writeContent(value, isUnordered && writer.purpose != ValueWriter.Purpose.RESULT, writer);
     if (tag != Tag.LIST && writer.isFinalEncoding() && !(keyCodec instanceof ScalarCodec)) {
-      checkKeys(value, shape);
+      checkKeys(value, shape, writer.resolver);
     }
   }
 
   private ContainerShape selectShape(Object value, ValueWriter writer) {
-    boolean isStored = writer.purpose == ValueWriter.Purpose.VALUE && writer.isStoredState;
     ContainerShape shape =
-        isStored ? ShapeClassifier.classifyStored(value) : ShapeClassifier.classifyCopy(value);
+        writer.keepsShapes()
+            ? ShapeClassifier.classifyStored(value)
+            : ShapeClassifier.classifyCopy(value);
     Class<?> enumClass = shape.enumClass();
     if (enumClass != null
         && enumClass != keyCodec.getType().rawClass()
@@ -134,17 +135,18 @@ abstract class ContainerCodec extends ValueCodec {
   }
 
   /** Refuses keys that were changed in place such that decoding would merge or reorder them. */
-  private void checkKeys(Object value, ContainerShape shape) {
+  private void checkKeys(Object value, ContainerShape shape, ContextResolver resolver) {
     Collection<?> keys = value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value;
     if (keys.size() < 2 || keyCodec instanceof EnumCodec) {
       return;
     }
     Object[] storedKeys = keys.toArray();
-    Collection<@Nullable Object> decodedKeys = shape.createCollection(true);
-    Collections.addAll(decodedKeys, storedKeys);
-    if (decodedKeys.size() < storedKeys.length && keepsTiedKeys(shape)) {
-      decodedKeys = TiedKeys.createSet(Arrays.asList(storedKeys), shape.comparator());
-    }
+    Collection<@Nullable Object> distinctKeys = shape.createCollection(true);
+    Collections.addAll(distinctKeys, storedKeys);
+    Collection<?> decodedKeys =
+        distinctKeys.size() < storedKeys.length && keepsTiedKeys()
+            ? new TiedKeys(shape, keyCodec, resolver).createSet(Arrays.asList(storedKeys))
+            : distinctKeys;
     if (!Arrays.equals(decodedKeys.toArray(), storedKeys)) {
       throw new InvalidValueException(
           "a key or element of a "
@@ -190,13 +192,9 @@ abstract class ContainerCodec extends ValueCodec {
     }
   }
 
-  /**
-   * Returns whether a stored container of {@code shape} is decoded by {@link TiedKeys}, if needed.
-   */
-  final boolean keepsTiedKeys(ContainerShape shape) {
-    return shape.implementation() == Implementation.TREE
-        && !shape.isKeySet()
-        && !TypeSurvey.of(keyCodec).getMemberClasses().isEmpty();
+  /** Returns whether a stored set or map is decoded by {@link TiedKeys}, if needed. */
+  final boolean keepsTiedKeys() {
+    return !TypeSurvey.of(keyCodec).getMemberClasses().isEmpty();
   }
 
   /** Returns whether decoding has merged stored keys. */
@@ -205,8 +203,8 @@ abstract class ContainerCodec extends ValueCodec {
   }
 
   /**
-   * Refuses to drop stored keys that a changed class or context has made equal, and keys of a
-   * result that are equal without the state of their contexts.
+   * Refuses to drop stored keys that a changed class has made equal, and keys of a result that are
+   * equal without the state of their contexts.
    */
   final void checkCount(int decodedCount, int encodedCount, ValueReader reader) {
     if (decodedCount != encodedCount && !reader.resolver.hasContextState()) {

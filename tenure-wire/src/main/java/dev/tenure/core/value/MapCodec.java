@@ -69,20 +69,20 @@ final class MapCodec extends ContainerCodec {
   Object readContent(int tag, ContainerShape shape, ValueReader reader) {
     Map<@Nullable Object, @Nullable Object> map = shape.createMap();
     int count = reader.input.readCount();
-    List<@Nullable Object> sortedKeys = new ArrayList<>();
+    List<@Nullable Object> keys = new ArrayList<>();
     List<@Nullable Object> values = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       Object key = reader.readValue(keyCodec);
       Object value = reader.readValue(valueCodec);
       putEntry(map, key, value);
-      if (shape.implementation() == Implementation.TREE) {
-        sortedKeys.add(key);
-        values.add(value);
-      }
+      keys.add(key);
+      values.add(value);
     }
-    if (hasMergedKeys(map.size(), count, reader) && keepsTiedKeys(shape)) {
-      return finishContainer(
-          () -> shape.finishMap(TiedKeys.createMap(sortedKeys, values, shape.comparator())));
+    if (hasMergedKeys(map.size(), count, reader) && keepsTiedKeys()) {
+      Map<@Nullable Object, @Nullable Object> tiedMap =
+          new TiedKeys(shape, keyCodec, reader.resolver).createMap(keys, values);
+      checkCount(tiedMap.size(), count, reader);
+      return finishContainer(() -> shape.finishMap(tiedMap));
     }
     checkCount(map.size(), count, reader);
     if (reader.isClientInput && map.size() != count) {

@@ -35,6 +35,10 @@ final class PolymorphicCodec extends ValueCodec {
       codecs.getExactCodec(getType()).writeValue(value, writer);
       return;
     }
+    if (value instanceof Object[] && writer.keepsShapes() && !codecs.isSelectable(storedClass)) {
+      // The array's shape names its class.
+      storedClass = Object[].class;
+    }
     ValueCodec codec = codecs.getExactCodec(ValueType.of(storedClass));
     if (!codecs.isSelectable(storedClass) || !getType().rawClass().isAssignableFrom(storedClass)) {
       throw new InvalidValueException(

@@ -166,6 +166,8 @@ public final class ShapeClassifier {
       return shape;
     } else if (root instanceof FieldView view) {
       return view.findShape();
+    } else if (root instanceof TiedContainer tied) {
+      return tied.findShape();
     } else if (!ClassCatalog.isJdkClass(root.getClass())) {
       return null;
     }
@@ -176,7 +178,8 @@ public final class ShapeClassifier {
               : Implementation.INSERTION_ORDER.getShape();
       case TreeMap<?, ?> _, TreeSet<?> _ -> classifyByInterface(root, null);
       case PriorityQueue<?> queue ->
-          ContainerShape.ofComparator(Implementation.PRIORITY_QUEUE, queue.comparator());
+          ContainerShape.ofComparator(
+              Implementation.PRIORITY_QUEUE, SortedResults.resolveComparator(queue.comparator()));
       case EnumMap<?, ?> _ ->
           ContainerShape.ofEnum(
               (Class<?>) SerialFields.requireField(EnumMap.class, "keyType", root));

@@ -4,17 +4,20 @@ import dev.tenure.core.value.ContainerShape.Implementation;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes a sorted set or map whose keys hold contexts, where those are placeholders and cannot be
- * compared. The keys keep the order in which the node wrote them.
+ * Decodes a sorted set, sorted map or priority queue whose keys hold contexts, where those are
+ * placeholders and cannot be compared. The keys keep the order in which the node wrote them.
  */
 final class SortedResults {
   private static final Class<?> REVERSED_CLASS = new NodeOrder(List.of()).reversed().getClass();
@@ -22,12 +25,37 @@ final class SortedResults {
   private SortedResults() {}
 
   static boolean needsNodeOrder(ContainerCodec codec, int tag, ValueReader reader) {
-    return (tag == Tag.SORTED_SET || tag == Tag.SORTED_MAP)
+    return (tag == Tag.SORTED_SET
+            || tag == Tag.SORTED_MAP
+            || (tag == Tag.LIST && codec.isDeclaredAs(PriorityQueue.class)))
         && !reader.resolver.hasContextState()
-        && !TypeSurvey.of(codec.keyCodec).listDeclaredContextClasses().isEmpty();
+        && hasContextKeys(codec);
+  }
+
+  /**
+   * Returns the elements of the result {@code collection} in the order in which a node writes them.
+   */
+  static Collection<?> orderElements(ContainerCodec codec, Collection<?> collection) {
+    if (collection instanceof PriorityQueue<?> queue && hasContextKeys(codec)) {
+      return Stream.generate(new PriorityQueue<>(queue)::remove).limit(queue.size()).toList();
+    }
+    return collection;
+  }
+
+  private static boolean hasContextKeys(ContainerCodec codec) {
+    return !TypeSurvey.of(codec.keyCodec).listDeclaredContextClasses().isEmpty();
   }
 
   static Object readContainer(ContainerCodec codec, int tag, ValueReader reader) {
+    if (tag == Tag.LIST) {
+      List<?> elements =
+          (List<?>) codec.readContent(tag, Implementation.ARRAY_LIST.getShape(), reader);
+      // Equal elements of a queue can have different priorities.
+      PriorityQueue<Object> queue =
+          new PriorityQueue<>(new NodeOrder(elements, new IdentityHashMap<>()));
+      queue.addAll(elements);
+      return queue;
+    }
     Object container = codec.readContent(tag, Implementation.INSERTION_ORDER.getShape(), reader);
     Collection<?> keys =
         container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
@@ -57,10 +85,16 @@ final class SortedResults {
 
   /** The natural order of the keys, as a node has determined it. */
   private static final class NodeOrder implements Comparator<Object> {
-    private final Map<Object, Integer> indexes = new HashMap<>();
+    private final Map<Object, Integer> indexes;
 
     NodeOrder(Collection<?> keys) {
-      keys.forEach(key -> indexes.put(key, indexes.size()));
+      this(keys, new HashMap<>());
+    }
+
+    /** Fills the empty map {@code indexes}, whose equality decides which keys are known. */
+    NodeOrder(Collection<?> keys, Map<Object, Integer> indexes) {
+      this.indexes = indexes;
+      keys.forEach(key -> indexes.putIfAbsent(key, indexes.size()));
     }
 
     /** Any other key is compared as usual, which throws if that needs the state of a context. */

@@ -1,34 +1,53 @@
 package dev.tenure.core.value;
 
+import dev.tenure.core.value.ContainerShape.Implementation;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds a sorted collection in which several keys compare as equal. A context can change after
- * it was added, in an event that never reads the collection, and Java then keeps every entry.
+ * Rebuilds a set or map in which several keys are equal or compare as equal. A context can change
+ * after it was added, in an event that never reads the collection, and Java then keeps every entry.
  */
 final class TiedKeys {
-  private TiedKeys() {}
+  private final ContainerShape shape;
+  private final HashKey.Factory keyFactory;
 
-  /** Returns a set of all {@code elements}, in which equal ones keep their order. */
-  static NavigableSet<@Nullable Object> createSet(
-      List<@Nullable Object> elements, @Nullable Comparator<?> comparator) {
-    return new TreeSet<>(sortEntries(elements, elements, comparator).navigableKeySet());
+  TiedKeys(ContainerShape shape, ValueCodec keyCodec, ContextResolver resolver) {
+    this.shape = shape;
+    this.keyFactory = new HashKey.Factory(keyCodec, resolver);
+  }
+
+  /** Returns an unwrapped set of all {@code elements}, in which equal ones keep their order. */
+  Set<?> createSet(List<@Nullable Object> elements) {
+    if (shape.isKeySet()) {
+      return (Set<?>) Projection.KEYS.createView(createMap(elements, elements));
+    } else if (shape.implementation() == Implementation.TREE) {
+      return new TreeSet<>(sortEntries(elements, elements, shape.comparator()).navigableKeySet());
+    }
+    TiedHashSet set = new TiedHashSet(shape.implementation().getShape(), keyFactory);
+    elements.forEach(element -> set.add(keyFactory.wrapExactly(element)));
+    return set;
   }
 
   /** Like {@link #createSet}, with the value at the same index for each of {@code keys}. */
-  static NavigableMap<@Nullable Object, @Nullable Object> createMap(
-      List<@Nullable Object> keys,
-      List<@Nullable Object> values,
-      @Nullable Comparator<?> comparator) {
-    return new TreeMap<>(sortEntries(keys, values, comparator));
+  Map<@Nullable Object, @Nullable Object> createMap(
+      List<@Nullable Object> keys, List<@Nullable Object> values) {
+    if (shape.implementation() == Implementation.TREE) {
+      return new TreeMap<>(sortEntries(keys, values, shape.comparator()));
+    }
+    TiedHashMap map = new TiedHashMap(shape.implementation().getShape(), keyFactory);
+    for (int index = 0; index < keys.size(); index++) {
+      map.put(keyFactory.wrapExactly(keys.get(index)), values.get(index));
+    }
+    return map;
   }
 
   /** The JDK copies a {@link SortedMap} or its keys with their comparator, and compares nothing. */

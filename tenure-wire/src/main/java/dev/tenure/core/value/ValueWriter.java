@@ -66,6 +66,11 @@ final class ValueWriter {
     return this;
   }
 
+  /** Returns whether containers and arrays are written with their whole shape. */
+  boolean keepsShapes() {
+    return purpose == Purpose.VALUE && isStoredState;
+  }
+
   /** Returns whether the output is the state that the run's code has left in a field. */
   boolean isFinalEncoding() {
     return aliases != null && aliases.isFinalState();

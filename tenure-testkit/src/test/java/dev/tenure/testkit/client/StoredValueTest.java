@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +11,7 @@ import dev.tenure.testkit.SimulatedCluster;
 import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 
-/** Stored values that should behave as in plain Java. */
+/** Stored values behave as in plain Java. */
 class StoredValueTest {
   @Context
   public static class Player {
@@ -68,7 +68,6 @@ class StoredValueTest {
       SimulatedCluster.builder(ApplicationLoader.loadClasses(Team.class)).start().getClient();
 
   @Test
-  @ExpectedFailure(message = "only 1 of the 2 stored keys")
   void hashSetStaysReadableWhenItsContextsBecomeEqual() {
     Ref<Team> team = client.create(Team::new, "red");
     client.call(team, Team::renameCaptain, "bob");
@@ -77,7 +76,6 @@ class StoredValueTest {
   }
 
   @Test
-  @ExpectedFailure(message = "Object[]")
   void arrayOfAnAbstractJdkClassKeepsItsClass() {
     Ref<Team> team = client.create(Team::new, "red");
 
