@@ -7,8 +7,11 @@ import dev.tenure.Ref;
 import dev.tenure.client.IdempotencyKeyException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.server.http.first.Meter;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
+import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.Deployments;
 import dev.tenure.transport.Role;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -49,6 +52,35 @@ class HttpOutcomesIT {
       RequestId oldId = new RequestId(0, UUID.randomUUID(), 1, /* epoch= */ -100);
       assertResponse(
           cluster, "outcomes/" + oldId, HttpRequest.newBuilder(), 410, "\"outcome\":\"expired\"");
+    }
+  }
+
+  @Test
+  void repetitionGetsItsOutcomeAfterItsMethodIsRemovedOrChanged(@TempDir Path directory)
+      throws Exception {
+    Path firstJar = TestApplication.writeJar(directory, List.of(Meter.class));
+    Path secondJar =
+        TestApplication.writeJar(
+            Files.createDirectory(directory.resolve("second")),
+            List.of(dev.tenure.server.http.second.Meter.class));
+    try (LocalCluster cluster = LocalCluster.start(directory, LaunchSettings.of(1, firstJar));
+        AdminSession session = new AdminSession(cluster.getDescriptor())) {
+      String changedPath = "contexts/Meter/m/addAmount";
+      String removedPath = "contexts/Meter/m/checkTotal";
+      assertResponse(cluster, "contexts/Meter", createPost("new", "[\"m\"]"), 200, "committed");
+      assertResponse(cluster, changedPath, createPost("add", "[5]"), 200, "\"result\":5");
+      assertResponse(cluster, removedPath, createPost("check", ""), 409, "total is 5");
+
+      Deployments.deployBundle(session, Deployments.readBundle(secondJar), List.of());
+
+      assertResponse(
+          cluster, changedPath, createPost("add", "[5]"), 200, "\"committed\",\"decoding_error");
+      assertResponse(cluster, removedPath, createPost("check", ""), 409, "total is 5");
+      assertResponse(cluster, changedPath, createPost("add", "[6]"), 422, "key_mismatch");
+      // An error stores nothing, so the corrected request runs.
+      assertResponse(cluster, removedPath, createPost("unused", ""), 404, "has no public method");
+      assertResponse(cluster, changedPath, createPost("unused", "[1]"), 400, "2 arguments");
+      assertResponse(cluster, changedPath, createPost("unused", "[1, 2]"), 200, "\"result\":7");
     }
   }
 

@@ -40,8 +40,14 @@ public final class EventRoutes {
     Connection openConnection() throws IOException;
   }
 
-  /** An encoded request, and the method by which to decode its result. */
-  private record Call(Submission submission, int resultId) {}
+  /**
+   * An encoded request, and the method by which to decode its result.
+   *
+   * @param conversionError if not null, the request does not fit the application, and {@code
+   *     submission} only asks for the outcome of its key
+   */
+  private record Call(
+      Submission submission, int resultId, @Nullable RuntimeException conversionError) {}
 
   private final SchemaCache schemas;
   private final LazyConnection connection;
@@ -98,21 +104,37 @@ public final class EventRoutes {
         try {
           call = convertRequest(request, schema, converter, idempotencyKey);
         } catch (IllegalArgumentException | HttpException e) {
-          PinnedSchema current = confirmSchema(request, 0);
-          if (current.pin().equals(schema.pin())) {
-            throw e;
+          if (idempotencyKey == null) {
+            PinnedSchema current = confirmSchema(request, 0);
+            if (current.pin().equals(schema.pin())) {
+              throw e;
+            }
+            schema = current;
+            continue;
           }
-          schema = current;
-          continue;
+          // An earlier version of the application may have run this request.
+          byte[] query = schema.pin().pinPayload(new byte[0], request.computeSourceHash());
+          call =
+              new Call(
+                  new Submission(SystemContexts.APPLICATION, query, false, idempotencyKey),
+                  /* resultId= */ 0,
+                  e);
         }
         request.reserveRequestBytes(call.submission().payload().length);
         Completion completion = submitEvent(request, call.submission(), outcomes::admitCompletion);
+        if (call.conversionError() != null
+            && completion.status() == Completion.Status.REFUSED
+            && completion.id() == null) {
+          throw call.conversionError();
+        }
         Schema callSchema = schema.schema();
+        int resultId = call.resultId();
         Supplier<RouteResponse> response =
-            () -> outcomes.createResponse(callSchema, call.resultId(), completion);
+            () -> outcomes.createResponse(callSchema, resultId, completion);
         if (unknownResponse != null && completion.id() == null) {
           return unknownResponse.get();
-        } else if (completion.status() == Completion.Status.UNKNOWN) {
+        } else if (completion.status() == Completion.Status.UNKNOWN
+            && call.conversionError() == null) {
           unknownResponse = response;
         }
         schema = refreshIfStale(request, completion);
@@ -144,7 +166,8 @@ public final class EventRoutes {
                 invocation.encode(), idempotencyKey == null ? 0 : request.computeSourceHash());
     return new Call(
         new Submission(invocation.findRoutingContext(), payload, false, idempotencyKey),
-        invocation.computeResultId());
+        invocation.computeResultId(),
+        null);
   }
 
   private RouteResponse lookUpOutcome(RouteRequest request) {

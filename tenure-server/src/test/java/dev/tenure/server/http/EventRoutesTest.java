@@ -3,7 +3,6 @@ package dev.tenure.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
@@ -53,7 +52,6 @@ import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -393,6 +391,11 @@ class EventRoutesTest {
   private final class DirectConnection implements Connection, ContextResolver {
     @Override
     public void submit(Submission submission, Consumer<Completion> callback) {
+      if (VersionPin.isQuery(submission.payload()) && submission.idempotencyKey() != null) {
+        callback.accept(
+            lastCompletion != null ? lastCompletion : Completion.createRefusal(null, "no outcome"));
+        return;
+      }
       if (VersionPin.isQuery(submission.payload())) {
         callback.accept(
             isVersionQueryRefused
@@ -713,19 +716,13 @@ class EventRoutesTest {
     assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
   }
 
-  /** Expected to fail: see the README's known issues. */
   @Test
   void committedKeyIsNotCalledMissingAfterItsMethodIsRemoved() throws Exception {
     assertResponse(postKeyed("Echo/e1/getId", ""), 200, "committed");
     schema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
     deployedSchema = schema;
 
-    var repetition = postKeyed("Echo/e1/getId", "");
-
-    assertThatThrownBy(() -> assertResponse(repetition, 200, "committed"))
-        .isInstanceOf(AssertionError.class);
-    assertResponse(repetition, 404, "has no public method");
-    Assumptions.abort("known issue: the repetition of a committed key gets 404");
+    assertResponse(postKeyed("Echo/e1/getId", ""), 200, "committed");
   }
 
   @Test

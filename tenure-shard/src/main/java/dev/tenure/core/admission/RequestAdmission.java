@@ -251,6 +251,8 @@ public final class RequestAdmission {
     Request request = pending.request;
     if (outcomes.mayHaveDeletedKey(request.id())) {
       finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+    } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
+      reportMissingOutcome(pending);
     } else if (request.id().isKeyed() && isKeyRefused(pending)) {
       refuseKey(pending);
     } else if (request.kind() == Request.Kind.LOOK_UP) {
@@ -278,6 +280,15 @@ public final class RequestAdmission {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
       pending.trace.enterPhase(Phase.QUEUEING);
       enqueueRequest(pending);
+    }
+  }
+
+  /** Answers a query for a key without a stored outcome, unless an attempt may still store one. */
+  private void reportMissingOutcome(PendingRequest pending) {
+    // Removed first, so that no call with the key joins it and shares its answer.
+    removeRequest(pending);
+    if (!isOutcomeHeld(pending)) {
+      leader.getLog().runAfterConfirmation(() -> sendStatus(pending, Reply.Status.NO_OUTCOME));
     }
   }
 

@@ -88,6 +88,7 @@ final class ShardClient {
       case NOT_LEADER -> handleNotLeader(reply, nowNs);
       case EXPIRED -> completeRequest(reply.id(), Completion.createExpiry(reply.id()));
       case KEY_MISMATCH -> completeRequest(reply.id(), Completion.createKeyMismatch());
+      case NO_OUTCOME -> handleMissingOutcome(reply.id(), nowNs);
       case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED, nowNs);
       case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
       case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED, nowNs);
@@ -239,6 +240,15 @@ final class ShardClient {
     if (request != null) {
       index.removeRequest(request);
       request.complete(completion);
+    }
+  }
+
+  /** The key is not refused, so a look-up that has joined the query must ask for itself. */
+  private void handleMissingOutcome(RequestId id, long nowNs) {
+    PendingRequest request = index.findRequest(id);
+    if (request != null && request.isVersionQuery()) {
+      replaceWithDuplicate(request, nowNs, PendingRequest.CLIENT_TIMEOUT_NS);
+      request.complete(Completion.createRefusal(null, "the idempotency key has no outcome"));
     }
   }
 

@@ -43,7 +43,9 @@ public record Reply(
     /** The answer to a probe: this node leads the shard. */
     READY,
     /** The idempotency key belongs to another call, so this one did not run. */
-    KEY_MISMATCH
+    KEY_MISMATCH,
+    /** The answer to a keyed version query whose key has no outcome. Nothing was stored. */
+    NO_OUTCOME
   }
 
   public Reply(

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An optional prefix of a client's payload, which names the only application that may run it. A
  * node pins what it converted from JSON, since names and types differ between versions. A pin
- * without an invocation runs no code, and so only asks whether the application is current.
+ * without an invocation runs no code, and so only asks whether the application is current. With an
+ * idempotency key, it also returns the key's outcome, and stores none if there is none.
  *
  * @param digestPrefix the first eight bytes of the digest of the application's code
  */
