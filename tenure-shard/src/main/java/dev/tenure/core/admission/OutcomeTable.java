@@ -14,7 +14,6 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * admitted nor called refused, since its outcome may have been deleted.
  *
  * <p>All calls with one idempotency key share an outcome, which may be older than a call's id. So a
- * repeated call renews the outcome, and the absence of an outcome proves less for a keyed id.
+ * repeated call renews the outcome, and the absence of an outcome proves less for a keyed id. A
+ * renewal writes the unit of the key's session, so the outcome keeps the epoch of its creation.
  */
 final class OutcomeTable {
   /**
@@ -95,16 +95,32 @@ final class OutcomeTable {
    * since, although the call itself has not expired.
    */
   boolean mayHaveDeletedKey(RequestId id) {
-    return id.isKeyed() && getWatermark() > Math.max(1, id.epoch() - RequestId.PROMISED_EPOCHS);
+    return mayHaveDeletedKeyBy(id, epoch);
   }
 
-  /** Keeps the stored outcome at {@code key} for as long as {@code request} was promised it. */
+  /**
+   * Returns whether the outcome at {@code key} may have replaced a deleted one that the call {@code
+   * id} was promised.
+   */
+  boolean mayHaveReplacedOutcome(RequestId id, byte[] key) {
+    return mayHaveDeletedKeyBy(id, readUnitEpoch(key, key.length));
+  }
+
+  private static boolean mayHaveDeletedKeyBy(RequestId id, long laterEpoch) {
+    return id.isKeyed()
+        && laterEpoch - RETAINED_EPOCHS > Math.max(1, id.epoch() - RequestId.PROMISED_EPOCHS);
+  }
+
+  /**
+   * Keeps the stored {@code outcome} at {@code key} for as long as {@code request} was promised it.
+   */
   void renewOutcome(Request request, byte[] key, EventOutcome outcome) {
     RequestId id = request.id();
     long callEpoch = request.kind() == Request.Kind.LOOK_UP ? Math.min(id.epoch(), epoch) : epoch;
     if (id.isKeyed()
-        && new ByteReader(Objects.requireNonNull(readUnit(key))).readVarLong() < callEpoch) {
-      storeOutcome(key, 0, key.length, outcome.encode());
+        && id.matchesFingerprint(outcome.fingerprint())
+        && Math.max(readUnitEpoch(key, key.length), readRenewalEpoch(key)) < callEpoch) {
+      writeSession(OutcomeKeys.getSessionKey(key), callEpoch, /* floor= */ 0);
     }
   }
 
@@ -136,12 +152,7 @@ final class OutcomeTable {
         scanUnits(OutcomeKeys.createKey(request.id(), 0), end, MAX_COMPACTION_UNITS);
     if (floor > 0 && !acknowledged.isEmpty()) {
       byte[] sessionKey = OutcomeKeys.getSessionKey(end);
-      writeUnit(
-          sessionKey,
-          new ByteWriter()
-              .writeVarLong(epoch)
-              .writeVarLong(Math.max(floor, readFloor(sessionKey)))
-              .toByteArray());
+      writeSession(sessionKey, epoch, Math.max(floor, readFloor(sessionKey)));
       int byteCount = 0;
       for (Unit unit : acknowledged) {
         writeUnit(unit.key(), null);
@@ -151,6 +162,25 @@ final class OutcomeTable {
         leader.scheduleTask(SWEEP_PAUSE_NS, () -> compactSession(request));
       }
     }
+  }
+
+  private void writeSession(byte[] sessionKey, long sessionEpoch, long floor) {
+    writeUnit(
+        sessionKey, new ByteWriter().writeVarLong(sessionEpoch).writeVarLong(floor).toByteArray());
+  }
+
+  /** Returns the epoch of the unit at the first {@code keyLength} bytes of {@code key}, or 0. */
+  private long readUnitEpoch(byte[] key, int keyLength) {
+    return row.findUnit(key, 0, keyLength)
+        ? ByteReader.decodeVarLong(row.getData(), row.getValueOffset())
+        : 0;
+  }
+
+  /** Returns 0 unless the unit at {@code key} is a keyed outcome that has been renewed. */
+  private long readRenewalEpoch(byte[] key) {
+    return key.length > OutcomeKeys.SESSION_KEY_LENGTH && OutcomeKeys.isKeyed(key, 0)
+        ? readUnitEpoch(key, OutcomeKeys.SESSION_KEY_LENGTH)
+        : 0;
   }
 
   /** Returns a reader of what follows the epoch in the value that {@link #row} has selected. */
@@ -218,7 +248,8 @@ final class OutcomeTable {
   private void sweepExpired(byte[] from) {
     List<Unit> units = scanUnits(from, UnitKeys.MAX, SWEEP_UNITS);
     for (Unit unit : units) {
-      if (new ByteReader(unit.value()).readVarLong() < getWatermark()) {
+      if (new ByteReader(unit.value()).readVarLong() < getWatermark()
+          && readRenewalEpoch(unit.key()) < getWatermark()) {
         leader.incrementCounter("outcome.expired_units");
         writeUnit(unit.key(), null);
       }

@@ -120,6 +120,7 @@ public final class RequestAdmission {
     }
     if (request.id().isKeyed() && outcomes.isExpired(request.id(), pending.outcomeKey)) {
       // Any outcome or pending request that the key has now may be that of a new event.
+      renewOutcome(pending);
       sendStatus(pending, Reply.Status.EXPIRED);
       return;
     }
@@ -128,10 +129,19 @@ public final class RequestAdmission {
     if (versionRefusal != null) {
       // Final for this copy, but not the key's outcome: its sender repeats the key with the current
       // application, by which it then decodes any stored outcome.
+      renewOutcome(pending);
       sendReply(pending, EventOutcome.createRefusal(versionRefusal), true, -1);
       return;
     }
     PendingRequest running = findRequest(pending.outcomeKey, 0, pending.outcomeKey.length);
+    if (request.kind() == Request.Kind.LOOK_UP && outcomes.mayHaveDeletedKey(request.id())) {
+      if (mayHideEarlierCommit(pending)) {
+        sendStatus(pending, Reply.Status.EXPIRED);
+        return;
+      } else if (running != null) {
+        return; // The next copy checks the outcome that the running request stores.
+      }
+    }
     if (running != null) {
       leader.incrementCounter("admission.joined_copies");
       running.addCopy(pending);
@@ -225,6 +235,33 @@ public final class RequestAdmission {
       pending = pending.findNextMatch();
     }
     return pending;
+  }
+
+  /**
+   * Returns whether the stored outcome would tell {@code lookUp} that its call took no effect,
+   * although the call may have repeated a commit that was deleted before the key was used again.
+   */
+  private boolean mayHideEarlierCommit(PendingRequest lookUp) {
+    RequestId id = lookUp.request.id();
+    EventOutcome stored =
+        outcomes.mayHaveReplacedOutcome(id, lookUp.outcomeKey)
+            ? outcomes.findOutcome(lookUp.outcomeKey)
+            : null;
+    return stored != null
+        && (stored.status() != Reply.Status.COMMITTED
+            || !id.matchesFingerprint(stored.fingerprint()));
+  }
+
+  /**
+   * Renews and returns the stored outcome of {@code pending}, if any. A caller that does not get
+   * the outcome now may repeat its key through any client.
+   */
+  private @Nullable EventOutcome renewOutcome(PendingRequest pending) {
+    EventOutcome stored = outcomes.findOutcome(pending.outcomeKey);
+    if (stored != null) {
+      outcomes.renewOutcome(pending.request, pending.outcomeKey, stored);
+    }
+    return stored;
   }
 
   private void enqueueRequest(PendingRequest pending) {
@@ -444,15 +481,12 @@ public final class RequestAdmission {
    * Answers a request that has a stored outcome or has expired, and returns false for any other.
    */
   private boolean answerFromTable(PendingRequest pending) {
-    EventOutcome stored = outcomes.findOutcome(pending.outcomeKey);
+    EventOutcome stored = renewOutcome(pending);
     if (stored != null && isLarge(stored) && !hasRoomForReply(pending, stored.body().length)) {
       awaitRoomForReply(pending, stored.body().length);
     } else if (stored != null) {
       leader.incrementCounter("admission.stored_outcomes");
       reserveMemory(pending, stored);
-      if (pending.request.id().matchesFingerprint(stored.fingerprint())) {
-        outcomes.renewOutcome(pending.request, pending.outcomeKey, stored);
-      }
       leader.getLog().runAfterCommit(() -> finishRequest(pending, stored, true, -1));
     } else if (outcomes.isExpired(pending.request.id(), pending.outcomeKey)) {
       finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
