@@ -81,8 +81,7 @@ final class PeerMonitor {
         peer.stallExpirySlowTicks = uptimeSlowTicks + STALL_MEMORY_SLOW_TICKS;
       }
       peer.uptimeSlowTicks = heartbeat.uptimeSlowTicks();
-      clock.recordReading(sender, heartbeat.clock());
-      if (!heartbeat.clock().hasEcho()) {
+      if (clock.recordReading(sender, heartbeat.clock())) {
         sendHeartbeat(sender);
       }
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.Ref;
 import dev.tenure.core.environment.ClusterClock;
 import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.Packet;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +74,22 @@ class ClockSkewTest extends RecorderScenario {
     leader.pause();
     cluster.runFor(Duration.ofSeconds(5));
     leader.resume();
+
+    assertThat(
+            cluster.getSimulation().runUntil(() -> getSkewMs(leader) != 0, Duration.ofSeconds(2)))
+        .isFalse();
+  }
+
+  @Test
+  void delayedFirstHeartbeatsShowNoSkew() {
+    Predicate<Packet> isToLeader = packet -> packet.destination().equals(leader.getAddress());
+    PacketFilter delay = cluster.getNetwork().holdPackets(isToLeader);
+    leader.restart();
+    cluster.runFor(Duration.ofSeconds(1));
+    delay.stopCapture();
+    cluster.getNetwork().holdPackets(isToLeader);
+    cluster.runFor(Duration.ofSeconds(5));
+    delay.releasePackets();
 
     assertThat(
             cluster.getSimulation().runUntil(() -> getSkewMs(leader) != 0, Duration.ofSeconds(2)))

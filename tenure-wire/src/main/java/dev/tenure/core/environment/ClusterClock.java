@@ -55,6 +55,11 @@ public final class ClusterClock {
     long monotonicOffsetUs;
     long wallClockOffsetUs;
     long measuredUs;
+
+    /** Starts with a reading that has expired. */
+    Peer(long nowUs) {
+      measuredUs = nowUs - READING_LIFETIME_US;
+    }
   }
 
   private final Scheduler scheduler;
@@ -97,18 +102,18 @@ public final class ClusterClock {
         peer == null ? Reading.NO_ECHO : nowUs + peer.monotonicOffsetUs);
   }
 
-  public void recordReading(Address sender, Reading reading) {
+  /** Returns whether {@code sender} still needs an echo, without which it can use no reading. */
+  public boolean recordReading(Address sender, Reading reading) {
     long nowUs = getMonotonicUs();
-    boolean isUsable =
-        !peers.containsKey(sender)
-            || (reading.hasEcho() && Math.abs(nowUs - reading.echoUs()) <= MAX_ROUND_TRIP_US);
-    Peer peer = peers.computeIfAbsent(sender, _ -> new Peer());
+    boolean needsEcho = !reading.hasEcho() || !peers.containsKey(sender);
+    Peer peer = peers.computeIfAbsent(sender, _ -> new Peer(nowUs));
     peer.monotonicOffsetUs = reading.monotonicUs() - nowUs;
-    if (isUsable) {
+    if (reading.hasEcho() && Math.abs(nowUs - reading.echoUs()) <= MAX_ROUND_TRIP_US) {
       peer.wallClockOffsetUs = reading.wallClockUs() - nowUs;
       peer.measuredUs = nowUs;
       updateReference(nowUs);
     }
+    return needsEcho;
   }
 
   /** Forgets the readings of all nodes but {@code addresses}. */
