@@ -219,11 +219,19 @@ public final class NodeServer implements Closeable {
     EventRoutes.addRoutes(
         endpoint,
         new NodeSchemas(runner, this::openAdminSession).createCache(),
-        () -> Connection.open(settings.address(), clientCredentials));
+        () -> openClientConnection(clientCredentials));
     MetricRoutes.addRoutes(endpoint, loops);
     StatusPageRoutes.addRoutes(endpoint, runner, this::openAdminSession);
     endpoint.start();
     httpEndpoint = endpoint;
+  }
+
+  /** The connection gets its map from loop 0, so it would wait for as long as that is joining. */
+  private Connection openClientConnection(Credentials clientCredentials) throws IOException {
+    if (!loops.loops().getFirst().node().hasJoined()) {
+      throw new IOException("this node is starting, and has not joined its cluster yet");
+    }
+    return Connection.open(settings.address(), clientCredentials);
   }
 
   private AdminSession openAdminSession() {

@@ -50,6 +50,7 @@ public final class Node {
   private final List<Supplier<@Nullable String>> readinessChecks = new ArrayList<>();
   private @Nullable NodeServices services;
   private boolean hasCaughtUp;
+  private volatile boolean hasJoined;
 
   public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
     RelayNetwork relays = new RelayNetwork(directEnvironment);
@@ -99,6 +100,14 @@ public final class Node {
    */
   public boolean isReady() {
     return findProblem() == null;
+  }
+
+  /**
+   * Returns whether the node has a cluster map, and has read its replicas from its disk. Any thread
+   * may call this.
+   */
+  public boolean hasJoined() {
+    return hasJoined;
   }
 
   /** Makes readiness depend on {@code check} too, which returns a problem or null. */
@@ -186,6 +195,7 @@ public final class Node {
       DeadLetterCommands.registerCommands(adminRegistry, services);
       services.getBackups().registerCommands(adminRegistry);
       services.start();
+      hasJoined = true;
     } else {
       services.getPlacement().updateMap(map);
     }
