@@ -9,6 +9,7 @@ import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.store.RowCursor;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -65,7 +66,7 @@ final class OutcomeTable {
   OutcomeTable(LeaderTerm leader) {
     this.leader = leader;
     this.row = leader.getStore().openCursor(SystemContexts.OUTCOMES);
-    this.epoch = 1 + CounterCodec.decode(readUnit(EPOCH_KEY));
+    this.epoch = readEpoch(leader.getStore());
     this.termStartNs = leader.getNowNs();
     this.epochStartNs = termStartNs - CounterCodec.decode(readUnit(ELAPSED_KEY));
     scheduleClockTick();
@@ -73,6 +74,10 @@ final class OutcomeTable {
       // The previous leader may not have finished its sweep.
       leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(RefusedKeyFilter.KEY_PREFIX));
     }
+  }
+
+  static long readEpoch(UnitStore store) {
+    return 1 + CounterCodec.decode(store.getValue(SystemContexts.OUTCOMES, EPOCH_KEY));
   }
 
   /** Cancels the timer, which would keep the whole ended term reachable for an epoch. */

@@ -25,6 +25,7 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.store.StorageLevel;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
@@ -105,6 +106,11 @@ public final class RequestAdmission {
               .counters()
               .getCounter("reply." + status.name().toLowerCase(Locale.ROOT)));
     }
+  }
+
+  /** Returns the outcome epoch that a replica's {@code store} has reached. */
+  public static long readEpoch(UnitStore store) {
+    return OutcomeTable.readEpoch(store);
   }
 
   public int getPendingCount() {

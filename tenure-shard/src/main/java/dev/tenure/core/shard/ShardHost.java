@@ -1,6 +1,7 @@
 package dev.tenure.core.shard;
 
 import dev.tenure.core.admission.LongRunSlots;
+import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
@@ -192,6 +193,7 @@ public final class ShardHost {
     int shard = checkShard(request.id().shard());
     ShardLeader leader = leaders[shard];
     if (leader == null) {
+      UnitStore store = stores.get(shard);
       environment
           .network()
           .send(
@@ -202,7 +204,7 @@ public final class ShardHost {
                   request.id(),
                   request.copy(),
                   false,
-                  0,
+                  store == null ? 0 : RequestAdmission.readEpoch(store),
                   0,
                   -1,
                   new byte[0]));

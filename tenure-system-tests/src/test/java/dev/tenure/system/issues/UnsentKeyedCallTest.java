@@ -14,7 +14,7 @@ import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The id of a keyed call that an idle client could not send is too old for other clients. */
+/** The id of a keyed call is too old for other clients if its own has been cut off for minutes. */
 @TenureTest(UnsentKeyedCallTest.Counter.class)
 class UnsentKeyedCallTest {
   @Context
@@ -36,9 +36,9 @@ class UnsentKeyedCallTest {
   void anotherClientResolvesTheCall(SimulatedCluster cluster) {
     TenureClient client = cluster.getClient();
     Ref<Counter> counter = client.create(Counter::new, "counter");
-    cluster.runFor(Duration.ofMinutes(10));
     PacketFilter outage =
         cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.CLIENT);
+    cluster.runFor(Duration.ofMinutes(10));
     Outcome<Long> outcome =
         cluster.await(client.withIdempotencyKey("key").submit(counter, Counter::incrementCount));
     outage.stopCapture();

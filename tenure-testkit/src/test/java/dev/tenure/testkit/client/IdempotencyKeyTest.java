@@ -154,6 +154,84 @@ class IdempotencyKeyTest {
   }
 
   @Test
+  void lostRepetitionIsNotLookedUpAsTheRejectionOfALaterEvent() {
+    client.call(till, Till::deposit, 5L);
+    keyed.call(till, Till::withdrawWithoutOverdraft, 5L);
+    cluster.runFor(Duration.ofSeconds(270));
+    PacketFilter loss =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.channel() == Channel.CLIENT && isEventRequest(packet));
+    var lost =
+        (Outcome.Unknown<Long>)
+            cluster.await(keyed.submit(till, Till::withdrawWithoutOverdraft, 5L));
+    loss.stopCapture();
+    cluster.runFor(Duration.ofSeconds(270));
+    TenureClient other = new TenureClient(cluster.addClient()).withIdempotencyKey("order-1");
+    assertThat(cluster.await(other.submit(till, Till::withdrawWithoutOverdraft, 5L)))
+        .isInstanceOf(Outcome.Rejected.class);
+
+    assertExpired(cluster.await(client.lookUpOutcome(lost)));
+  }
+
+  @Test
+  void rejectionThatRepetitionsRenewIsLookedUpByItsFirstId() {
+    PacketFilter loss =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.channel() == Channel.CLIENT && isOutcomeReply(packet));
+    var first =
+        (Outcome.Unknown<Long>)
+            cluster.await(keyed.submit(till, Till::withdrawWithoutOverdraft, 5L));
+    loss.stopCapture();
+    cluster.runFor(Duration.ofMinutes(4));
+    cluster.await(keyed.submit(till, Till::withdrawWithoutOverdraft, 5L));
+
+    assertThat(cluster.await(client.lookUpOutcome(first))).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @Test
+  void retriesThatAreExpiredStillRenewTheOutcomeForAnotherClient() {
+    PacketFilter loss =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.channel() == Channel.CLIENT && isOutcomeReply(packet));
+    for (int retry = 0; retry < 9; retry++) {
+      assertThat(cluster.await(keyed.submit(till, Till::deposit, 5L)))
+          .isInstanceOf(Outcome.Unknown.class);
+      cluster.runFor(Duration.ofMinutes(2));
+    }
+    loss.stopCapture();
+
+    TenureClient other = new TenureClient(cluster.addClient()).withIdempotencyKey("order-1");
+    assertThat(other.call(till, Till::deposit, 5L)).isEqualTo(5);
+  }
+
+  @Test
+  void anotherClientResolvesTheUnsentCallOfAnIdleClient() {
+    cluster.runFor(Duration.ofMinutes(10));
+    String requestId = submitUnknown(5, _ -> true).requestId();
+
+    assertThat(cluster.await(new TenureClient(cluster.addClient()).lookUpOutcome(requestId)))
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void anotherClientResolvesTheUnsentCallOfAClientThatNeverReachedALeader() {
+    cluster.runFor(Duration.ofMinutes(10));
+    List<SimulatedNode> majority = cluster.getNodes().subList(0, 2);
+    majority.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(5));
+    TenureClient other = new TenureClient(cluster.addClient()).withIdempotencyKey("order-1");
+    var unsent = (Outcome.Unknown<Long>) cluster.await(other.submit(till, Till::deposit, 5L));
+    majority.forEach(SimulatedNode::restart);
+    cluster.runUntilSettled();
+
+    assertThat(cluster.await(client.lookUpOutcome(unsent.requestId())))
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
   void constantsAndListClassesDoNotDistinguishCalls() {
     keyed.call(till, Till::depositItems, Till.Price.FREE, (Object) List.of(7));
 

@@ -36,6 +36,13 @@ public class Till {
     return balance -= amount;
   }
 
+  public long withdrawWithoutOverdraft(long amount) {
+    if (amount > balance) {
+      throw new IllegalStateException("amount " + amount + " exceeds balance " + balance);
+    }
+    return withdraw(amount);
+  }
+
   public long getBalance() {
     return balance;
   }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * timeout alone never yields a refusal.
  *
  * <p>Every method and callback runs on the scheduler's loop. A callback never runs inside the call
- * that registered it, and must not throw. An idle client sends nothing and has no timer.
+ * that registered it, and must not throw. An idle client only asks for the shards' epochs.
  */
 public final class ClientProtocol {
   /** Keeps one unavailable shard from using up {@link #MAX_PENDING_COUNT}. */
@@ -80,6 +80,7 @@ public final class ClientProtocol {
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
     network.registerHandler(Channel.CLIENT, this::handleReply);
     router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
+    router.setRefreshListener(this::refreshEpochs);
   }
 
   /**
@@ -271,6 +272,12 @@ public final class ClientProtocol {
       homeLocator.handleAnswer(shard, reply.body(), scheduler.getNowNs());
     } else {
       shards[shard].handleReply(sender, reply, scheduler.getNowNs());
+    }
+  }
+
+  private void refreshEpochs() {
+    for (ShardClient shard : shards) {
+      shard.getContact().refreshEpoch(scheduler.getNowNs());
     }
   }
 

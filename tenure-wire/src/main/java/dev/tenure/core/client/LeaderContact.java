@@ -27,6 +27,11 @@ final class LeaderContact {
   /** Far below where the network drops messages, which would leave their outcomes unknown. */
   private static final long MAX_BACKLOG_BYTES = 2 << 20;
 
+  private static final long EPOCH_QUERY_INTERVAL_NS = RequestId.MIN_EPOCH_NS / 2;
+
+  /** Fits twice into the time for which a request waits for a missing leader. */
+  private static final long LEADERLESS_EPOCH_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
+
   private final int shard;
   private final Network network;
   private final ShardRouter router;
@@ -34,6 +39,7 @@ final class LeaderContact {
   private boolean isConfirmed;
   private long heardNs;
   private volatile long epoch;
+  private @Nullable Long epochQueryNs;
   private long nextProbeNs;
   private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
 
@@ -123,12 +129,29 @@ final class LeaderContact {
     }
   }
 
+  /**
+   * Asks every replica for its epoch, unless contact is fresh. The epoch dates the id of a keyed
+   * request that cannot be sent.
+   */
+  void refreshEpoch(long nowNs) {
+    long intervalNs =
+        isLeaderMissing() ? LEADERLESS_EPOCH_QUERY_INTERVAL_NS : EPOCH_QUERY_INTERVAL_NS;
+    if (!isFresh(nowNs) && (epochQueryNs == null || nowNs - epochQueryNs >= intervalNs)) {
+      epochQueryNs = nowNs;
+      router.refreshGeneration(shard);
+      router.getHosts(shard).forEach(host -> network.send(host, Channel.CLIENT, createProbe()));
+    }
+  }
+
   void handleLeaderChange() {
     isConfirmed = false;
     denialBackoffNs = MIN_PROBE_INTERVAL_NS;
   }
 
   void handleReply(Address sender, Reply reply, long nowNs) {
+    if (reply.epoch() > epoch && !isFresh(nowNs)) {
+      epoch = reply.epoch();
+    }
     if (!sender.equals(router.getLeader(shard))) {
       return;
     }
@@ -158,8 +181,12 @@ final class LeaderContact {
     }
     nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
     denialBackoffNs = Math.min(denialBackoffNs * 2, SUSPICION_TIMEOUT_NS);
+    sendRequest(createProbe());
+  }
+
+  private Request createProbe() {
     RequestId id = RequestId.createAnonymous(shard);
-    sendRequest(new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]));
+    return new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]);
   }
 
   @Nullable String describeHandshakeFailure() {

@@ -122,6 +122,9 @@ final class ShardClient {
     }
     if (getPendingCount() > 0) {
       contact.checkSilence(nowNs);
+      if (contact.isLeaderMissing()) {
+        contact.refreshEpoch(nowNs);
+      }
       sendDueRequests(nowNs);
     }
   }
@@ -180,6 +183,7 @@ final class ShardClient {
     }
     while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
+      held.getOldest().raiseEpoch(contact.getEpoch(), nowNs);
       abandonUnsentRequest(held.getOldest(), reason.get());
     }
   }

@@ -96,6 +96,7 @@ public final class ClusterRouter implements ShardRouter {
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final HandshakeFailures handshakeFailures;
   private Consumer<Address> suspicionListener = _ -> {};
+  private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;
   private long minRoundTripNs = Long.MAX_VALUE;
   private long lastMapQueryNs;
@@ -177,6 +178,16 @@ public final class ClusterRouter implements ShardRouter {
   @Override
   public Address getLeader(int shard) {
     return getRoute(shard).leader;
+  }
+
+  @Override
+  public void setRefreshListener(Runnable listener) {
+    refreshListener = listener;
+  }
+
+  @Override
+  public List<Address> getHosts(int shard) {
+    return getMap().getAssignment(shard).getHosts();
   }
 
   @Override
@@ -399,6 +410,7 @@ public final class ClusterRouter implements ShardRouter {
    */
   private void refreshMap(List<Address> seeds, int seedIndex) {
     queryMap(map == null ? seeds.get(seedIndex) : pickMember());
+    refreshListener.run();
     scheduler.schedule(
         map == null ? MAP_QUERY_INTERVAL_NS : MAP_REFRESH_INTERVAL_NS,
         () -> refreshMap(seeds, (seedIndex + 1) % seeds.size()));

@@ -1,6 +1,7 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.core.environment.Address;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 public interface ShardRouter {
   /** Returns the presumed leader of {@code shard}; initially its preferred replica. */
   Address getLeader(int shard);
+
+  /** Calls {@code listener} whenever a client's router refreshes its map, every few seconds. */
+  default void setRefreshListener(Runnable listener) {}
+
+  /** Returns the nodes that are known to have a replica of {@code shard}. */
+  default List<Address> getHosts(int shard) {
+    return List.of();
+  }
 
   /**
    * Reports that the presumed leader of {@code shard} is silent or denies leading it. The router
