@@ -6,6 +6,7 @@ import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDialer;
@@ -190,8 +191,9 @@ final class SocketConnection implements Connection {
     RandomGenerator random = new SecureRandom();
     Counters counters = new Counters();
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, counters);
+    ClientRelayNetwork relays = new ClientRelayNetwork(loop, network);
     ClusterDialer dialer =
-        new ClusterDialer(network, random, seeds, clusterId, this::failToConnect);
+        new ClusterDialer(network, relays, random, seeds, clusterId, this::failToConnect);
     var timeout =
         loop.schedule(
             TimeUnit.SECONDS.toNanos(ClusterDialer.TIMEOUT_SECONDS),
@@ -199,9 +201,10 @@ final class SocketConnection implements Connection {
     ClusterRouter router = dialer.getRouter();
     router.runWhenReady(() -> {
       timeout.cancel();
+      relays.attachRouter(router);
       ClientProtocol created =
           new ClientProtocol(
-              loop, network, random, counters, router, router.getMap().getShardCount());
+              loop, relays, random, counters, router, router.getMap().getShardCount());
       if (probesShards) {
         created.probeShards(() -> protocol.complete(created));
       } else {

@@ -9,8 +9,8 @@ import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.testkit.history.OutcomeChecker;
 import dev.tenure.testkit.simulation.SimulatedProcess;
@@ -33,11 +33,14 @@ public final class SimulatedClient implements Connection {
     this.cluster = cluster;
     this.address = address;
     process = new SimulatedProcess(cluster.getSimulation());
-    Network endpoint = cluster.getNetwork().attachProcess(process, address).network();
+    ClientRelayNetwork endpoint =
+        new ClientRelayNetwork(
+            process, cluster.getNetwork().attachProcess(process, address).network());
     RandomGenerator random = cluster.getSimulation().splitRandom();
     router = ClusterRouter.connectToSeeds(process, endpoint, random, seeds);
     admin = new AdminClient(process, endpoint, random);
     cluster.runUntil(router::isReady, "the client has the cluster map");
+    endpoint.attachRouter(router);
     protocol =
         new ClientProtocol(
             process, endpoint, random, counters, router, router.getMap().getShardCount());

@@ -1,6 +1,7 @@
 package dev.tenure.transport;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Network;
 import dev.tenure.core.routing.ClusterRouter;
 import java.util.List;
 import java.util.Objects;
@@ -17,19 +18,21 @@ public final class ClusterDialer {
   /**
    * Starts to ask {@code seeds} for the map.
    *
+   * @param routingNetwork {@code network}, or a layer above it
    * @param clusterId the only cluster to connect to; with {@link ClusterMap#NO_CLUSTER}, that is
    *     the first one to answer
    * @param onRejection receives the reason once the handshake has failed with every seed
    */
   public ClusterDialer(
       TcpNetwork network,
+      Network routingNetwork,
       RandomGenerator random,
       List<Address> seeds,
       long clusterId,
       Consumer<String> onRejection) {
     this.seeds = seeds;
     network.setClusterId(clusterId);
-    router = ClusterRouter.connectToSeeds(network.getLoop(), network, random, seeds);
+    router = ClusterRouter.connectToSeeds(network.getLoop(), routingNetwork, random, seeds);
     router.addMapListener(network::updateMap);
     network.setRejectionListener((node, reason) -> {
       router.recordHandshakeFailure(node, reason);

@@ -15,7 +15,7 @@ public enum Role {
 
   public boolean maySendOn(Channel channel) {
     return switch (channel) {
-      case ROUTING, CLIENT -> true;
+      case ROUTING, CLIENT, CLIENT_RELAY -> true;
       case ADMIN -> this != CLIENT;
       default -> this == NODE;
     };

@@ -13,6 +13,7 @@ import dev.tenure.core.placement.PlacementService;
 import dev.tenure.core.placement.RelayNetwork;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.routing.ClientRelayService;
 import dev.tenure.core.routing.ClusterRouter;
 import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.run.EventRunner;
@@ -54,12 +55,14 @@ public final class Node {
 
   public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
     RelayNetwork relays = new RelayNetwork(directEnvironment);
-    environment = directEnvironment.withNetwork(relays);
+    ClientRelayService clientRelays = new ClientRelayService(relays, directEnvironment.counters());
+    environment = directEnvironment.withNetwork(clientRelays);
     this.disk = disk;
     this.config = config;
     this.runner = runner;
     address = environment.network().getLocalAddress();
     routing = new RoutingService(environment);
+    routing.getRouter().addMapListener(clientRelays::updateMap);
     String machine = config.machine().isEmpty() ? address.host() : config.machine();
     Member self =
         new Member(address, config.zone(), machine, config.ipAddress(), Member.State.ACTIVE);

@@ -64,7 +64,8 @@ public final class AdminSession implements AutoCloseable {
         reason -> mapArrival.completeExceptionally(new IOException(reason));
     client = loop.callAndWait(() -> new AdminClient(loop, network, random));
     dialer =
-        loop.callAndWait(() -> new ClusterDialer(network, random, seeds, clusterId, onRejection));
+        loop.callAndWait(
+            () -> new ClusterDialer(network, network, random, seeds, clusterId, onRejection));
     router = dialer.getRouter();
     loop.execute(() -> router.runWhenReady(() -> mapArrival.complete(true)));
   }

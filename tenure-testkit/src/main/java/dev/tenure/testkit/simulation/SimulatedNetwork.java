@@ -258,6 +258,7 @@ public final class SimulatedNetwork {
   private boolean passReordering(Packet packet, NetworkConditions conditions) {
 
     if (packet.channel() != Channel.CLIENT
+        && packet.channel() != Channel.CLIENT_RELAY
         && random.nextDouble() < conditions.duplicateProbability()) {
       deliverLate(packet, conditions.maxDelay());
     }

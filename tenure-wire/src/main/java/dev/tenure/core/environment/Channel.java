@@ -15,5 +15,7 @@ public enum Channel {
   /** Administration, which needs its own credential. */
   ADMIN,
   /** Messages that travel through a third node, between nodes whose own link is cut. */
-  RELAY
+  RELAY,
+  /** Messages between a client and a node that it cannot reach, on both hops through a relay. */
+  CLIENT_RELAY
 }

@@ -21,7 +21,7 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
-  public final long getBacklogBytes(Address destination) {
+  public long getBacklogBytes(Address destination) {
     return delegate.getBacklogBytes(destination);
   }
 

@@ -7,7 +7,8 @@ import java.util.function.Consumer;
  * Unreliable messaging, used on the event loop only.
  *
  * <p>Messages may be lost, delayed, reordered and duplicated, with one exception: a message on
- * {@link Channel#CLIENT} is delivered at most once, so a client knows how many copies it sent.
+ * {@link Channel#CLIENT} or {@link Channel#CLIENT_RELAY} is delivered at most once, so a client
+ * knows how many copies it sent.
  */
 public interface Network {
   int MAX_MESSAGE_BYTES = 32 << 20;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -96,6 +97,7 @@ public final class ClusterRouter implements ShardRouter {
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final HandshakeFailures handshakeFailures;
   private Consumer<Address> suspicionListener = _ -> {};
+  private @Nullable BiConsumer<Address, Address> relayProber;
   private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;
   private long minRoundTripNs = Long.MAX_VALUE;
@@ -149,6 +151,11 @@ public final class ClusterRouter implements ShardRouter {
   /** Sets the listener that receives each replica that has not answered a query of a search. */
   public void setSuspicionListener(Consumer<Address> listener) {
     suspicionListener = listener;
+  }
+
+  /** Sets the function that probes a silent replica, its first argument, through another node. */
+  void setRelayProber(BiConsumer<Address, Address> prober) {
+    relayProber = prober;
   }
 
   /** Records that {@code node} has other credentials, or belongs to another cluster. */
@@ -389,7 +396,18 @@ public final class ClusterRouter implements ShardRouter {
       if (durationNs > UNREACHABLE_TIMEOUT_NS) {
         RoutingMessage complaint = new RoutingMessage.UnreachableNode(host);
         route.respondents.forEach(node -> network.send(node, Channel.ROUTING, complaint));
+        probeThroughRelays(host, route);
       }
+    }
+  }
+
+  /** The only node that reaches {@code host} may have no replica of the shard. */
+  private void probeThroughRelays(Address host, Route route) {
+    BiConsumer<Address, Address> prober = relayProber;
+    // A relay must not bypass a node's rejection of this client's credentials.
+    if (prober != null && describeHandshakeFailure(List.of(host)) == null) {
+      route.respondents.forEach(relay -> prober.accept(host, relay));
+      prober.accept(host, pickMember());
     }
   }
 

@@ -1,0 +1,92 @@
+package dev.tenure.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.core.environment.Address;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node's HTTP endpoint is a client, which reaches the nodes that its machine reaches. */
+class EndpointAtCutLinkTest {
+  private SimulatedCluster cluster;
+  private List<Ref<Till>> tills;
+
+  @Test
+  void endpointOfTheDegradedEndServesEveryShard() {
+    startCluster(3);
+    List<SimulatedNode> ends = cluster.getNodes().subList(0, 2);
+    cluster
+        .getNetwork()
+        .partition(List.of(ends.get(0).getAddress()), List.of(ends.get(1).getAddress()));
+    readRepeatedly();
+    List<Address> leadingEnds =
+        ends.stream()
+            .filter(node -> node.getNode().getStatus().degradation().isEmpty())
+            .map(SimulatedNode::getAddress)
+            .toList();
+    assertThat(leadingEnds).hasSize(1);
+
+    cluster
+        .getNetwork()
+        .partition(List.of(cluster.getClients().getFirst().getAddress()), leadingEnds);
+    readRepeatedly();
+
+    readAllTills().forEach(Outcome::getOrThrow);
+  }
+
+  /** Each side has the only majority of some shard, so no handover helps. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void endpointOnOneSideOfABridgeServesEveryShardUntilTheLinksHeal(int bridgeIndex) {
+    startCluster(5);
+    List<Address> nodes =
+        new ArrayList<>(cluster.getNodes().stream().map(SimulatedNode::getAddress).toList());
+    nodes.remove(bridgeIndex);
+    nodes.add(cluster.getClients().getFirst().getAddress());
+    cluster.getNetwork().partition(nodes.subList(0, 2), nodes.subList(2, 5));
+    readRepeatedly();
+
+    readAllTills().forEach(Outcome::getOrThrow);
+
+    cluster.healPartitions();
+    readRepeatedly();
+    long relayedCount = cluster.getCounters().get("network.relayed_messages");
+    readAllTills().forEach(Outcome::getOrThrow);
+    assertThat(cluster.getCounters()).containsEntry("network.relayed_messages", relayedCount);
+  }
+
+  private void startCluster(int nodeCount) {
+    cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Till.class))
+            .setNodeCount(nodeCount)
+            .start();
+    tills =
+        IntStream.range(0, 30)
+            .mapToObj(index -> cluster.getClient().create(Till::new, "v" + index))
+            .toList();
+  }
+
+  private void readRepeatedly() {
+    for (int count = 0; count < 10; count++) {
+      readAllTills();
+      cluster.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private List<Outcome<Long>> readAllTills() {
+    List<CompletableFuture<Outcome<Long>>> reads =
+        tills.stream().map(till -> cluster.getClient().submit(till, Till::getBalance)).toList();
+    return reads.stream().map(cluster::awaitOutcome).toList();
+  }
+}
