@@ -7,6 +7,6 @@ Contexts that were prepared at the cut stayed unreadable, and `status --check` p
 
 **Fix.** One end is [degraded](../degraded-nodes.md): it hands over its shards, and fails the check. The new leader decides the prepared events. Until then, messages are [relayed](bridge-partition.md).
 
-**Open.** The HTTP endpoint of the degraded end is a client with its own connections, and still refuses requests for the shards that the other end leads. `EndpointAtCutLinkTest` shows it.
+The HTTP endpoint of the degraded end needed [its own fix](endpoint-at-cut-link.md).
 
 **Tests.** `DegradedNodeTest.oneEndOfACutLinkHandsOver` and `cutBetweenNodesThatShareNoShardIsFound`. The testers' three scripts pass.

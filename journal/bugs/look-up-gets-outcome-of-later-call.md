@@ -8,7 +8,10 @@
 
 **Cost.** An id that is over seven minutes old is expired even if repetitions have kept its outcome.
 
-**Not covered.** A repetition that never reached its shard can be looked up, for eight minutes, as the outcome of a later event with its key. It took no effect itself.
-A shard cannot tell it from a lost first call whose retry committed.
+**A second form.** A repetition that never reached its shard has a younger id than the outcome. In the simulator, its look-up got the rejection of a later event, although the first call had committed.
+An outcome now keeps the epoch of its creation. If it is too young to rule out a deleted predecessor, and is not a commit of the same call, the look-up is expired.
+So is the look-up of a lost first call whose retry was rejected over two minutes later.
 
-**Test.** `IdempotencyKeyTest.lookUpOfAnExpiredCallDoesNotGetTheOutcomeOfALaterOne`.
+**Not covered.** A later commit of the same call is returned, with its result. A shard cannot tell that from a lost first call whose retry committed, or from an event that stayed prepared for minutes.
+
+**Tests.** `IdempotencyKeyTest.lookUpOfAnExpiredCallDoesNotGetTheOutcomeOfALaterOne` and `lostRepetitionIsNotLookedUpAsTheRejectionOfALaterEvent`.

@@ -8,5 +8,8 @@
 call's age and the current epoch give a lower bound of the epoch at the call, and the look-up uses that.
 `IdempotencyKeyTest.unsentCallOfAnIdleClientIsResolvedUntilItsKeyMayHaveExpired` fails without it.
 
-**Still open** for a look-up by another client or HTTP node, which is truthfully `expired`. Only a wall clock could date the id for it, and a wrong clock would
+**For other clients,** the id itself must be recent. Every replica now reports its epoch, and a client without fresh contact asks them every 30 s, or every 2 s while the leader is missing.
+That costs an idle client a connection to every node. Tests: `anotherClientResolvesTheUnsentCallOfAnIdleClient` and `anotherClientResolvesTheUnsentCallOfAClientThatNeverReachedALeader`.
+
+**Still open** if the client has reached no replica for minutes. Another client's look-up is then truthfully `expired`. Only a wall clock could date the id for it, and a wrong clock would
 call a committed key refused. Repeating the call with its key resolves it. Test: `UnsentKeyedCallTest`.
