@@ -144,15 +144,13 @@ final class DryRunCluster implements AutoCloseable {
     } else if (sequence % REQUESTS_PER_REJECTION == 0) {
       status = Reply.Status.REJECTED;
     }
-    boolean isCommitted = status == Reply.Status.COMMITTED;
+    byte[] body =
+        switch (status) {
+          case COMMITTED -> RESULT;
+          case REJECTED -> REJECTION;
+          default -> new byte[0];
+        };
     return new Reply(
-        status,
-        request.id(),
-        request.copy(),
-        isCommitted,
-        1,
-        1,
-        -1,
-        isCommitted ? RESULT : REJECTION);
+        status, request.id(), request.copy(), status == Reply.Status.COMMITTED, 1, 1, -1, body);
   }
 }
