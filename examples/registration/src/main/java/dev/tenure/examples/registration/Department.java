@@ -119,26 +119,25 @@ public class Department {
   /** Makes the seats held for a section match its offers. The section's follow-up calls this. */
   public void updateOffers(String courseId, String sectionId) {
     Course course = getCourse(courseId);
-    boolean wasQuotaExhausted = !quota.hasFreeSeats(1);
-    holdSeatsForOffers(course, course.getSection(sectionId));
-    offerToBlockedSections(course, wasQuotaExhausted);
+    updateHeldSeats(course, course.getSection(sectionId));
   }
 
   /** Offers the seat that a student has left in {@code section}, or else the one in its course. */
   void offerFreedSeat(Course course, Section section) {
+    // No section is blocked by a limit that had a free seat before this one.
+    boolean wasQuotaExhausted = !quota.hasFreeSeats(2);
+    boolean wasCourseFull = !course.hasFreeSeats(2);
     if (section.hasWaitingStudents()) {
       holdSeatsForOffers(course, section);
     }
-    // No section is blocked by a limit that had a free seat before this one.
-    boolean wasQuotaExhausted = !quota.hasFreeSeats(2);
-    if (wasQuotaExhausted || !course.hasFreeSeats(2)) {
+    if (wasQuotaExhausted || wasCourseFull) {
       offerToBlockedSections(course, wasQuotaExhausted);
     }
   }
 
   void joinWaitlist(Course course, Section section, String studentId) {
     section.joinWaitlist(studentId, course.hasFreeSeats(1) && quota.hasFreeSeats(1));
-    holdSeatsForOffers(course, section);
+    updateHeldSeats(course, section);
   }
 
   /**
@@ -179,6 +178,13 @@ public class Department {
   boolean listsSection(Listing listing) {
     return listing.departmentId().equals(id)
         || crossListedSections.containsKey(listing.sectionId());
+  }
+
+  /** Holds seats for the offers of {@code section}, and passes on those that it no longer needs. */
+  private void updateHeldSeats(Course course, Section section) {
+    boolean wasQuotaExhausted = !quota.hasFreeSeats(1);
+    holdSeatsForOffers(course, section);
+    offerToBlockedSections(course, wasQuotaExhausted);
   }
 
   /** Offers the free seats of {@code section}, as far as the course and the quota have seats. */

@@ -102,13 +102,13 @@ abstract class RegistrationFixture {
     return asContext(Ref.of(Department.class, id));
   }
 
-  private Ref<Department> addDepartment(String id, int quota) {
+  Ref<Department> addDepartment(String id, int quota) {
     Ref<Department> department = client.create(Department::new, id, id, quota);
     client.call(university, University::addDepartment, asContext(department));
     return department;
   }
 
-  private void addCourse(
+  void addCourse(
       Ref<Department> department,
       String id,
       int credits,
