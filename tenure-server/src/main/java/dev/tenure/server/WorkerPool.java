@@ -2,6 +2,7 @@ package dev.tenure.server;
 
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Workers;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +23,9 @@ final class WorkerPool implements Workers, AutoCloseable {
   private static final long SLOW_TASK_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_SLOW_TASKS = 256;
   private static final long IDLE_TIMEOUT_SECONDS = 30;
+
+  /** More threads that compute would starve the event loops, and delay every safepoint. */
+  static final int MAX_RUNNABLE_SLOW_TASKS = 8;
 
   /** The JVM's usual 1 MiB for an event's recursion, and as much again for the run's headroom. */
   private static final long STACK_BYTES = 2 << 20;
@@ -110,10 +114,14 @@ final class WorkerPool implements Workers, AutoCloseable {
 
   private void resizePool() {
     long nowNs = System.nanoTime();
-    long slowTaskCount =
-        taskStartTimesNs.values().stream()
-            .filter(startNs -> nowNs - startNs >= SLOW_TASK_NS)
-            .count();
+    List<Thread> slowThreads =
+        taskStartTimesNs.entrySet().stream()
+            .filter(entry -> nowNs - entry.getValue() >= SLOW_TASK_NS)
+            .map(Map.Entry::getKey)
+            .toList();
+    long runnableCount =
+        slowThreads.stream().filter(thread -> thread.getState() == Thread.State.RUNNABLE).count();
+    long slowTaskCount = slowThreads.size() - Math.max(0, runnableCount - MAX_RUNNABLE_SLOW_TASKS);
     executor.setCorePoolSize(parallelism + (int) Math.min(slowTaskCount, MAX_SLOW_TASKS));
     isResizeScheduled = false;
     scheduleResize();

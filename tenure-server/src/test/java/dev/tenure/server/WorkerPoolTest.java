@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,32 @@ class WorkerPoolTest {
     });
     assertThat(hasExpectedThreads.get(30, TimeUnit.SECONDS)).isTrue();
     release.complete(true);
+  }
+
+  @Test
+  void limitsTheThreadsOfTasksThatCompute() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    Semaphore startedTasks = new Semaphore(0);
+    Supplier<Boolean> task =
+        () -> {
+          startedTasks.release();
+          while (!release.isDone()) {
+            Thread.onSpinWait();
+          }
+          return true;
+        };
+    loop.execute(() -> {
+      for (int index = 0; index < 100; index++) {
+        pool.submit(task, _ -> {});
+      }
+    });
+    try {
+      int expectedThreadCount = 2 + WorkerPool.MAX_RUNNABLE_SLOW_TASKS;
+      assertThat(startedTasks.tryAcquire(expectedThreadCount, 30, TimeUnit.SECONDS)).isTrue();
+      assertThat(startedTasks.tryAcquire(300, TimeUnit.MILLISECONDS)).isFalse();
+    } finally {
+      release.complete(true);
+    }
   }
 
   @Test

@@ -358,9 +358,18 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (deferringShard >= 0) {
       return leader.getLinks().describeBacklog(deferringShard);
     }
-    return run instanceof RunResult.LimitExceeded exceeded
-        ? reason + ": " + exceeded.reason()
-        : reason;
+    if (planner.isWaitingForWorker()) {
+      return "overloaded: the leader of shard " + leader.getShard() + " has no free worker thread";
+    }
+    if (run instanceof RunResult.LimitExceeded exceeded) {
+      // A step budget is raised until it reaches the limit, so its reason is not the event's.
+      return reason
+          + ": "
+          + (exceeded.isStepLimit()
+              ? "the event's code had not finished; check that it terminates, or split it"
+              : exceeded.reason());
+    }
+    return reason;
   }
 
   private Attempt startAttempt() {

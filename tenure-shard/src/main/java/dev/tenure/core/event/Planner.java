@@ -70,6 +70,7 @@ final class Planner implements Fetcher.Listener {
   private long timeUs;
   private long stepBudget = EVENT_LOOP_STEPS;
   private boolean readsLargeValue;
+  private boolean hasWorkerTask;
   private volatile boolean isOnWorker;
   private long workerTimeNs;
   private @Nullable PlanningView view;
@@ -110,6 +111,7 @@ final class Planner implements Fetcher.Listener {
           () -> runOnWorker(input, runView), result -> handleResult(result, runView, onResult));
     } else {
       events.leader.incrementCounter("event.worker_runs");
+      hasWorkerTask = true;
       workerTimeNs = 0;
       if (spec.isFollowUp()) {
         measureWorkerTime(runView);
@@ -198,6 +200,10 @@ final class Planner implements Fetcher.Listener {
   /** Returns for how long a worker has been executing the current run of a follow-up, or 0. */
   long getWorkerTimeNs() {
     return isOnWorker ? workerTimeNs : 0;
+  }
+
+  boolean isWaitingForWorker() {
+    return hasWorkerTask && !isOnWorker;
   }
 
   Set<Integer> getSilentShards() {
@@ -317,6 +323,7 @@ final class Planner implements Fetcher.Listener {
     if (isFinished) {
       return;
     }
+    hasWorkerTask = false;
     isOnWorker = false;
     if (runView.hasOptionalRead()) {
       listener.onOptionalRead();
