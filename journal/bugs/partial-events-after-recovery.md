@@ -1,15 +1,24 @@
-# An event across shards survives `recover` in part
+# An event across shards survives `recover` in part, and nothing lists it
 
 **Found by** a reviewer, from the source. In the simulator, the loss of 40 random graph events on one of two shards left a broken ownership edge in 96 of 150 runs, and nothing said so.
 
-**Cause.** `recover --accept-data-loss` rolls back one shard's log, and the other shards keep their parts of the lost events.
+**Cause.** `recover --accept-data-loss` rolls back one shard's log, and the other shards keep their parts of the lost events. A shard forgot an event once it was applied.
 
-**Fixed in part.** `recover` compares both sides of every ownership edge with an end on a recovered shard, and prints the broken ones.
+**First attempt.** `recover` compares both sides of every ownership edge with an end on a recovered shard. That stays, but misses an event that changed only values or levels.
 
-**Cost.** The recovered shards wait until all data of the cluster has been read once, one shard at a time.
+**Fix.** For an event that writes several shards, the coordinator and each written participant add the written contexts to a ring buffer of that pair, in the log entry with their effects.
+Once no attempt is in flight, the difference of the two event counts is the number of parts that one of them has lost. `recover` prints the contexts of each such event,
+and the number of those that the ring has overwritten. It then copies the ring to the recovered shard, so that a later recovery does not report them again.
 
-**Open.** An event that changed only values is not listed, and neither are levels and dominators that no longer fit the edges (6 of 300 runs had only those).
-Undoing the surviving parts would discard every later event that depends on them, which is more confirmed data than the operator accepted to lose.
-Listing them needs a record of each event across shards for as long as any replica may be down, whereas a shard forgets an event once it is applied.
+**Rejected.**
+- Undoing the surviving parts discards every later event that depends on them, which is more confirmed data than the operator accepted to lose.
+- One ring for a whole shard is overwritten by its other events while the failed shard waits for the operator.
+- Keeping each record until every replica has the event needs unbounded memory while a replica is down.
+- Counting a new directory entry as a write reported a move that the reconciliation had repaired. `ReconciliationTest` showed it.
 
-**Tests.** `BrokenEdgeTest`. `PartialEventTest` is expected to fail.
+**Limits.** No event is repaired. Events beyond the [ring](../../docs/placement.md#forced-recovery) are counted but not named, and events of format 1 are neither.
+An event is also listed if the shard that lost it had only coordinated it, since its other participants may then have aborted it.
+
+**Cost.** Two more small writes for each written participant, and at most 8,192 records in each shard. COST
+
+**Tests.** `PartialEventTest`, which also recovers four shards from different instants of concurrent transfers and compares the list with the balances, and `BrokenEdgeTest`.

@@ -40,17 +40,23 @@ public class AdminConnection implements ClusterConnection {
    */
   public Map<ContextKey, Damage> reconcileShards() {
     Map<ContextKey, Damage> damages = new TreeMap<>();
+    reconcileShards(
+        (damage, contexts, _, _) -> contexts.forEach(context -> damages.put(context, damage)));
+    return damages;
+  }
+
+  /** Like {@link #reconcileShards()}, but passes each report to {@code listener}. */
+  public void reconcileShards(Damage.Listener listener) {
     try {
       new RecoveryClient(
               this,
               cluster.getShardCount(),
               cluster.getSimulation().splitRandom().nextLong(),
-              (damage, contexts, _) -> contexts.forEach(context -> damages.put(context, damage)))
+              listener)
           .reconcileShards();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return damages;
   }
 
   @Override

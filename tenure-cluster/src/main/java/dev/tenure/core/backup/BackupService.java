@@ -99,6 +99,8 @@ public final class BackupService {
             RecoveryTarget.DROP_COPIES, (term, input) -> term.recovery.handleDropCopies(input),
             RecoveryTarget.SCAN, (term, input) -> term.recovery.handleScan(input),
             RecoveryTarget.SCAN_EDGES, (term, input) -> term.recovery.handleScanEdges(input),
+            RecoveryTarget.COUNT_COMMITS, (term, input) -> term.recovery.handleCountCommits(input),
+            RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input),
             RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input));
     recoveryHandlers.forEach((name, handler) ->
         registry.registerCommand(name, createCommand(ReplyMode.CONFIRMED, handler)));

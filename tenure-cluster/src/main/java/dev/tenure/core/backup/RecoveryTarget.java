@@ -2,6 +2,7 @@ package dev.tenure.core.backup;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Generations;
@@ -58,6 +59,18 @@ public final class RecoveryTarget {
 
   /** Takes the same as {@link #SCAN}, and returns an {@link EdgeScan.Page}. */
   public static final String SCAN_EDGES = "recovery-scan-edges";
+
+  /**
+   * Returns two event counts for each shard: those of the {@link CommitHistory} rings in which it
+   * is the participant, and the coordinator.
+   */
+  public static final String COUNT_COMMITS = "recovery-count-commits";
+
+  /**
+   * Takes a coordinator and a participant, and returns the units of their {@link CommitHistory}
+   * ring.
+   */
+  public static final String READ_RING = "recovery-read-ring";
 
   /** Takes the generation that was reconciled, and ends the fence. */
   public static final String FINISH = "recovery-finish";
@@ -238,6 +251,24 @@ public final class RecoveryTarget {
       edgeScan = new EdgeScan(store, isTermFenced);
     }
     return edgeScan.readPage();
+  }
+
+  Message handleCountCommits(ByteReader arguments) {
+    readFencedShards(arguments);
+    ByteWriter counts = new ByteWriter();
+    for (int otherShard = 0; otherShard < shardCount; otherShard++) {
+      counts.writeVarLong(
+          CommitHistory.countEvents(CommitHistory.readRing(store, shard, otherShard)));
+      counts.writeVarLong(
+          CommitHistory.countEvents(CommitHistory.readRing(store, otherShard, shard)));
+    }
+    return writer -> writer.writeRaw(counts.toByteArray());
+  }
+
+  Message handleReadRing(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Unit> slots = CommitHistory.readRing(store, arguments.readInt(), arguments.readInt());
+    return writer -> writer.writeList(slots, Unit::writeTo);
   }
 
   Message handleFinish(ByteReader arguments) {

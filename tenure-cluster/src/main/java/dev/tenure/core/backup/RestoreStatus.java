@@ -20,6 +20,7 @@ record RestoreStatus(RestoreMarker marker, boolean hasData, boolean isCleared) i
         store.getByteCount(SystemContexts.APPLICATION)
             + store.getByteCount(SystemContexts.LATEST_TIME)
             + store.getByteCount(SystemContexts.DELETIONS)
+            + store.getByteCount(SystemContexts.COMMIT_HISTORY)
             + store.getByteCount(SystemContexts.OUTCOMES);
     return new RestoreStatus(
         RestoreMarker.readFrom(store), byteCount > runtimeByteCount, byteCount == 0);

@@ -2,37 +2,61 @@ package dev.tenure.core.recovery;
 
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 
 /** What a reconciliation has found about contexts. */
 public enum Damage {
-  LOST(1, "%s is lost: only the lost part of the log of shard %3$d had it."),
-  OUTDATED(1, "%s was deleted or has moved, so its outdated instance on shard %3$d is discarded."),
+  LOST("%s is lost: only the lost part of the log of shard %d had it."),
+  OUTDATED("%s was deleted or has moved, so its outdated instance on shard %d is discarded."),
   /** Its contexts are pairs of an owner and a member. It is not repaired. */
   BROKEN_EDGE(
-      2,
-      "%s and %s disagree on whether the first owns the second: an event survives only in part.");
+      "%s and %s disagree on whether the first owns the second: an event survives only in part."),
+  /** Its contexts are those that one event wrote, on any shard. It is not repaired. */
+  PARTIAL_EVENT("Shard %d lost its part of an event that wrote %s."),
+  /** The partial events of one pair of shards whose contexts are no longer recorded. */
+  EARLIER_PARTIAL_EVENTS(
+      "Shard %d lost its part of %d earlier events, whose contexts are no longer recorded.");
 
   /** Receives damage before it is repaired, so a repeated attempt may report it again. */
   @FunctionalInterface
   public interface Listener {
-    void reportDamage(Damage damage, List<ContextKey> contexts, int shard) throws IOException;
+    /**
+     * {@code omittedCount} is the number of further contexts of a {@link Damage#PARTIAL_EVENT}, or
+     * the number of {@link Damage#EARLIER_PARTIAL_EVENTS}, and otherwise 0.
+     */
+    void reportDamage(Damage damage, List<ContextKey> contexts, int shard, long omittedCount)
+        throws IOException;
   }
 
-  private final int contextsPerLine;
   private final String template;
 
-  Damage(int contextsPerLine, String template) {
-    this.contextsPerLine = contextsPerLine;
+  Damage(String template) {
     this.template = template;
   }
 
   /** Returns the lines for one report, given the {@code contextNames} of its contexts. */
-  public List<String> describe(List<String> contextNames, int shard) {
-    return contextNames.stream()
-        .gather(Gatherers.windowFixed(contextsPerLine))
-        .map(names -> template.formatted(names.getFirst(), names.getLast(), shard))
-        .toList();
+  public List<String> describe(List<String> contextNames, int shard, long omittedCount) {
+    return switch (this) {
+      case LOST, OUTDATED ->
+          contextNames.stream().map(name -> template.formatted(name, shard)).toList();
+      case BROKEN_EDGE ->
+          contextNames.stream()
+              .gather(Gatherers.windowFixed(2))
+              .map(names -> template.formatted(names.getFirst(), names.getLast()))
+              .toList();
+      case PARTIAL_EVENT ->
+          List.of(template.formatted(shard, joinNames(contextNames, omittedCount)));
+      case EARLIER_PARTIAL_EVENTS -> List.of(template.formatted(shard, omittedCount));
+    };
+  }
+
+  private static String joinNames(List<String> contextNames, long omittedCount) {
+    List<String> names = new ArrayList<>(contextNames);
+    if (omittedCount > 0) {
+      names.add(omittedCount + " unrecorded contexts");
+    }
+    return names.isEmpty() ? "only follow-ups" : String.join(", ", names);
   }
 }

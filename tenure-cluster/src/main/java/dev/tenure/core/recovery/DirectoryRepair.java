@@ -130,14 +130,16 @@ final class DirectoryRepair {
       listener.reportDamage(
           Damage.LOST,
           deletions.stream().map(write -> write.location().context()).toList(),
-          homeShard);
+          homeShard,
+          /* omittedCount= */ 0);
     }
     session.writeUnits(hashShard, deletions);
   }
 
   /** Deletes all units of {@code instance} but its header. */
   private void eraseUnits(int shard, Placement instance) throws IOException {
-    listener.reportDamage(Damage.OUTDATED, List.of(instance.context()), shard);
+    listener.reportDamage(
+        Damage.OUTDATED, List.of(instance.context()), shard, /* omittedCount= */ 0);
     session.repeatCommand(
         RecoveryTarget.ERASE,
         List.of(shard),

@@ -50,7 +50,7 @@ final class OwnershipAudit {
     List<ContextKey> ends = imbalances.keySet().stream().flatMap(List::stream).toList();
     for (List<ContextKey> batch :
         ends.stream().gather(Gatherers.windowFixed(2 * EDGES_PER_REPORT)).toList()) {
-      listener.reportDamage(Damage.BROKEN_EDGE, batch, shards.getFirst());
+      listener.reportDamage(Damage.BROKEN_EDGE, batch, shards.getFirst(), /* omittedCount= */ 0);
     }
   }
 

@@ -68,6 +68,7 @@ public final class RecoveryClient {
         new RecoverySession(connection, shardCount, List.copyOf(fenced.keySet()));
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     new VersionRepair(session).repairVersions();
+    new PartialEventAudit(session, listener).reportPartialEvents();
     new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
     new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
     RecoverySession.runCommand(
@@ -78,12 +79,12 @@ public final class RecoveryClient {
             writer -> writer.writeVarLong(Objects.requireNonNull(fenced.get(shard)).generation()));
   }
 
-  private void recordDamage(Damage damage, List<ContextKey> contexts, int shard)
+  private void recordDamage(Damage damage, List<ContextKey> contexts, int shard, long omittedCount)
       throws IOException {
     if (damage == Damage.LOST) {
       lostContexts.addAll(contexts);
     }
-    listener.reportDamage(damage, contexts, shard);
+    listener.reportDamage(damage, contexts, shard, omittedCount);
   }
 
   /**

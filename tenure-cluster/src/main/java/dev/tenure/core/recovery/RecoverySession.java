@@ -7,6 +7,7 @@ import dev.tenure.core.backup.RecoveryTarget.Location;
 import dev.tenure.core.backup.RecoveryTarget.Write;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.unit.Unit;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -90,6 +91,18 @@ final class RecoverySession {
     return readUnits(shard, List.of(location)).getFirst().orElse(null);
   }
 
+  /**
+   * Returns the instance on {@code shard} of the ring of {@code coordinator} and {@code
+   * participant}.
+   */
+  List<Unit> readRing(int shard, int coordinator, int participant) throws IOException {
+    return runOnShard(
+            RecoveryTarget.READ_RING,
+            shard,
+            writer -> writer.writeInt(coordinator).writeInt(participant))
+        .readList(Unit::readFrom);
+  }
+
   void writeUnits(int shard, List<Write> writes) throws IOException {
     if (!writes.isEmpty()) {
       runOnShard(RecoveryTarget.WRITE, shard, writer -> writer.writeList(writes, Write::writeTo));
@@ -109,7 +122,7 @@ final class RecoverySession {
     }
   }
 
-  private ByteReader runOnShard(String name, int shard, Message arguments) throws IOException {
+  ByteReader runOnShard(String name, int shard, Message arguments) throws IOException {
     return runOnShards(name, List.of(shard), arguments).firstEntry().getValue();
   }
 

@@ -135,9 +135,9 @@ final class RecoverCommand implements Callable<Integer> {
             new SessionConnection(session),
             status.map().getShardCount(),
             new SecureRandom().nextLong(),
-            (damage, contexts, id) ->
+            (damage, contexts, id, omittedCount) ->
                 damage
-                    .describe(operator.describeContexts(id, contexts), id)
+                    .describe(operator.describeContexts(id, contexts), id, omittedCount)
                     .forEach(System.out::println))
         .reconcileShards();
     Deployments.loadStoredVersion(session);

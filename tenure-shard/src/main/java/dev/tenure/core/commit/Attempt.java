@@ -216,6 +216,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   public void commitPlan(byte @Nullable [] outcome, Runnable onCommitted) {
     requireState(State.PREPARED);
     List<DecisionLog.Notice> notices = parts.createNotices(outcome);
+    byte[] summary = notices.isEmpty() ? null : parts.getWriteSummary();
     leader.units.applyEffects(parts.getPlannedDemand(parts.local), outcome, true);
     parts.local.releaseAccess();
     endAttempt();
@@ -224,11 +225,11 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
             ? Urgency.IMMEDIATE
             : plannedUrgency;
     if (stage != null && !parts.hasFencedGrant()) {
-      coordinator.decisions.logStagedDecision(attemptId, notices, urgency);
+      coordinator.decisions.logStagedDecision(attemptId, notices, summary, urgency);
       stage.runWhenDurable(onCommitted);
       return;
     }
-    coordinator.decisions.logDecision(attemptId, notices, urgency, onCommitted);
+    coordinator.decisions.logDecision(attemptId, notices, summary, urgency, onCommitted);
   }
 
   /**

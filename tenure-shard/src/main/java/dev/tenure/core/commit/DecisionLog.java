@@ -32,9 +32,33 @@ final class DecisionLog {
     }
   }
 
+  /**
+   * The logged form of a decision, whose first byte distinguishes it from a {@link StagedPlan}.
+   *
+   * @param summary the encoded {@link WriteSummary}, if the event has one
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record StoredDecision(List<Notice> notices, byte @Nullable [] summary) {
+    static StoredDecision decode(byte[] record) {
+      ByteReader reader = new ByteReader(record, 1, record.length - 1);
+      return new StoredDecision(
+          reader.readList(Notice::readFrom), WriteSummary.readTrailer(reader));
+    }
+
+    ByteWriter writeTo(ByteWriter writer) {
+      writer.writeBoolean(false).writeVarInt(notices.size());
+      for (int index = 0; index < notices.size(); index++) {
+        notices.get(index).writeTo(writer);
+      }
+      WriteSummary.writeTrailer(writer, summary);
+      return writer;
+    }
+  }
+
   private final class Decision extends AttemptTable.Entry<Decision> {
     final long createdNs = leader.getNowNs();
     final List<Notice> unapplied;
+    final byte @Nullable [] summary;
 
     /** Null until the decision is committed. No participant may hear of it before. */
     @Nullable RetryTimer retryTimer;
@@ -42,10 +66,23 @@ final class DecisionLog {
     /** How long the first notices may wait for a piggyback. */
     Urgency urgency;
 
-    Decision(AttemptId attempt, List<Notice> unapplied, Urgency urgency) {
+    Decision(
+        AttemptId attempt, List<Notice> unapplied, byte @Nullable [] summary, Urgency urgency) {
       super(attempt);
       this.urgency = urgency;
       this.unapplied = unapplied;
+      this.summary = summary;
+    }
+
+    /** Returns the summary if the event writes the shard of {@code notice}, else null. */
+    byte @Nullable [] findSummary(Notice notice) {
+      return summary != null && WriteSummary.includesShard(summary, notice.shard())
+          ? summary
+          : null;
+    }
+
+    Commit createCommit(Notice notice) {
+      return new Commit(attemptId, notice.grant(), notice.outcome(), findSummary(notice));
     }
   }
 
@@ -58,34 +95,28 @@ final class DecisionLog {
     this.lastCheckNs = leader.getNowNs();
   }
 
-  /** The first byte distinguishes a decision from a {@link StagedPlan}. */
-  static ByteWriter writeNotices(ByteWriter writer, List<Notice> notices) {
-    writer.writeBoolean(false).writeVarInt(notices.size());
-    for (int index = 0; index < notices.size(); index++) {
-      notices.get(index).writeTo(writer);
-    }
-    return writer;
-  }
-
-  static List<Notice> decodeNotices(byte[] record) {
-    return new ByteReader(record, 1, record.length - 1).readList(Notice::readFrom);
-  }
-
   /** Resumes announcing the decision in {@code record}, which an earlier leader logged. */
   void recoverDecision(AttemptId attempt, byte[] record) {
-    Decision decision = new Decision(attempt, decodeNotices(record), Urgency.IMMEDIATE);
+    StoredDecision stored = StoredDecision.decode(record);
+    Decision decision =
+        new Decision(attempt, stored.notices(), stored.summary(), Urgency.IMMEDIATE);
     decisions.addEntry(decision);
     leader.incrementCounter("coordinator.recovered_decisions");
     announceDecision(decision);
   }
 
   /** Logs a decision. Once it is committed, tells the participants and runs {@code onCommitted}. */
-  void logDecision(AttemptId attempt, List<Notice> notices, Urgency urgency, Runnable onCommitted) {
+  void logDecision(
+      AttemptId attempt,
+      List<Notice> notices,
+      byte @Nullable [] summary,
+      Urgency urgency,
+      Runnable onCommitted) {
     if (notices.isEmpty()) {
       leader.getLog().runAfterCommit(onCommitted);
       return;
     }
-    Decision decision = writeDecision(attempt, notices, urgency);
+    Decision decision = writeDecision(attempt, notices, summary, urgency);
     leader
         .getLog()
         .runAfterCommit(() -> {
@@ -95,8 +126,9 @@ final class DecisionLog {
   }
 
   /** Logs the decision of a staged plan, for which only the participants wait. */
-  void logStagedDecision(AttemptId attempt, List<Notice> notices, Urgency urgency) {
-    Decision decision = writeDecision(attempt, notices, urgency);
+  void logStagedDecision(
+      AttemptId attempt, List<Notice> notices, byte @Nullable [] summary, Urgency urgency) {
+    Decision decision = writeDecision(attempt, notices, summary, urgency);
     leader.getLog().runAfterPromptCommit(() -> announceDecision(decision));
     if (urgency == Urgency.IMMEDIATE) {
       leader.getLog().scheduleFlush();
@@ -154,11 +186,7 @@ final class DecisionLog {
       for (Notice notice : decision.unapplied) {
         if (notice.shard() == shard) {
           if (decision.retryTimer != null) {
-            leader.sendReply(
-                sender,
-                shard,
-                new Commit(attempt, notice.grant(), notice.outcome()),
-                Urgency.IMMEDIATE);
+            leader.sendReply(sender, shard, decision.createCommit(notice), Urgency.IMMEDIATE);
           }
           return;
         }
@@ -201,11 +229,19 @@ final class DecisionLog {
     return !decisions.isEmpty();
   }
 
-  private Decision writeDecision(AttemptId attempt, List<Notice> notices, Urgency urgency) {
-    Decision decision = new Decision(attempt, notices, urgency);
+  private Decision writeDecision(
+      AttemptId attempt, List<Notice> notices, byte @Nullable [] summary, Urgency urgency) {
+    Decision decision = new Decision(attempt, notices, summary, urgency);
     decisions.addEntry(decision);
-    writeNotices(leader.records.startRecord(attempt), notices);
+    new StoredDecision(notices, summary).writeTo(leader.records.startRecord(attempt));
     leader.records.putRecord(SystemContexts.DECISIONS);
+    for (int index = 0; index < notices.size(); index++) {
+      Notice notice = notices.get(index);
+      byte[] sentSummary = decision.findSummary(notice);
+      if (sentSummary != null) {
+        leader.history.recordCommit(attempt, notice.shard(), sentSummary);
+      }
+    }
     return decision;
   }
 
@@ -220,7 +256,6 @@ final class DecisionLog {
   }
 
   private void sendCommit(Decision decision, Notice notice, Urgency urgency) {
-    leader.sendMessage(
-        notice.shard(), new Commit(decision.attemptId, notice.grant(), notice.outcome()), urgency);
+    leader.sendMessage(notice.shard(), decision.createCommit(notice), urgency);
   }
 }

@@ -106,7 +106,10 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case RELEASE -> new Release(AttemptId.readFrom(reader), reader.readVarInt());
       case COMMIT ->
           new Commit(
-              AttemptId.readFrom(reader), GrantId.readFrom(reader), reader.readNullableBytes());
+              AttemptId.readFrom(reader),
+              GrantId.readFrom(reader),
+              reader.readNullableBytes(),
+              reader.readNullableBytes());
       case APPLIED -> new Applied(reader.readBytes());
       case AWAITED -> new Awaited(AttemptId.readFrom(reader));
       case CONFIRM -> new Confirm(AttemptId.readFrom(reader), GrantId.readFrom(reader));
@@ -172,7 +175,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           commit
               .grant()
               .writeTo(writeHead(writer, Type.COMMIT, commit.attempt()))
-              .writeNullableBytes(commit.outcome());
+              .writeNullableBytes(commit.outcome())
+              .writeNullableBytes(commit.summary());
       case Applied applied -> writer.writeEnum(Type.APPLIED).writeBytes(applied.attempts());
       case Awaited awaited -> writeHead(writer, Type.AWAITED, awaited.attempt());
       case Waiting waiting ->

@@ -43,6 +43,7 @@ public final class LeaderTerm {
   final SliceQueue slices = new SliceQueue(this);
   final ShardUnits units;
   final AttemptRecords records;
+  final CommitHistory history;
 
   private final int shard;
   private final long term;
@@ -87,6 +88,7 @@ public final class LeaderTerm {
     this.hooks = hooks;
     this.memory = new TermMemory(nodeMemory, environment.scheduler());
     this.records = new AttemptRecords(log);
+    this.history = new CommitHistory(log, shard, links.getShardCount());
     this.accessTable =
         new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
     this.units = new ShardUnits(this, log, accessTable.getValidator());

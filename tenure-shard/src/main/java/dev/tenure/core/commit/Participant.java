@@ -121,6 +121,9 @@ public final class Participant {
     if (grant != null) {
       if (commit.grant().equals(grant.id)) {
         leader.units.applyEffects(grant.demand, commit.outcome(), false);
+        if (commit.summary() != null) {
+          leader.history.recordCommit(commit.attempt(), leader.getShard(), commit.summary());
+        }
       } else {
         leader.incrementCounter("participant.duplicate_grants");
       }

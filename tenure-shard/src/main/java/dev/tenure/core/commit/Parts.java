@@ -33,6 +33,7 @@ final class Parts {
 
   private boolean isLogged;
   private long timeUs = Demand.NO_TIME;
+  private byte @Nullable [] writeSummary;
 
   Parts(LeaderTerm leader, AttemptId attempt, long rank, LocalPart local) {
     this.leader = leader;
@@ -65,6 +66,7 @@ final class Parts {
     isLogged = plan.hasEffect();
     timeUs = plan.timeUs();
     outcomeShard = -1;
+    writeSummary = null;
     for (int index = 0; index < plan.contexts().size(); index++) {
       ContextClaims claims = plan.contexts().get(index);
       Part part = partsByShard[claims.shard()];
@@ -102,6 +104,14 @@ final class Parts {
       part.plannedDemand = createDemand(part.planned);
     }
     return part.plannedDemand;
+  }
+
+  /** Returns the encoded {@link WriteSummary} of the plan, if it has one. */
+  byte @Nullable [] getWriteSummary() {
+    if (writeSummary == null) {
+      writeSummary = WriteSummary.encode(this, leader.borrowCursor());
+    }
+    return writeSummary;
   }
 
   int countPlannedShards() {

@@ -73,13 +73,15 @@ public final class RestoredAttempts {
   }
 
   private byte[] renumberDecision(byte[] record) {
-    return DecisionLog.writeNotices(
-            new ByteWriter(),
-            DecisionLog.decodeNotices(record).stream()
+    DecisionLog.StoredDecision decision = DecisionLog.StoredDecision.decode(record);
+    return new DecisionLog.StoredDecision(
+            decision.notices().stream()
                 .map(notice ->
                     new DecisionLog.Notice(
                         notice.shard(), renumberGrant(notice.grant()), notice.outcome()))
-                .toList())
+                .toList(),
+            decision.summary())
+        .writeTo(new ByteWriter())
         .toByteArray();
   }
 

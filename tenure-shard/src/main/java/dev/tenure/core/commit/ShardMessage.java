@@ -60,9 +60,11 @@ public sealed interface ShardMessage {
   }
 
   /**
-   * A durable decision. Only the shard that stores the request's outcome is sent {@code outcome}.
+   * A durable decision. Only the shard that stores the request's outcome is sent {@code outcome},
+   * and only the shards in the event's {@link WriteSummary} are sent {@code summary}.
    */
-  record Commit(AttemptId attempt, GrantId grant, byte @Nullable [] outcome)
+  record Commit(
+      AttemptId attempt, GrantId grant, byte @Nullable [] outcome, byte @Nullable [] summary)
       implements ShardMessage {}
 
   /**

@@ -100,7 +100,7 @@ final class StageRecovery implements AttemptAccess {
     leader.incrementCounter("coordinator.recovered_stage_commits");
     leader.units.applyEffects(plan.ownDemand(), plan.outcome(), true);
     releaseAccess();
-    decisions.logDecision(attempt, notices, Urgency.IMMEDIATE, () -> {});
+    decisions.logDecision(attempt, notices, plan.summary(), Urgency.IMMEDIATE, () -> {});
   }
 
   private void abortPlan() {

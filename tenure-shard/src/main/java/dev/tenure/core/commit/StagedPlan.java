@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * is stored where the attempt's decision will replace it, and its first byte tells the two apart.
  *
  * @param ownDemand the coordinator's own units, which it holds for as long as this record exists
+ * @param summary the encoded {@link WriteSummary}, if the plan has one
  */
 @SuppressWarnings("ArrayRecordComponent")
-record StagedPlan(Demand ownDemand, byte[] outcome, List<SentPrepare> prepares) {
+record StagedPlan(
+    Demand ownDemand, byte[] outcome, List<SentPrepare> prepares, byte @Nullable [] summary) {
   /** The prepare numbered {@code sequence} that was sent to {@code shard}. */
   record SentPrepare(int shard, int sequence) {}
 
@@ -28,7 +30,8 @@ record StagedPlan(Demand ownDemand, byte[] outcome, List<SentPrepare> prepares) 
     return new StagedPlan(
         LoggedDemand.readDemand(reader, shard),
         reader.readBytes(),
-        reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt())));
+        reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt())),
+        WriteSummary.readTrailer(reader));
   }
 
   static boolean isStagedPlan(byte[] record) {
@@ -47,5 +50,6 @@ record StagedPlan(Demand ownDemand, byte[] outcome, List<SentPrepare> prepares) 
         writer.writeVarInt(part.shard).writeVarInt(part.sequence);
       }
     }
+    WriteSummary.writeTrailer(writer, parts.getWriteSummary());
   }
 }

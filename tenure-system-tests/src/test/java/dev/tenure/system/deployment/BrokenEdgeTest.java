@@ -59,11 +59,11 @@ class BrokenEdgeTest {
 
   @Test
   void eachPairOfContextsHasALine() {
-    assertThat(Damage.BROKEN_EDGE.describe(List.of("A/1", "B/1", "A/2", "B/2"), 7))
+    assertThat(Damage.BROKEN_EDGE.describe(List.of("A/1", "B/1", "A/2", "B/2"), 7, 0))
         .satisfiesExactly(
             line -> assertThat(line).startsWith("A/1 and B/1 disagree"),
             line -> assertThat(line).startsWith("A/2 and B/2 disagree"));
-    assertThat(Damage.LOST.describe(List.of("A/1"), 7))
+    assertThat(Damage.LOST.describe(List.of("A/1"), 7, 0))
         .singleElement()
         .asString()
         .startsWith("A/1 is lost")

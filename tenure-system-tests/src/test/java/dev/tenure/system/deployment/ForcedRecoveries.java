@@ -43,6 +43,13 @@ public final class ForcedRecoveries {
    */
   public static Map<ContextKey, Damage> recoverWithout(
       SimulatedCluster cluster, int shard, boolean isSurvivorEmpty, Runnable events) {
+    rollBackShard(cluster, shard, isSurvivorEmpty, events);
+    return new AdminConnection(cluster).reconcileShards();
+  }
+
+  /** Like {@link #recoverWithout}, but leaves {@code shard} fenced. */
+  static void rollBackShard(
+      SimulatedCluster cluster, int shard, boolean isSurvivorEmpty, Runnable events) {
     cluster.runFor(Duration.ofSeconds(3));
     List<SimulatedNode> replicas =
         cluster.getNodes().stream().filter(node -> node.getReplicaStatus(shard) != null).toList();
@@ -61,6 +68,5 @@ public final class ForcedRecoveries {
     cluster.awaitLeader(shard);
     replicas.subList(0, 2).forEach(SimulatedNode::restart);
     cluster.runFor(Duration.ofSeconds(1));
-    return new AdminConnection(cluster).reconcileShards();
   }
 }

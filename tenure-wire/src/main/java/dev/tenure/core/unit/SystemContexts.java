@@ -42,6 +42,9 @@ public final class SystemContexts {
    */
   public static final ContextKey DELETIONS = new ContextKey(21, "");
 
+  /** The latest events that wrote this shard and others, for the audit after a forced recovery. */
+  public static final ContextKey COMMIT_HISTORY = new ContextKey(24, "");
+
   private static final int DELETION_KEY_COUNT = 4096;
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 

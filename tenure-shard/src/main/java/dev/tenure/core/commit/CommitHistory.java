@@ -1,0 +1,96 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A shard's record of the events that it has applied and that wrote other shards too.
+ *
+ * <p>Each ordered pair of a coordinator and a participant has a <em>ring</em> buffer, of which both
+ * store an instance. Each adds an event to its own in the log entry with the event's effects. The
+ * two have the same event count whenever no attempt is in flight, unless a forced recovery has
+ * discarded the end of a log. Events of other pairs do not overwrite a ring, so it does not change
+ * while one of its shards awaits the recovery.
+ */
+public final class CommitHistory {
+  private static final int MAX_SLOTS_PER_SHARD = 8_192;
+  private static final int MAX_SLOTS_PER_RING = 1_024;
+
+  /** One event in a ring. {@code sequence} counts the events of that instance, from 1. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Entry(long sequence, AttemptId attempt, byte[] summary) {
+    public static Entry decode(Unit slot) {
+      ByteReader reader = new ByteReader(slot.value());
+      return new Entry(
+          reader.readVarLong(), AttemptId.readFrom(reader), reader.readRaw(reader.getRemaining()));
+    }
+  }
+
+  private final ShardLog log;
+  private final int shard;
+  private final int slotCount;
+  private final ByteWriter writer = new ByteWriter();
+
+  // By the other shard, the last sequence number of its ring, or -1 until the ring has been read.
+  private final long[] sequencesByParticipant;
+  private final long[] sequencesByCoordinator;
+
+  CommitHistory(ShardLog log, int shard, int shardCount) {
+    this.log = log;
+    this.shard = shard;
+    slotCount = Math.clamp(MAX_SLOTS_PER_SHARD / (2 * shardCount), 1, MAX_SLOTS_PER_RING);
+    sequencesByParticipant = new long[shardCount];
+    Arrays.fill(sequencesByParticipant, -1);
+    sequencesByCoordinator = sequencesByParticipant.clone();
+  }
+
+  /** Returns the occupied slots of the ring of {@code coordinator} and {@code participant}. */
+  public static List<Unit> readRing(UnitStore store, int coordinator, int participant) {
+    byte[] prefix = writeRingId(new ByteWriter(), coordinator, participant).toByteArray();
+    return store.scanUnits(
+        SystemContexts.COMMIT_HISTORY,
+        prefix,
+        UnitKeys.getPrefixEnd(prefix),
+        false,
+        MAX_SLOTS_PER_RING);
+  }
+
+  /** Returns how many events were ever added to {@code ring}. */
+  public static long countEvents(List<Unit> ring) {
+    return ring.stream().mapToLong(slot -> Entry.decode(slot).sequence()).max().orElse(0);
+  }
+
+  /** Adds {@code attempt} to the ring of its coordinator and {@code participant}. */
+  void recordCommit(AttemptId attempt, int participant, byte[] summary) {
+    int coordinator = attempt.shard();
+    long[] sequences = coordinator == shard ? sequencesByParticipant : sequencesByCoordinator;
+    int otherShard = coordinator == shard ? participant : coordinator;
+    if (sequences[otherShard] < 0) {
+      sequences[otherShard] = countEvents(readRing(log.getStore(), coordinator, participant));
+    }
+    long sequence = ++sequences[otherShard];
+    writer.clear();
+    int keyLength =
+        writeRingId(writer, coordinator, participant).writeVarLong(sequence % slotCount).getSize();
+    byte[] data = attempt.writeTo(writer.writeVarLong(sequence)).writeRaw(summary).getBuffer();
+    log.writeUnit(
+        SystemContexts.COMMIT_HISTORY,
+        data,
+        0,
+        keyLength,
+        data,
+        keyLength,
+        writer.getSize() - keyLength);
+  }
+
+  private static ByteWriter writeRingId(ByteWriter writer, int coordinator, int participant) {
+    return writer.writeVarInt(coordinator).writeVarInt(participant);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ClaimCodec.EffectTag;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an event wrote on several shards. It is encoded as the list of those shards, the number of
+ * written contexts, and as many of their keys as fit in {@link #MAX_KEY_BYTES}.
+ *
+ * @param omittedCount the number of written contexts that are not in {@code contexts}
+ */
+public record WriteSummary(List<ContextKey> contexts, int omittedCount) {
+  private static final int MAX_KEY_BYTES = 512;
+
+  public static WriteSummary decode(byte[] summary) {
+    ByteReader reader = new ByteReader(summary);
+    reader.readList(ByteReader::readVarInt);
+    int contextCount = reader.readVarInt();
+    List<ContextKey> contexts = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      contexts.add(ContextKey.readFrom(reader));
+    }
+    // A deletion writes one context on its home shard and on its hash shard.
+    return new WriteSummary(contexts.stream().distinct().toList(), contextCount - contexts.size());
+  }
+
+  /** Returns the summary of the plan of {@code parts}, or null if it writes at most one shard. */
+  static byte @Nullable [] encode(Parts parts, ClaimCursor cursor) {
+    int shardCount = 0;
+    int contextCount = 0;
+    for (Part part = parts.local; part != null; part = part.next) {
+      shardCount += isWritten(part, cursor) ? 1 : 0;
+      for (int index = 0; index < part.planned.size(); index++) {
+        contextCount += isContextWrite(part.planned.get(index), cursor) ? 1 : 0;
+      }
+    }
+    if (shardCount < 2) {
+      return null;
+    }
+    ByteWriter writer = new ByteWriter().writeVarInt(shardCount);
+    for (Part part = parts.local; part != null; part = part.next) {
+      if (isWritten(part, cursor)) {
+        writer.writeVarInt(part.shard);
+      }
+    }
+    writeKeys(writer.writeVarInt(contextCount), parts, cursor);
+    return writer.toByteArray();
+  }
+
+  static boolean includesShard(byte[] summary, int shard) {
+    ByteReader reader = new ByteReader(summary);
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      if (reader.readVarInt() == shard) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Appends {@code summary}, if any, as the last field of a record. */
+  static void writeTrailer(ByteWriter writer, byte @Nullable [] summary) {
+    if (summary != null) {
+      writer.writeRaw(summary);
+    }
+  }
+
+  /** Reads what {@link #writeTrailer} wrote. Records of format 1 have no summary. */
+  static byte @Nullable [] readTrailer(ByteReader reader) {
+    return reader.hasRemaining() ? reader.readRaw(reader.getRemaining()) : null;
+  }
+
+  private static void writeKeys(ByteWriter writer, Parts parts, ClaimCursor cursor) {
+    int maxSize = writer.getSize() + MAX_KEY_BYTES;
+    for (Part part = parts.local; part != null; part = part.next) {
+      for (int index = 0; index < part.planned.size(); index++) {
+        ContextClaims claims = part.planned.get(index);
+        if (isContextWrite(claims, cursor)
+            && writer.getSize() + claims.context().getByteCount() < maxSize) {
+          claims.context().writeTo(writer);
+        }
+      }
+    }
+  }
+
+  /** Of the system contexts, only the outbox holds state that the application has written. */
+  private static boolean isWritten(Part part, ClaimCursor cursor) {
+    for (int index = 0; index < part.planned.size(); index++) {
+      ContextClaims claims = part.planned.get(index);
+      if (isContextWrite(claims, cursor)
+          || (claims.hasEffect() && claims.context().equals(SystemContexts.OUTBOX))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Excludes a new directory entry, which a recovery reconciles with the context's instances. */
+  private static boolean isContextWrite(ContextClaims claims, ClaimCursor cursor) {
+    if (!claims.hasEffect() || claims.context().isSystem()) {
+      return false;
+    }
+    ClaimCursor header = cursor.moveToFirst(claims);
+    if (header.getEffectTag() != EffectTag.PUT) {
+      return true;
+    }
+    int offset = header.getValueOffset();
+    return Header.isResident(
+        Arrays.copyOfRange(claims.getData(), offset, offset + header.getValueLength()));
+  }
+}

@@ -1,0 +1,213 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.recovery.Damage;
+import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.AdminConnection;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced recovery loses one shard's half of a transfer. */
+class PartialEventTest {
+  private static final int SEED_COUNT = 40;
+
+  /** Its balance and that of its member add up to 0. */
+  @Context
+  public static class Purse {
+    @Id final String id;
+    private Purse member;
+    private long balance;
+
+    public Purse(String id) {
+      this.id = id;
+    }
+
+    public void createMember(String memberId) {
+      member = new Purse(memberId);
+    }
+
+    public void transferToMember() {
+      balance--;
+      member.incrementBalance();
+    }
+
+    public long sumBalances() {
+      return balance + (member == null ? 0 : member.sumBalances());
+    }
+
+    void incrementBalance() {
+      balance++;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eventAcrossShardsSurvivesWholeOrIsReported(int recoveredShard) {
+    SimulatedCluster cluster = createBuilder(2).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createPurses(client, findId("owner", 0), findId("member", 1));
+
+    Map<ContextKey, Damage> damages =
+        ForcedRecoveries.recoverWithout(
+            cluster, recoveredShard, false, () -> client.call(owner, Purse::transferToMember));
+
+    assertThat(client.call(owner, Purse::sumBalances)).isNotZero();
+    assertThat(damages)
+        .containsOnly(
+            Map.entry(createKey(findId("owner", 0)), Damage.PARTIAL_EVENT),
+            Map.entry(createKey(findId("member", 1)), Damage.PARTIAL_EVENT));
+  }
+
+  @Test
+  void eventsBeyondTheRingAreCountedAndNotReportedByALaterRecovery() {
+    SimulatedCluster cluster = createBuilder(2).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createPurses(client, findId("owner", 0), findId("member", 1));
+    String line =
+        "Shard 1 lost its part of an event that wrote %s, %s."
+            .formatted(findId("owner", 0), findId("member", 1));
+
+    assertThat(recoverWithoutTransfers(cluster, owner, 1_030))
+        .hasSize(1 + 1_024)
+        .containsOnly(
+            "Shard 1 lost its part of 6 earlier events, whose contexts are no longer recorded.",
+            line);
+    assertThat(recoverWithoutTransfers(cluster, owner, 0)).isEmpty();
+    assertThat(recoverWithoutTransfers(cluster, owner, 2)).containsExactly(line, line);
+  }
+
+  /**
+   * Each shard continues from another instant, with staged plans, grants and decisions in flight.
+   */
+  @Test
+  void exactlyThePartialOnesOfConcurrentEventsAreReported() {
+    int partialCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SimulatedCluster cluster = createBuilder(4).setSeed(seed).start();
+      TenureClient client = cluster.getClient();
+      Map<ContextKey, Ref<Purse>> owners = new TreeMap<>();
+      for (int index = 0; index < 60; index++) {
+        owners.put(
+            createKey("owner" + index), createPurses(client, "owner" + index, "member" + index));
+      }
+      cluster.runUntilSettled();
+      rollBackToDifferentInstants(
+          cluster, List.copyOf(owners.values()), new SplittableRandom(seed));
+
+      Map<ContextKey, Damage> damages = new AdminConnection(cluster).reconcileShards();
+
+      for (Map.Entry<ContextKey, Ref<Purse>> owner : owners.entrySet()) {
+        boolean isPartial = client.call(owner.getValue(), Purse::sumBalances) != 0;
+        assertThat(damages.containsKey(owner.getKey()))
+            .as("seed %d, %s", seed, owner.getKey())
+            .isEqualTo(isPartial);
+        partialCount += isPartial ? 1 : 0;
+      }
+    }
+    assertThat(partialCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Copies each disk during one transfer of each owner, and recovers every group from a copy. */
+  private static void rollBackToDifferentInstants(
+      SimulatedCluster cluster, List<Ref<Purse>> owners, SplittableRandom random) {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    Map<SimulatedNode, SimulatedDisk.Image> images = new HashMap<>();
+    Duration interval = Duration.ofMillis(random.nextInt(1, 5));
+    for (SimulatedNode node : nodes) {
+      cluster
+          .getSimulation()
+          .schedule(
+              random.nextLong(interval.toNanos() * owners.size()),
+              () -> images.put(node, node.getDisk().copyImage()));
+    }
+    for (Ref<Purse> owner : owners) {
+      var _ = cluster.getClient().submit(owner, Purse::transferToMember);
+      cluster.runFor(interval);
+    }
+    cluster.runUntilSettled();
+    // The boot markers remain, so no group resumes before it is recovered.
+    nodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(1));
+    Set<Integer> recoveredGroups = new HashSet<>();
+    for (SimulatedNode node : nodes) {
+      node.getDisk().restoreImage(images.get(node));
+      node.restart();
+      cluster.runUntil(
+          () -> node.getNode().getReplicationHost() != null, "the node has loaded its log");
+      ReplicationHost replication = node.getNode().getReplicationHost();
+      node.execute(() ->
+          replication.getGroups().stream()
+              .filter(recoveredGroups::add)
+              .forEach(replication::forceSoleMembership));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  /** Returns the lines that report the loss of {@code transferCount} transfers on shard 1. */
+  private static List<String> recoverWithoutTransfers(
+      SimulatedCluster cluster, Ref<Purse> owner, int transferCount) {
+    cluster.runFor(Duration.ofSeconds(10));
+    ForcedRecoveries.rollBackShard(
+        cluster,
+        1,
+        false,
+        () -> {
+          for (int count = 0; count < transferCount; count++) {
+            cluster.getClient().call(owner, Purse::transferToMember);
+          }
+        });
+    List<String> lines = new ArrayList<>();
+    new AdminConnection(cluster)
+        .reconcileShards((damage, contexts, shard, omittedCount) ->
+            lines.addAll(
+                damage.describe(
+                    contexts.stream().map(ContextKey::getId).toList(), shard, omittedCount)));
+    return lines;
+  }
+
+  private static SimulatedCluster.Builder createBuilder(int shardCount) {
+    return SimulatedCluster.builder(ApplicationLoader.loadClasses(Purse.class))
+        .setNodeCount(6)
+        .configureNodes(config ->
+            config
+                .setShardCount(shardCount)
+                .setBalancerEnabled(false)
+                .setPlacement(PlacementPolicy.SCATTER));
+  }
+
+  private static Ref<Purse> createPurses(TenureClient client, String ownerId, String memberId) {
+    Ref<Purse> owner = client.create(Purse::new, ownerId);
+    client.call(owner, Purse::createMember, memberId);
+    return owner;
+  }
+
+  private static String findId(String prefix, int hashShard) {
+    return ForcedRecoveries.findId(Purse.class.getName(), prefix, hashShard);
+  }
+
+  private static ContextKey createKey(String id) {
+    return new ContextKey(StoredNames.computeId(Purse.class.getName()), id);
+  }
+}
