@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ sealed interface LogRecord extends Message {
               readGroup(reader),
               reader.readVarLong(),
               reader.readBoolean() ? Address.readFrom(reader) : null,
-              reader.readBoolean(),
+              reader.readEnum(Trust.values()),
               Checkpoint.readFrom(reader));
       case APPEND -> Append.readFields(reader);
       case REMOVAL -> new Removal(readGroup(reader));
@@ -58,20 +59,23 @@ sealed interface LogRecord extends Message {
   }
 
   /** Everything durable about a replica except its entries. The last such record counts. */
-  record State(
-      int group, long term, @Nullable Address vote, boolean isVerified, Checkpoint checkpoint)
+  record State(int group, long term, @Nullable Address vote, Trust trust, Checkpoint checkpoint)
       implements LogRecord {
     static State createEmpty(int group, Membership membership, long firstSequence) {
       return new State(
           group,
           0,
           null,
-          false,
+          Trust.EMPTY,
           new Checkpoint(LogPosition.START, membership, null, firstSequence));
     }
 
-    State withVerification(boolean newIsVerified) {
-      return new State(group, term, vote, newIsVerified, checkpoint);
+    State withTrust(Trust newTrust) {
+      return new State(group, term, vote, newTrust, checkpoint);
+    }
+
+    State withoutVerification() {
+      return trust == Trust.VERIFIED ? withTrust(Trust.UNVERIFIED) : this;
     }
 
     @Override
@@ -84,7 +88,7 @@ sealed interface LogRecord extends Message {
       if (vote != null) {
         vote.writeTo(writer);
       }
-      writer.writeBoolean(isVerified);
+      writer.writeEnum(trust);
       checkpoint.writeTo(writer);
     }
   }

@@ -2,6 +2,7 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.log.RecoveredLog;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,7 +18,9 @@ final class LoggedReplica {
   private final Map<String, LogPosition> lastPositionsByFile = new LinkedHashMap<>();
 
   private LoggedReplica(int group, long firstSequence) {
-    state = LogRecord.State.createEmpty(group, Membership.UNKNOWN, firstSequence);
+    state =
+        LogRecord.State.createEmpty(group, Membership.UNKNOWN, firstSequence)
+            .withTrust(Trust.UNVERIFIED);
   }
 
   /** Reads the replicas in {@code log}, in ascending order of their groups. Blocks. */
@@ -89,7 +92,7 @@ final class LoggedReplica {
           case LogRecord.Unverification _ ->
               replicas
                   .values()
-                  .forEach(replica -> replica.state = replica.state.withVerification(false));
+                  .forEach(replica -> replica.state = replica.state.withoutVerification());
           case LogRecord.Restart _ -> {}
         }
       }

@@ -222,6 +222,7 @@ final class RaftGroup {
     LOG.debug("Group {} elected this node in term {}", id, store.getTerm());
     host.incrementCounter("replication.elections_won");
     election.onLeaderKnown();
+    store.repeatState();
     leader = new Leader(this);
     leader.appendMembership(log.getMembership());
   }
@@ -270,6 +271,7 @@ final class RaftGroup {
     }
     enterTerm(Generations.getFirstTerm(generation), null);
     restartRecovery();
+    store.saveEmptied();
     clearLog();
     repair.recordLoss(LogPosition.START, Map.of());
     applier.clearState();

@@ -342,11 +342,14 @@ sealed interface RaftMessage extends Message {
       List<Address> mappedHosts,
       Epochs epochs)
       implements RaftMessage {
-    /** Whether the sender holds all that it ever acknowledged. */
+    /**
+     * Whether a replica holds all that it ever acknowledged. The order of the constants is part of
+     * the disk format.
+     */
     enum Trust {
-      VERIFIED,
       UNVERIFIED,
-      /** It is unverified, and started without data. */
+      VERIFIED,
+      /** It started without data, and has not been verified since, whatever it has received. */
       EMPTY
     }
 

@@ -196,8 +196,9 @@ final class Recovery {
   }
 
   private Trust getTrust() {
-    if (group.store.isVerified()) {
-      return Trust.VERIFIED;
+    // An empty replica's entries prove nothing, since they may be from a deposed leader.
+    if (group.store.getTrust() != Trust.UNVERIFIED) {
+      return group.store.getTrust();
     }
     // A founder may have voted, and have lost power before its first entry.
     boolean isVerifiedFounder =

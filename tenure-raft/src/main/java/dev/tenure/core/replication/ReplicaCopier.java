@@ -61,7 +61,7 @@ public final class ReplicaCopier {
                 state.group(),
                 state.term(),
                 state.vote() == null ? null : target.mapAddress(state.vote()),
-                /* isVerified= */ false,
+                state.withoutVerification().trust(),
                 new Checkpoint(
                     checkpoint.position(),
                     mapMembership(checkpoint.membership()),

@@ -2,6 +2,7 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.SnapshotFile;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,11 @@ final class ReplicaStore {
 
   /** Returns whether this replica is known to hold all that it ever acknowledged. */
   boolean isVerified() {
-    return state.isVerified();
+    return getTrust() == Trust.VERIFIED;
+  }
+
+  Trust getTrust() {
+    return state.trust();
   }
 
   /** Returns whether this replica would still be verified after its process is killed. */
@@ -65,22 +70,35 @@ final class ReplicaStore {
    * entry, in memory only. A record would supersede one that is only temporarily unreadable.
    */
   void assumeUnverified(long minTerm) {
-    state =
-        minTerm > getTerm()
-            ? new LogRecord.State(state.group(), minTerm, null, false, getCheckpoint())
-            : state.withVerification(false);
+    state = state.withoutVerification();
+    if (minTerm > getTerm()) {
+      state = new LogRecord.State(state.group(), minTerm, null, getTrust(), getCheckpoint());
+    }
     awaitDurableTerm();
   }
 
   void saveTermAndVote(long term, @Nullable Address vote) {
-    saveState(new LogRecord.State(state.group(), term, vote, isVerified(), getCheckpoint()));
+    saveState(new LogRecord.State(state.group(), term, vote, getTrust(), getCheckpoint()));
+  }
+
+  /** Records that the replica has discarded its data, which counts until it is verified. */
+  void saveEmptied() {
+    saveState(state.withTrust(Trust.EMPTY));
   }
 
   void saveVerified() {
     epochs.raiseEpoch(host.getLocalAddress(), epochs.getLocalEpoch());
-    saveState(state.withVerification(true));
+    saveState(state.withTrust(Trust.VERIFIED));
     unsyncedVerificationCount++;
     host.sharedLog().runWhenDurable(() -> unsyncedVerificationCount--);
+  }
+
+  /**
+   * Logs the state again. A sole voter is verified and elected in one frame, whose damage would
+   * otherwise leave it empty although it has all its entries.
+   */
+  void repeatState() {
+    host.sharedLog().appendRecord(state);
   }
 
   void saveCheckpoint(Checkpoint checkpoint) {
@@ -88,7 +106,7 @@ final class ReplicaStore {
       deleteSnapshotWhenDurable();
       isSnapshotDamaged = false;
     }
-    saveState(new LogRecord.State(state.group(), getTerm(), getVote(), isVerified(), checkpoint));
+    saveState(new LogRecord.State(state.group(), getTerm(), getVote(), getTrust(), checkpoint));
     epochs.appendRecord();
   }
 

@@ -9,6 +9,7 @@ import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryReply;
+import dev.tenure.core.replication.RaftMessage.RecoveryReply.Trust;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedProcess;
@@ -142,6 +143,22 @@ final class RecoveryTest extends ThreeVoterScenario {
   }
 
   @Test
+  void entriesOfADeposedLeaderAndARestartDoNotHideAnEmptyMajority() {
+    replicateFromDeposedLeader(List.of(second, third));
+
+    assertNoNewLeader();
+    assertThat(getStatus(second).problem()).contains("a majority of the replicas is empty");
+  }
+
+  @Test
+  void wipedReplicaWithTheEntriesOfADeposedLeaderCannotBeDeclaredIntact() {
+    replicateFromDeposedLeader(List.of(second));
+
+    assertThat(second.host.declareIntact(GROUP)).isFalse();
+    assertNoNewLeader();
+  }
+
+  @Test
   void replicaBelowItsFloorRefusesAStaleCandidate() {
     cluster.holdMessages(leader, third, Append.class);
     cluster.commitValue(GROUP);
@@ -260,7 +277,11 @@ final class RecoveryTest extends ThreeVoterScenario {
             RecoveredLog.readFrom(disk, 1_024));
     log.appendRecord(
         new LogRecord.State(
-            GROUP, 2, null, true, new Checkpoint(LogPosition.START, Membership.UNKNOWN, null, 1)));
+            GROUP,
+            2,
+            null,
+            Trust.VERIFIED,
+            new Checkpoint(LogPosition.START, Membership.UNKNOWN, null, 1)));
     log.appendRecord(
         new LogRecord.Append(GROUP, LogPosition.START, 0, new Entry(1, false, new byte[8])));
     // The record that replaced index 1 by an entry of term 2 is missing here.
@@ -271,6 +292,25 @@ final class RecoveryTest extends ThreeVoterScenario {
     spare.restartProcess();
 
     assertThat(getStatus(spare).lastIndex()).isEqualTo(1);
+  }
+
+  /**
+   * Commits a value without the leader and stops the others. Then {@code wipedNodes} start empty,
+   * store that leader's log, and restart.
+   */
+  private void replicateFromDeposedLeader(List<RaftNode> wipedNodes) {
+    leader.process.pause();
+    cluster.isolateNode(leader);
+    cluster.commitValue(GROUP);
+    second.process.crash();
+    third.process.crash();
+    cluster.runForMs(10);
+    cluster.network.healPartitions();
+    wipedNodes.forEach(this::restartWithEmptyDisk);
+    leader.process.resume();
+    cluster.runUntil(() -> wipedNodes.stream().allMatch(node -> getStatus(node).lastIndex() > 0));
+    cluster.runForMs(3_000);
+    wipedNodes.forEach(RaftNode::restartProcess);
   }
 
   private void restartSecondWithDamage(Damage damage, SimulatedDisk.Image oldCopy) {
