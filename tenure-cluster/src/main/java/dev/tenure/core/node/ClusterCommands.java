@@ -23,14 +23,14 @@ public final class ClusterCommands {
   public static final String RECOVER_SHARD = "recover-shard";
 
   /**
-   * Replaces the node's replica of a leaderless shard with an empty one, so that it cannot
-   * contradict the replica on which {@link #RECOVER_SHARD} runs next. The argument is the shard.
+   * Empties the node's replica of a shard, unless it has reached the generation that {@link
+   * #RECOVER_SHARD} has started on another node. The arguments are the shard and that generation.
    */
   public static final String RESET_REPLICA = "reset-replica";
 
   /**
    * Declares that the node's replica of a shard holds all that it ever acknowledged. The argument
-   * is the same. It discards nothing, and fails if the replica is empty or damaged.
+   * is the shard. It discards nothing, and fails if the replica is empty or damaged.
    */
   public static final String DECLARE_INTACT = "declare-intact";
 
@@ -93,10 +93,12 @@ public final class ClusterCommands {
   }
 
   private void resetReplica(ByteReader arguments, Consumer<AdminResult> callback) {
-    int shard = getLeaderlessReplica(arguments.readInt()).group();
-    LOG.warn("Discarding this node's replica of shard {}, which is recovered from another", shard);
-    services.getReplication().removeGroup(shard);
-    services.getReplication().joinGroup(shard, services.getMap().getAssignment(shard).getHosts());
+    int shard = arguments.readInt();
+    services.getMap().requireShard(shard);
+    services
+        .getReplication()
+        .requireGeneration(
+            shard, arguments.readVarLong(), services.getMap().getAssignment(shard).getHosts());
     callback.accept(AdminResult.ofSuccess(""));
   }
 

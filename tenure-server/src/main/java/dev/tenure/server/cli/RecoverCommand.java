@@ -181,9 +181,7 @@ final class RecoverCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "nothing was changed; pass --accept-data-loss to recover, or --disks-intact if a majority of the replicas has only rebooted");
     }
-    operator.recoverShard(plan, status.map());
-    operator.awaitStatus(
-        "the recovery", waitOption.getTimeout(), current -> current.findLeader(id) != null);
+    operator.recoverShard(plan, status.map(), waitOption.getTimeout());
     System.out.println(
         "Recovered. Start any lost nodes again, or add nodes and drain the lost ones.");
   }

@@ -4,9 +4,9 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.MapEditRequest;
@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -135,18 +136,28 @@ public final class ClusterOperator {
     return new ByteReader(names).readList(ByteReader::readString);
   }
 
-  /** Carries out {@code plan}, which was made for {@code map} and can lose acknowledged events. */
-  public void recoverShard(RecoveryPlan plan, ClusterMap map) throws IOException {
-    Message shard = writer -> writer.writeInt(plan.survivor().shard());
-    for (Address node : plan.resetNodes()) {
-      awaitSuccess(session.sendToNode(node, ClusterCommands.RESET_REPLICA, shard, COMMAND_TIMEOUT));
-    }
+  /**
+   * Carries out {@code plan}, which was made for {@code map} and can lose acknowledged events. It
+   * discards no replica until the survivor leads, for which it waits at most {@code timeout}.
+   */
+  public void recoverShard(RecoveryPlan plan, ClusterMap map, Duration timeout) throws IOException {
+    int shard = plan.survivor().shard();
     awaitSuccess(
         session.sendToNode(
             plan.survivor().node(),
             ClusterCommands.RECOVER_SHARD,
-            writer -> map.writeTo(writer.writeInt(plan.survivor().shard())),
+            writer -> map.writeTo(writer.writeInt(shard)),
             COMMAND_TIMEOUT));
+    ClusterStatus status =
+        awaitStatus("the recovery", timeout, current -> current.findLeader(shard) != null);
+    long generation =
+        Generations.getGeneration(Objects.requireNonNull(status.findLeader(shard)).term());
+    // A replica that does not answer is discarded when it returns, like a lost one.
+    session.runOnNodes(
+        plan.resetNodes(),
+        ClusterCommands.RESET_REPLICA,
+        writer -> writer.writeInt(shard).writeVarLong(generation),
+        COMMAND_TIMEOUT);
   }
 
   /**

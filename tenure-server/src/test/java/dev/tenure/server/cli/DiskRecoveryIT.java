@@ -1,16 +1,25 @@
 package dev.tenure.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.map.Generations;
+import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.server.Account;
 import dev.tenure.server.storage.BootMarker;
+import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.server.topology.RecoveryPlan;
+import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskRecoveryIT {
   private static final String DAMAGED_ID = "the-account-in-the-damaged-frame";
   private static final String DAMAGED_ZONE = "the-zone-in-the-damaged-map";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @TempDir Path directory;
 
@@ -39,6 +49,44 @@ class DiskRecoveryIT {
 
       assertThat(readBalance(cluster, "a")).isEqualTo(5);
       assertThat(cluster.runCommand(1, "status --check")).contains("has 2 of 3 current voters");
+    }
+  }
+
+  @Test
+  void recoveryWhoseSurvivorFailsLeavesTheOtherReplicaIntact() throws Exception {
+    try (ManualCluster cluster = new ManualCluster(directory, 3)) {
+      cluster.foundCluster();
+      cluster.awaitHealth();
+      cluster.awaitStatus(
+          "the replication of shard 0",
+          status -> {
+            ReplicaReport leader = status.findLeader(0);
+            return leader != null
+                && leader.lagByFollower().values().stream().allMatch(lag -> lag == 0);
+          });
+      losePower(cluster);
+      cluster.startNode(0, Map.of());
+      cluster.startNode(1, Map.of());
+      awaitProblem(cluster, "unverified until [" + cluster.addresses.getLast() + "]", 2);
+
+      try (AdminSession session =
+          new AdminSession(ClusterDescriptor.read(cluster.getDescriptorFile()))) {
+        ClusterOperator operator = new ClusterOperator(session);
+        ClusterStatus status = awaitReplicas(operator, 2);
+        RecoveryPlan plan = RecoveryPlan.of(status, 0);
+        int survivorIndex = cluster.addresses.indexOf(plan.survivor().node().getProcess());
+        cluster.killNode(survivorIndex);
+
+        assertThatIOException()
+            .isThrownBy(() -> operator.recoverShard(plan, status.map(), TIMEOUT));
+        assertThat(awaitReplicas(operator, 1).getReplicas(0).getFirst().lastIndex()).isPositive();
+
+        cluster.startNode(survivorIndex, Map.of());
+        awaitReplicas(operator, 2);
+        cluster.runCommand(0, "recover --shard 0 --accept-data-loss");
+        assertThat(awaitReplicas(operator, 2).getReplicas(0))
+            .allMatch(replica -> Generations.getGeneration(replica.term()) > 0);
+      }
     }
   }
 
@@ -133,6 +181,12 @@ class DiskRecoveryIT {
       cluster.killNode(index);
       BootMarker.delete(cluster.addresses.get(index));
     }
+  }
+
+  private static ClusterStatus awaitReplicas(ClusterOperator operator, int replicaCount)
+      throws IOException {
+    return operator.awaitStatus(
+        "the report of shard 0", TIMEOUT, status -> status.getReplicas(0).size() == replicaCount);
   }
 
   private static void awaitProblem(ManualCluster cluster, String text, int nodeCount)
