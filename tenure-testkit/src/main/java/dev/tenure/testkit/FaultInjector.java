@@ -113,14 +113,14 @@ public final class FaultInjector {
 
   /**
    * Does what {@code tenure recover --disks-intact} does, if a node is lost for good and a fault
-   * {@linkplain Fault#needsAllReplicas may need its answer}. The declaration is true, since the
-   * lost node is the only one that loses data. Call it after {@link #healFaults}; it lets time
-   * pass.
+   * {@linkplain Fault#needsAllReplicas may need its answer}, but only for the shards whose majority
+   * awaits that answer. The declaration is true, since the lost node is the only one that loses
+   * data. Call it after {@link #healFaults}; it lets time pass.
    */
   public void declareDisksIntactIfNeeded() {
     if (hasUnprovenDisk && !dataLossNode.isRunning()) {
       cluster.runFor(OPERATOR_DELAY);
-      operator.declareDisksIntact();
+      operator.declareDisksIntact(dataLossNode.getAddress());
     }
   }
 

@@ -4,10 +4,14 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,13 +70,41 @@ final class RandomOperator {
                     result.isSuccess() ? "" : result.getText()));
   }
 
-  /** Declares the running replicas of each shard without a leader intact. */
-  void declareDisksIntact() {
+  /**
+   * Declares the running replicas intact of each shard that cannot elect a leader without {@code
+   * lostNode}.
+   */
+  void declareDisksIntact(Address lostNode) {
     for (int shard = ClusterMap.METADATA_SHARD; shard < cluster.getShardCount(); shard++) {
-      if (cluster.findLeaderLoop(shard).isEmpty()) {
+      if (cluster.findLeaderLoop(shard).isEmpty() && needsLostNode(shard, lostNode)) {
         declareReplicasIntact(shard);
       }
     }
+  }
+
+  /**
+   * Returns whether an unverified voter reports that it awaits {@code lostNode}, and the verified
+   * voters are no majority. Any other shard without a leader has a failed election.
+   */
+  private boolean needsLostNode(int shard, Address lostNode) {
+    Map<Address, GroupStatus> replicas = new TreeMap<>();
+    for (SimulatedLoop loop : cluster.getLoops()) {
+      GroupStatus status = loop.isRunning() ? loop.getReplicaStatus(shard) : null;
+      if (status != null) {
+        replicas.put(loop.getAddress(), status);
+      }
+    }
+    Predicate<Address> isVerified =
+        voter -> {
+          GroupStatus status = replicas.get(voter);
+          return status != null && !status.isRecovering();
+        };
+    return replicas.values().stream()
+        .anyMatch(status ->
+            status.isRecovering()
+                && String.valueOf(status.problem()).contains(lostNode.toString())
+                && 2 * status.voters().stream().filter(isVerified).count()
+                    <= status.voters().size());
   }
 
   private void declareReplicasIntact(int shard) {

@@ -25,6 +25,7 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,12 +45,17 @@ class SimulatedDeploymentTest {
 
   @Test
   void versionChangesAtomicallyUnderLoadAndFaults() {
-    runSeeds(seed -> runSeed(seed, _ -> {}));
+    runSeeds(seed -> runSeed(seed, List.of(Fault.values()), _ -> {}));
+  }
+
+  @Test
+  void versionChangesAtomicallyUnderFaultsThatNeedNoOperator() {
+    runSeeds(seed -> runSeed(seed, listRecoverableFaults(seed), _ -> {}));
   }
 
   @Test
   void versionChangesAtomicallyUnderAllFaultsIfALostNodeReturns() {
-    runSeeds(seed -> runSeed(seed, SimulatedNode::restart));
+    runSeeds(seed -> runSeed(seed, List.of(Fault.values()), SimulatedNode::restart));
   }
 
   @Test
@@ -164,8 +170,19 @@ class SimulatedDeploymentTest {
     }
   }
 
+  /**
+   * A seed loses either a node or the proof of a disk, so {@link
+   * FaultInjector#declareDisksIntactIfNeeded} does nothing.
+   */
+  private static List<Fault> listRecoverableFaults(long seed) {
+    return Arrays.stream(Fault.values())
+        .filter(fault -> seed % 2 == 0 ? fault != Fault.NODE_LOSS : !fault.needsAllReplicas())
+        .toList();
+  }
+
   /** Applies {@code onLostNode} to each node that is still down after the faults are healed. */
-  private static void runSeed(long seed, Consumer<SimulatedNode> onLostNode) {
+  private static void runSeed(
+      long seed, List<Fault> allowedFaults, Consumer<SimulatedNode> onLostNode) {
     SimulatedCluster cluster = startCluster(seed);
     RandomGenerator random = new SplittableRandom(seed);
     JournalHistory history = new JournalHistory(cluster.getClient(), random);
@@ -186,7 +203,7 @@ class SimulatedDeploymentTest {
     for (int round = 0; round < 6; round++) {
       sendEvents.run();
       if (random.nextInt(3) == 0) {
-        faults.injectFault(Fault.values()[random.nextInt(Fault.values().length)]);
+        faults.injectFault(allowedFaults.get(random.nextInt(allowedFaults.size())));
         cluster.runFor(Duration.ofMillis(random.nextInt(600)));
       }
     }

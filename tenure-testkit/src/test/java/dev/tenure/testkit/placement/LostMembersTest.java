@@ -1,6 +1,7 @@
 package dev.tenure.testkit.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
@@ -62,6 +63,39 @@ class LostMembersTest {
     assertThat(cluster.await(cluster.getClient().submit(counter, TreeNode::getCount)))
         .isInstanceOf(Outcome.Refused.class);
     survivor.restart();
+    verifyRebuild(cluster, counter, survivor);
+  }
+
+  @Test
+  void onlyRecoveredShardStaysFencedAndItsLostMembersServeNoClientThatReachedIt() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    Ref<TreeNode> counter = Clusters.createOnShard(cluster, SHARD);
+    SimulatedNode survivor = cluster.awaitLeader(SHARD);
+    List<SimulatedNode> lostNodes = Clusters.getFollowers(cluster, SHARD);
+    cluster.runUntilSettled();
+    lostNodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+    // The other shards and the metadata group stay down, so no map tells the client.
+    assertThat(Clusters.recoverShard(cluster, survivor, SHARD).getText()).isEmpty();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.findLeader(SHARD)).contains(survivor);
+    assertThatThrownBy(() -> new AdminConnection(cluster).reconcileShards())
+        .hasMessageContaining("the recovery is unfinished");
+    assertThat(cluster.await(cluster.getClient().submit(counter, TreeNode::incrementCount)))
+        .isInstanceOf(Outcome.Refused.class);
+
+    crashAndDrainPackets(cluster, survivor);
+    lostNodes.forEach(SimulatedNode::restart);
+
+    assertThat(cluster.await(cluster.getClient().submit(counter, TreeNode::getCount)))
+        .isInstanceOf(Outcome.Refused.class);
+    survivor.restart();
+    cluster.runFor(Duration.ofSeconds(5));
+    // The other shards have resumed without a recovery, which does not lift the fence.
+    assertThat(cluster.await(cluster.getClient().submit(counter, TreeNode::incrementCount)))
+        .isInstanceOf(Outcome.Refused.class);
+    assertThat(new AdminConnection(cluster).reconcileShards()).isEmpty();
+    cluster.getClient().call(counter, TreeNode::incrementCount);
     verifyRebuild(cluster, counter, survivor);
   }
 
