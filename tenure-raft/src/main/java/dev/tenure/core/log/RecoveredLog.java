@@ -91,6 +91,10 @@ public final class RecoveredLog {
     return lastFrame.equals(bootMarker);
   }
 
+  boolean hasMarkedFrame() {
+    return hasMarkedFrame;
+  }
+
   long getNextSequence() {
     return nextSequence;
   }

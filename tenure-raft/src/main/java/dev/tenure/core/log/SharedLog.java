@@ -71,6 +71,12 @@ public final class SharedLog {
   private @Nullable IOException lastFailure;
   private boolean needsSummary;
 
+  /**
+   * Whether the boot marker stays as it was found. It may name a frame of a later copy of this
+   * directory, which remains complete until this log gets a record that the node acts on.
+   */
+  private boolean isMarkerPreserved;
+
   /** The files of the frames before this one are damaged; 0 once they have been released. */
   private long damageEndSequence;
 
@@ -112,6 +118,7 @@ public final class SharedLog {
     Marker lastFrame = recovered.getLastFrame();
     sealedSequence = recovered.getNextSequence() - 1;
     sealedChecksum = lastFrame.checksum();
+    isMarkerPreserved = !recovered.hasMarkedFrame();
     logId =
         lastFrame.logId() == Frame.FORMAT_1_LOG_ID
             ? random.nextInt() | Integer.MIN_VALUE
@@ -123,6 +130,12 @@ public final class SharedLog {
 
   /** Adds a self-delimiting record. All records that one task adds become durable atomically. */
   public void appendRecord(Message record) {
+    isMarkerPreserved = false;
+    appendStartupRecord(record);
+  }
+
+  /** Like {@link #appendRecord}, for a record that no other copy of the directory needs. */
+  public void appendStartupRecord(Message record) {
     record.writeTo(openBatch.bytes);
     openBatch.hasRecords = true;
     scheduleWrite();
@@ -322,7 +335,9 @@ public final class SharedLog {
   }
 
   private void completeWrite(Segment segment) {
-    disk.writeMarker(Marker.encodeMarker(sealedSequence, sealedChecksum, logId));
+    if (!isMarkerPreserved) {
+      disk.writeMarker(Marker.encodeMarker(sealedSequence, sealedChecksum, logId));
+    }
     segment.usedBytes += sealedBatch.bytes.getSize();
     segment.lastSequence = sealedSequence;
     segments.recycleSegments(sealedFirstLiveSequence);

@@ -51,9 +51,10 @@ final class ReplicaLoader {
     recovered.replayFrames((_, sequence, records) -> replayEntries(sequence, records));
     groups.values().forEach(this::restoreSnapshotOnce);
     // These records are in the first new frame, so they precede any new boot marker.
-    host.sharedLog().appendRecord(new LogRecord.Restart(host.environment().random().nextLong()));
+    host.sharedLog()
+        .appendStartupRecord(new LogRecord.Restart(host.environment().random().nextLong()));
     if (!recovered.isProvenComplete()) {
-      host.sharedLog().appendRecord(new LogRecord.Unverification());
+      host.sharedLog().appendStartupRecord(new LogRecord.Unverification());
     }
     replicas.forEach(this::checkCompleteness);
     if (recovered.hasGap()) {

@@ -102,6 +102,43 @@ final class DamageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void currentDirectoryServesAfterARefusedStartOfAnOldCopy(int memberCount) {
+    startGroups(memberCount, 10);
+    List<SimulatedDisk.Image> oldCopies = copyImages();
+    commitValues(10);
+    List<SimulatedDisk.Image> currentCopies = copyImages();
+    restoreImages(oldCopies);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      restartMembers();
+      assertNoLeader();
+    }
+
+    restoreImages(currentCopies);
+    restartMembers();
+
+    awaitRepair();
+  }
+
+  @Test
+  void bootMarkerExposesTheFormerDirectoryOnceAnOldCopyIsRecovered() {
+    startGroups(1, 10);
+    List<SimulatedDisk.Image> oldCopies = copyImages();
+    commitValues(10);
+    List<SimulatedDisk.Image> formerCopies = copyImages();
+    restoreImages(oldCopies);
+    restartMembers();
+    members.getFirst().host.forceSoleMembership(IDLE_GROUP);
+    cluster.commitValue(IDLE_GROUP);
+
+    restoreImages(formerCopies);
+    restartMembers();
+
+    assertNoLeader();
+    assertThat(cluster.findLeader(IDLE_GROUP)).isEmpty();
+  }
+
   @Test
   void tornTailIsNoDamage() {
     startGroups(1, 10);
@@ -314,6 +351,19 @@ final class DamageTest {
     cluster.createGroup(GROUP, members);
     cluster.createGroup(IDLE_GROUP, members);
     commitValues(valueCount);
+  }
+
+  private List<SimulatedDisk.Image> copyImages() {
+    return members.stream().map(node -> node.disk.copyImage()).toList();
+  }
+
+  /** Replaces the members' directories without a reboot. */
+  private void restoreImages(List<SimulatedDisk.Image> images) {
+    members.forEach(node -> node.process.crash());
+    cluster.runForMs(100);
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).disk.restoreImage(images.get(index));
+    }
   }
 
   private void commitValues(int valueCount) {
