@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Short runs of {@code bin/tenure chaos}, as a user starts them. */
 final class ChaosCommandIT {
   private static final String COMMON_ARGUMENTS =
-      "--rate 50 --fault-ms 1000 --interval-ms 300 --jvm-option=-XX:TieredStopAtLevel=1";
+      "--rate 100 --fault-ms 1000 --interval-ms 300 --jvm-option=-XX:TieredStopAtLevel=1";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class FaultIT {
   private static final FaultSettings SETTINGS =
       new FaultSettings(Duration.ofSeconds(1), Duration.ofMillis(200), 1_000);
-  private static final int REQUESTS_PER_SECOND = 50;
+  private static final int REQUESTS_PER_SECOND = 100;
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NODE_LOSS")
