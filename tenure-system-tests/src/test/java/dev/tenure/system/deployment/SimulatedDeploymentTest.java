@@ -100,7 +100,8 @@ class SimulatedDeploymentTest {
     byte[] query = VersionPin.ofDigest(FIRST.getDigest()).pinPayload(new byte[0]);
     List<Completion> answers = new ArrayList<>();
 
-    for (int round = 0; round < 100; round++) {
+    // A queued event is refused after 3 s at the latest, so the load lasts 4 s.
+    for (int round = 0; round < 200; round++) {
       for (int count = 0; count < 200; count++) {
         history.sendEvent(cluster.getClient());
       }
@@ -110,9 +111,9 @@ class SimulatedDeploymentTest {
           .submit(new Submission(SystemContexts.APPLICATION, query, false, null, 0), answers::add);
       cluster.runFor(Duration.ofMillis(20));
     }
-    cluster.runUntil(() -> answers.size() == 100, "every query is answered");
-
     assertThat(cluster.getCounters().get("admission.overload_refusals")).isPositive();
+    cluster.runUntil(() -> answers.size() == 200, "every query is answered");
+
     assertThat(answers).extracting(Completion::status).containsOnly(Completion.Status.COMMITTED);
   }
 
