@@ -40,6 +40,11 @@ final class DirectoryMonitor {
 
   private final Set<String> knownSegments = new TreeSet<>();
 
+  /**
+   * Two numbers, of which a check replaces one, so that it cannot hide a concurrent replacement.
+   */
+  private final ByteBuffer expectedContent = ByteBuffer.allocate(2 * Long.BYTES);
+
   private long heartbeat = new SecureRandom().nextLong();
   private boolean isHeartbeatWritten;
   private volatile boolean isStopped;
@@ -74,10 +79,10 @@ final class DirectoryMonitor {
     isStopped = true;
   }
 
-  private @Nullable String findLoss(Consumer<String> onSegmentLoss) {
+  @Nullable String findLoss(Consumer<String> onSegmentLoss) {
     try {
       if (isHeartbeatWritten
-          && !Arrays.equals(Files.readAllBytes(heartbeatFile), encodeHeartbeat())) {
+          && !Arrays.equals(Files.readAllBytes(heartbeatFile), expectedContent.array())) {
         return HEARTBEAT_FILE + " has other content than this node wrote";
       }
       writeHeartbeat();
@@ -114,18 +119,21 @@ final class DirectoryMonitor {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING);
-    isHeartbeatWritten = false;
     heartbeat++;
+    int offset = Math.floorMod(heartbeat, 2) * Long.BYTES;
+    expectedContent.putLong(offset, heartbeat);
+    ByteBuffer change =
+        isHeartbeatWritten
+            ? ByteBuffer.wrap(expectedContent.array(), offset, Long.BYTES)
+            : ByteBuffer.wrap(expectedContent.array());
+    isHeartbeatWritten = false;
     try (FileChannel file =
         FileChannel.open(
             heartbeatFile,
             options,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      isHeartbeatWritten = file.write(ByteBuffer.wrap(encodeHeartbeat())) == Long.BYTES;
+      file.write(change, change.position());
+      isHeartbeatWritten = !change.hasRemaining();
     }
-  }
-
-  private byte[] encodeHeartbeat() {
-    return ByteBuffer.allocate(Long.BYTES).putLong(heartbeat).array();
   }
 }

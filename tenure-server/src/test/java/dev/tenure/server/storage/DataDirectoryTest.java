@@ -63,6 +63,28 @@ class DataDirectoryTest {
   }
 
   @Test
+  void reportsAReplacementBetweenTheReadAndTheWriteOfACheck() throws IOException {
+    DirectoryMonitor monitor = new DirectoryMonitor(parent);
+    Path file = parent.resolve(DirectoryMonitor.HEARTBEAT_FILE);
+    byte[][] versions = new byte[3][];
+    for (int index = 0; index < versions.length; index++) {
+      assertThat(monitor.findLoss(_ -> {})).isNull();
+      versions[index] = Files.readAllBytes(file);
+    }
+
+    // The third check's write reaches a copy of the first version.
+    byte[] copy = versions[0];
+    for (int index = 0; index < copy.length; index++) {
+      if (versions[2][index] != versions[1][index]) {
+        copy[index] = versions[2][index];
+      }
+    }
+    Files.write(file, copy);
+
+    assertThat(monitor.findLoss(_ -> {})).contains("other content");
+  }
+
+  @Test
   void changesTheFormatOnlyWhenAsked() throws IOException {
     Files.createFile(parent.resolve("format-1"));
     Files.createFile(parent.resolve("format-notes.txt"));
