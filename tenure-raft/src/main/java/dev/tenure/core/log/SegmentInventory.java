@@ -3,6 +3,7 @@ package dev.tenure.core.log;
 import dev.tenure.core.environment.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentInventory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentInventory.class);
   private static final int MAX_MISSING_SEGMENT_COUNT = 16;
+  private static final int SECTOR_BYTES = 512;
 
   /** In ascending order of their first sequence numbers. */
   final List<Segment> liveSegments = new ArrayList<>();
@@ -110,13 +112,19 @@ final class SegmentInventory {
     return segment.number - nextNumber <= MAX_MISSING_SEGMENT_COUNT;
   }
 
-  /** Returns whether {@code bytes} are zeros, possibly with a torn frame at their start. */
+  /**
+   * Returns whether {@code bytes} are zeros, possibly with a torn frame at their start. If that
+   * frame has extended the file and its first sector was written, its header identifies the file
+   * instead.
+   */
   private static boolean isPreallocated(Segment segment, byte[] bytes) {
     int end = bytes.length;
     while (end > 0 && bytes[end - 1] == 0) {
       end--;
     }
-    return end == 0 || (bytes.length == segment.capacityBytes && end < bytes.length);
+    return segment.isExtended
+        ? Arrays.equals(bytes, 0, SECTOR_BYTES, new byte[SECTOR_BYTES], 0, SECTOR_BYTES)
+        : end == 0 || (segment.isPrepared && end < bytes.length);
   }
 
   private void selectLiveSegments() {

@@ -233,6 +233,22 @@ final class SharedLogTest {
   }
 
   @Test
+  void segmentIsReusedIfALargeFrameLostItsFirstSector() throws IOException {
+    SharedLog log = openLog();
+    appendRecords(log, 1);
+    appendRecord(log, LARGE_RECORD_BYTES);
+    fixture.completeOperations();
+    String file = log.listLiveFiles().getLast().name();
+    fixture.restartProcess();
+    fixture.device.losePower();
+    fixture.overwriteBytes(file, 0, new byte[512]);
+
+    recycleSegments(openLog(), 1);
+    assertThat(new SegmentInventory(fixture.disk, SEGMENT_BYTES).foreignNumbers).isEmpty();
+    assertThat(fixture.device.getContents(file)).hasSizeLessThan(LARGE_RECORD_BYTES);
+  }
+
+  @Test
   void extendedSegmentShrinksOnceItsFrameIsReleased() throws IOException {
     SharedLog log = openLog();
     appendRecord(log, LARGE_RECORD_BYTES);
@@ -255,8 +271,7 @@ final class SharedLogTest {
       recycleSegments(log, random.nextInt(8));
       appendRecord(log, LARGE_RECORD_BYTES);
       fixture.completeOperations();
-      Segment extendedSegment =
-          Segment.parseFileName(log.listLiveFiles().getLast().name(), SEGMENT_BYTES);
+
       log.releaseFramesBefore(log.getOpenSequence());
       appendRecord(log, 0);
       fixture.simulation.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
@@ -271,8 +286,7 @@ final class SharedLogTest {
       assertThat(RecoveredLog.readFrom(fixture.disk, SEGMENT_BYTES).hasGap()).isFalse();
       assertThat(readRecords().getLast()).isIn(acknowledged.getLast(), appended.getLast());
       recycleSegments(openLog(), 1);
-      assertThat(new SegmentInventory(fixture.disk, SEGMENT_BYTES).foreignNumbers)
-          .doesNotContain(extendedSegment.number);
+      assertThat(new SegmentInventory(fixture.disk, SEGMENT_BYTES).foreignNumbers).isEmpty();
       assertThat(fixture.disk.listFiles())
           .allMatch(file -> fixture.device.getContents(file).length < LARGE_RECORD_BYTES);
     }
