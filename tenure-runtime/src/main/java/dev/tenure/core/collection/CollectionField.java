@@ -11,6 +11,7 @@ import dev.tenure.core.value.FieldView;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Projection;
 import dev.tenure.core.value.ValueCodec;
+import dev.tenure.core.value.Wrapper;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -147,7 +148,9 @@ public final class CollectionField {
     if (layout instanceof FieldLayout.Shaped(ContainerShape shape)) {
       Object wrapped = shape.wrapper().wrapContainer(tracked, shape.isReadOnly());
       // A deployment may have narrowed the declared type.
-      return field.getField().getType().isInstance(wrapped) ? wrapped : tracked;
+      return field.getField().getType().isInstance(wrapped)
+          ? wrapped
+          : Wrapper.findByInterface(tracked).wrapContainer(tracked, shape.isReadOnly());
     }
     return tracked;
   }

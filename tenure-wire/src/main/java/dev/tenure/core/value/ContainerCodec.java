@@ -165,8 +165,14 @@ abstract class ContainerCodec extends ValueCodec {
     int contentTag = reader.input.readByte();
     getImpliedShape(contentTag);
     Object container = readContent(contentTag, shape, reader);
-    // A deployment may have narrowed the declared type.
-    return isInstance(container) ? container : copyContainer(container, contentTag);
+    if (isInstance(container)) {
+      return container;
+    }
+    // A deployment has narrowed the declared type. A copy would lose a comparator and tied keys.
+    Object wrapped = Wrapper.unwrapContainer(container);
+    return isInstance(wrapped)
+        ? Wrapper.findByInterface(wrapped).wrapContainer(wrapped, shape.isReadOnly())
+        : copyContainer(container, contentTag);
   }
 
   private ContainerShape readShape(ByteReader input) {
