@@ -11,3 +11,7 @@ Another tester found two gaps in that fix. Such a result could not be sent back,
 And a `HashSet` or `HashMap` still merged keys whose `equals` reads a field of a context. Any result that would lose a key is now unreadable.
 
 **Tests.** `ClientValuesTest.sortedContextsInResultKeepTheirOrder` and `resultWhoseElementsAreEqualWithoutStateIsUnreadable`.
+
+**Elements of an interface type.** A third tester found that a `SortedSet<Entrant>` of records that hold contexts was still sorted again. The client asked the declared
+type for contexts, and knows no subtypes. It now looks for them in the encoded keys, which costs one more pass over keys that are not scalars.
+The test is `ClientCopiesTest.sortedResultOfAnInterfaceTypeKeepsItsOrder`.

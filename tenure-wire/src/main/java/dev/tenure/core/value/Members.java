@@ -94,6 +94,11 @@ public final class Members {
     }
   }
 
+  /** Consumes the next value of {@code reader}, and reports its owning references. */
+  static void findValueMembers(ByteReader reader, Consumer<ContextKey> action) {
+    scanValue(reader, action, false, 0);
+  }
+
   static void skipValue(ByteReader reader) {
     scanValue(reader, _ -> {}, false, 0);
   }

@@ -1,6 +1,9 @@
 package dev.tenure.core.value;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContainerShape.Implementation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,21 +32,33 @@ final class SortedResults {
             || tag == Tag.SORTED_MAP
             || (tag == Tag.LIST && codec.isDeclaredAs(PriorityQueue.class)))
         && !reader.resolver.hasContextState()
-        && hasContextKeys(codec);
+        && !(codec.keyCodec instanceof ScalarCodec)
+        && hasContextKeys(reader.input, tag == Tag.SORTED_MAP);
   }
 
   /**
    * Returns the elements of the result {@code collection} in the order in which a node writes them.
    */
   static Collection<?> orderElements(ContainerCodec codec, Collection<?> collection) {
-    if (collection instanceof PriorityQueue<?> queue && hasContextKeys(codec)) {
+    if (collection instanceof PriorityQueue<?> queue
+        && !TypeSurvey.of(codec.keyCodec).getMemberClasses().isEmpty()) {
       return Stream.generate(new PriorityQueue<>(queue)::remove).limit(queue.size()).toList();
     }
     return collection;
   }
 
-  private static boolean hasContextKeys(ContainerCodec codec) {
-    return !TypeSurvey.of(codec.keyCodec).listDeclaredContextClasses().isEmpty();
+  /** Scans the content at {@code input} without consuming it. A client cannot list subtypes. */
+  private static boolean hasContextKeys(ByteReader input, boolean isMap) {
+    ByteReader content =
+        new ByteReader(input.getBuffer(), input.getPosition(), input.getRemaining());
+    List<ContextKey> contexts = new ArrayList<>();
+    for (int remaining = content.readCount(); remaining > 0 && contexts.isEmpty(); remaining--) {
+      Members.findValueMembers(content, contexts::add);
+      if (isMap) {
+        Members.skipValue(content);
+      }
+    }
+    return !contexts.isEmpty();
   }
 
   static Object readContainer(ContainerCodec codec, int tag, ValueReader reader) {
