@@ -78,7 +78,7 @@ public final class ExceptionCodec {
     return Summary.readFrom(new ByteReader(bytes));
   }
 
-  /** Encodes {@code exception}, without its fields if they hold something that is not a value. */
+  /** Encodes {@code exception}, with a reason in place of each field that cannot be returned. */
   public byte[] encode(Throwable exception, ContextResolver resolver) {
     ThrownClass thrown = thrownClasses.get(exception.getClass());
     if (thrown == null) {
@@ -92,7 +92,7 @@ public final class ExceptionCodec {
       getMembers(exception.getClass()).writeMembers(exception, writer);
     } catch (InvalidValueException e) {
       writer.output.truncate(summarySize);
-      writer.output.writeByte(Tag.NULL);
+      writeFieldsSeparately(exception, writer.output, resolver);
     }
     if (thrown.overridesMessage() || thrown.hasJdkFields()) {
       writeMessage(
@@ -103,6 +103,26 @@ public final class ExceptionCodec {
       JdkExceptionFields.writeFields(exception, writer.output);
     }
     return writer.toByteArray();
+  }
+
+  private void writeFieldsSeparately(
+      Throwable exception, ByteWriter output, ContextResolver resolver) {
+    StructMembers members = getMembers(exception.getClass());
+    @Nullable Object[] values = members.getValues(exception);
+    output.writeByte(Tag.STRUCT).writeVarInt(values.length);
+    for (StructMembers.Member member : members.listMembers()) {
+      output.writeInt(member.id());
+      try {
+        byte[] encoded = member.codec().encodeResult(values[member.index()], resolver);
+        ValueWriter.checkSize(output.getSize() + encoded.length);
+        output.writeRaw(encoded);
+      } catch (InvalidValueException e) {
+        output
+            .writeByte(Tag.ENCODING_FAILURE)
+            .writeString(
+                StoredNames.describeField(member.field()) + " was not sent: " + e.getMessage());
+      }
+    }
   }
 
   private ThrownClass describeClass(Class<?> type) {
@@ -240,6 +260,9 @@ public final class ExceptionCodec {
       ValueCodec codec, ValueReader reader, List<Throwable> failures) {
     byte[] value = reader.readEncodedValue();
     try {
+      if (value[0] == Tag.ENCODING_FAILURE) {
+        throw new MalformedDataException(new ByteReader(value, 1, value.length - 1).readString());
+      }
       return codec.decode(value, reader.resolver);
     } catch (MalformedDataException e) {
       failures.add(e);

@@ -132,7 +132,7 @@ public final class Members {
     switch (tag) {
       case Tag.NULL, Tag.FALSE, Tag.TRUE -> {}
       case Tag.INTEGER -> reader.readVarLong();
-      case Tag.TEXT, Tag.BYTES -> reader.skipBytes(reader.readVarInt());
+      case Tag.TEXT, Tag.BYTES, Tag.ENCODING_FAILURE -> reader.skipBytes(reader.readVarInt());
       case Tag.ENUM -> reader.readInt();
       case Tag.CONTEXT, Tag.REF -> ContextKey.readFrom(reader);
       case Tag.CLASS_ID -> childCount = 1;

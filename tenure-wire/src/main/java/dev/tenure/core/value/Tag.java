@@ -66,6 +66,9 @@ final class Tag {
    */
   static final int COMPUTED_RECORD = 40;
 
+  /** Like {@link #TEXT}: the reason why a field of an exception could not be encoded. */
+  static final int ENCODING_FAILURE = 41;
+
   /** A zigzag integer. It is the form of a counter, so escrow can add to any stored integer. */
   static final int INTEGER = CounterCodec.TAG;
 

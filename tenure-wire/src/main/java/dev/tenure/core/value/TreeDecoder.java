@@ -56,7 +56,7 @@ public final class TreeDecoder {
 
   private void copyTree(ValueCodec codec, ValueReader reader) {
     int tag = reader.input.readByte();
-    if (tag == Tag.NULL) {
+    if (tag == Tag.NULL || tag == Tag.ENCODING_FAILURE) {
       output.writeScalar(null);
     } else {
       copyContent(codec, tag, reader);

@@ -98,13 +98,17 @@ final class ValueWriter {
     }
     codec.writeValue(value, this);
     depth--;
-    if (output.getSize() > ValueCodec.MAX_BYTES) {
+    checkSize(output.getSize());
+    return this;
+  }
+
+  static void checkSize(int byteCount) {
+    if (byteCount > ValueCodec.MAX_BYTES) {
       throw new InvalidValueException(
           "a value exceeds the limit of "
               + ValueCodec.MAX_BYTES
               + " bytes; send it in several events, and store it in a field declared Map, Set or List");
     }
-    return this;
   }
 
   /** Writes {@code value} after the selector of its class, which is not a level of nesting. */
