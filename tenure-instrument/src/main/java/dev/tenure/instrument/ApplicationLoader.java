@@ -102,7 +102,8 @@ public final class ApplicationLoader {
     InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
     List<String> initializationOrder = InitializationOrder.sortClasses(hierarchy, layout);
     return new LoadedApplication(
-        new ApplicationRewriter(hierarchy, layout, oversizedMethods).rewriteClasses(),
+        new ApplicationRewriter(hierarchy, layout, oversizedMethods)
+            .rewriteClasses(selector::findClassFile),
         initializationOrder);
   }
 }

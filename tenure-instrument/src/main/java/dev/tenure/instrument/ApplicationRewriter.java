@@ -3,6 +3,8 @@ package dev.tenure.instrument;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
@@ -26,10 +28,12 @@ final class ApplicationRewriter {
   }
 
   /** Returns the class files by binary class name, or throws {@link MethodTooLargeException}. */
-  NavigableMap<String, byte[]> rewriteClasses() {
+  NavigableMap<String, byte[]> rewriteClasses(Function<String, byte @Nullable []> classFileFinder) {
     LinkedListMarker.markFields(hierarchy, layout);
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
-    hierarchy.getClasses().forEach(new ValueClassRewriter(identityAnalysis)::addTraits);
+    hierarchy
+        .getClasses()
+        .forEach(new ValueClassRewriter(identityAnalysis, classFileFinder)::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.

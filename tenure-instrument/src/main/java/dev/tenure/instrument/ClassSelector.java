@@ -38,6 +38,10 @@ final class ClassSelector {
     this.classFileFinder = classFileFinder;
   }
 
+  byte @Nullable [] findClassFile(String name) {
+    return classFileFinder.apply(name);
+  }
+
   void addCandidate(String name) {
     findClass(name).ifPresent(candidates::add);
   }

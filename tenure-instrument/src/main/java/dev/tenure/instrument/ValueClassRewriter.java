@@ -1,10 +1,14 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.value.ClassTraits;
+import dev.tenure.core.value.ConstructorHash;
 import dev.tenure.core.value.RecordObject;
+import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -31,8 +35,11 @@ final class ValueClassRewriter {
           Type.VOID_TYPE, Type.getType(Object[].class), Type.getType(RecordObject.class));
 
   private final IdentityAnalysis identityAnalysis;
+  private final Function<String, byte @Nullable []> classFileFinder;
 
-  ValueClassRewriter(IdentityAnalysis identityAnalysis) {
+  ValueClassRewriter(
+      IdentityAnalysis identityAnalysis, Function<String, byte @Nullable []> classFileFinder) {
+    this.classFileFinder = classFileFinder;
     this.identityAnalysis = identityAnalysis;
   }
 
@@ -54,6 +61,12 @@ final class ValueClassRewriter {
     AnnotationVisitor components = traits.visitArray("computedComponents");
     if (node.superName.equals(RECORD)) {
       findComputedComponents(node).forEach(name -> components.visit(null, name));
+      traits.visit(
+          "constructorHash",
+          ConstructorHash.computeHash(
+              ClassDesc.ofInternalName(node.name),
+              getConstructorDescriptor(node),
+              classFileFinder));
     }
   }
 

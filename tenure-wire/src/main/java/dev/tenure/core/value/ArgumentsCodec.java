@@ -17,6 +17,7 @@ public final class ArgumentsCodec {
           "expected " + codecs.length + " arguments, got " + arguments.length);
     }
     ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.VALUE);
+    writer.isArgument = true;
     for (int index = 0; index < codecs.length; index++) {
       writer.writeValue(codecs[index], arguments[index]);
     }

@@ -22,6 +22,9 @@ public final class RecordFactory {
 
   private final boolean isRewritten;
 
+  /** Computed on first use, unless the class is rewritten. A race computes it twice. */
+  private @Nullable Long constructorHash;
+
   /** An instance of a rewritten class that creates the others. A race allocates two. */
   private @Nullable RecordObject prototype;
 
@@ -34,7 +37,21 @@ public final class RecordFactory {
     ClassTraits traits = type.getAnnotation(ClassTraits.class);
     isConstructorTrivial =
         traits != null && traits.computedComponents().length == 0 && !traits.mayModifyArguments();
+    constructorHash = traits == null ? null : traits.constructorHash();
     isRewritten = RecordObject.class.isAssignableFrom(type);
+  }
+
+  boolean isConstructorTrivial() {
+    return isConstructorTrivial;
+  }
+
+  long getConstructorHash() {
+    Long hash = constructorHash;
+    if (hash == null) {
+      hash = ConstructorHash.computeHash(canonicalConstructor);
+      constructorHash = hash;
+    }
+    return hash;
   }
 
   /** Calls the canonical constructor. */
@@ -59,10 +76,11 @@ public final class RecordFactory {
   /**
    * Returns the record that a Java client sent, or throws what the constructor throws.
    *
-   * <p>The client may have an older class, so a normalization by the constructor applies. A change
-   * that the constructor would make yet again, such as escaping, is one that the client has made.
+   * <p>The components stay as they were sent if {@code clientHash} is this class's {@link
+   * ConstructorHash}. Otherwise a normalization by the constructor applies, but a change that it
+   * would make yet again, such as escaping, is one that the client has made.
    */
-  Object createFromClient(@Nullable Object[] values, StructMembers members) {
+  Object createFromClient(@Nullable Object[] values, long clientHash, StructMembers members) {
     if (isConstructorTrivial) {
       return construct(values);
     }
@@ -73,7 +91,9 @@ public final class RecordFactory {
       return record;
     }
     ValueSnapshot constructed = ValueSnapshot.of(normalized);
-    Object repeated = tryConstruct(normalized);
+    boolean isSameConstructor =
+        clientHash != ConstructorHash.NONE && clientHash == getConstructorHash();
+    Object repeated = isSameConstructor ? null : tryConstruct(normalized);
     if (repeated != null
         && !constructed.isModified()
         && Arrays.deepEquals(members.getValues(repeated), normalized)) {

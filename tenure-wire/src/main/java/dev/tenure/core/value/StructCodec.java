@@ -121,6 +121,13 @@ final class StructCodec extends ValueCodec {
     boolean wasStoredState = writer.isStoredState;
     // Whichever location of a shared object is decoded first stands for all of them.
     writer.isStoredState |= objectId > 0;
+    if (writer.isArgument
+        && !isRewritten
+        && recordFactory != null
+        && objectId == ObjectIdentities.NO_ID) {
+      // A client shares no object, so a positive id is free to carry the hash.
+      objectId = recordFactory.getConstructorHash();
+    }
     getMembers()
         .writeMembers(
             value,
@@ -139,13 +146,15 @@ final class StructCodec extends ValueCodec {
     if (tag != Tag.COMPUTED_RECORD) {
       requireTag(tag, Tag.STRUCT);
     }
-    if (isRewritten && !hasIdentity && computedIndexes.isEmpty()) {
+    boolean needsClientHash =
+        reader.isClientInput && recordFactory != null && !recordFactory.isConstructorTrivial();
+    if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsClientHash) {
       @Nullable Object[] values = getMembers().readMembers(reader);
       if (recordFactory == null) {
         return createPlainObject(values, reader);
       }
       return reader.isClientInput
-          ? recordFactory.createFromClient(values, getMembers())
+          ? recordFactory.createFromClient(values, ConstructorHash.NONE, getMembers())
           : recordFactory.createExact(values);
     }
     StructMembers.Metadata metadata = new StructMembers.Metadata();
@@ -160,7 +169,7 @@ final class StructCodec extends ValueCodec {
     Object object =
         recordFactory == null
             ? createPlainObject(values, reader)
-            : createRecord(recordFactory, tag, values, metadata.presentIndexes, reader);
+            : createRecord(recordFactory, tag, values, metadata, reader);
     return hasIdentity
             && metadata.objectId > 0
             && reader.resolver instanceof ObjectIdentities.Provider provider
@@ -226,17 +235,17 @@ final class StructCodec extends ValueCodec {
       RecordFactory factory,
       int tag,
       @Nullable Object[] values,
-      BitSet presentIndexes,
+      StructMembers.Metadata metadata,
       ValueReader reader) {
     if (reader.isClientInput) {
-      return factory.createFromClient(values, getMembers());
+      return factory.createFromClient(values, metadata.objectId, getMembers());
     }
     boolean isComplete =
         (isRewritten && (reader.isKey || computedIndexes.isEmpty()))
             || (tag == Tag.COMPUTED_RECORD
-                && computedIndexes.stream().allMatch(presentIndexes::get));
+                && computedIndexes.stream().allMatch(metadata.presentIndexes::get));
     return isComplete
         ? factory.createExact(values)
-        : factory.createCompleted(values, presentIndexes, getMembers());
+        : factory.createCompleted(values, metadata.presentIndexes, getMembers());
   }
 }

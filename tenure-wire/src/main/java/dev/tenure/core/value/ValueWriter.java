@@ -27,6 +27,9 @@ final class ValueWriter {
   /** Whether containers keep their whole shape, and are not written as modifiable copies. */
   boolean isStoredState;
 
+  /** Whether the values are the arguments of an event. */
+  boolean isArgument;
+
   /** Whether a key may have parts whose {@code equals} does not compare their content. */
   boolean allowsAnyEquality;
 

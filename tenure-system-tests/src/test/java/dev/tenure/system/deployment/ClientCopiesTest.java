@@ -1,0 +1,117 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Arguments, results and exceptions of a client whose classes are not rewritten. */
+class ClientCopiesTest {
+  private static final String AMOUNT =
+      """
+      static final class Fees { static final Long FEE = %dL; static long deductFee(long cents) { return Math.max(0, cents - FEE); } }
+      public record Amount(long cents) { public Amount { cents = Fees.deductFee(cents); } %s }
+      public long getCents(Amount amount) { return amount.cents(); }
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void unchangedRecordConstructorIsAppliedOnce() {
+    CompiledVersion first = compileVersion(AMOUNT.formatted(100, ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    assertThat(first.call(cluster, "getCents, new Account.Amount(150)")).isEqualTo(50L);
+
+    compileVersion(AMOUNT.formatted(100, "String formatCents() { return cents + \" ct\"; }"))
+        .deploy(cluster);
+    assertThat(first.call(cluster, "getCents, new Account.Amount(150)")).isEqualTo(50L);
+  }
+
+  @Test
+  void changedRecordConstructorNormalizesTheArgumentOfAnOlderClient() {
+    CompiledVersion first = compileVersion(AMOUNT.formatted(2, ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(AMOUNT.formatted(100, "")).deploy(cluster);
+
+    assertThat(first.call(cluster, "getCents, new Account.Amount(50)")).isEqualTo(0L);
+  }
+
+  @Test
+  void modificationInPlaceIsAppliedOnce() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            public record Rows(List<String> lines) { public Rows { if (!lines.isEmpty()) lines.removeFirst(); } }
+            public int countRows(Rows rows) { return rows.lines().size(); }
+            """);
+
+    assertThat(
+            version.call(
+                version.startCluster(1),
+                "countRows, new Account.Rows(new ArrayList<>(List.of(\"header\", \"row\")))"))
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "client.call(#, Account::getSet).stream()",
+        "((Set<?>) client.call(#, Account::getObject)).stream()",
+        "client.call(#, Account::getMap).keySet().stream()",
+        "java.util.stream.Stream.generate(client.call(#, Account::getQueue)::remove).limit(3)"
+      })
+  void sortedResultOfAnInterfaceTypeKeepsItsOrder(String stream) {
+    CompiledVersion version =
+        compileVersion(
+            """
+            @Context public static class Player { @Id final String id; int score; Player(int score) { this.id = "p" + score; this.score = score; } }
+            public interface Entrant extends Comparable<Entrant> {}
+            public record Solo(Player player, String name) implements Entrant {
+              public int compareTo(Entrant other) { return Comparator.comparing((Solo solo) -> solo.player.score).thenComparing(Solo::name).compare(this, (Solo) other); }
+              public String toString() { return name; }
+            }
+            final List<Entrant> entrants = List.of(new Solo(new Player(3), "a"), new Solo(new Player(1), "b"), new Solo(new Player(2), "c"));
+            public SortedSet<Entrant> getSet() { return new TreeSet<>(entrants); }
+            public Object getObject() { return getSet(); }
+            public SortedMap<Entrant, Integer> getMap() { var map = new TreeMap<Entrant, Integer>(); entrants.forEach(entrant -> map.put(entrant, 0)); return map; }
+            public PriorityQueue<Entrant> getQueue() { return new PriorityQueue<>(entrants); }
+            """);
+
+    assertThat(
+            version.evaluate(
+                version.startCluster(1),
+                stream.replace("#", "Ref.of(Account.class, \"a\")") + ".toList()"))
+        .hasToString("[b, c, a]");
+  }
+
+  @Test
+  void exceptionKeepsTheFieldsThatCanBeReturned() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            public static class MissingNamesException extends RuntimeException {
+              long missingCount = 7; SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            }
+            public void checkNames() { throw new MissingNamesException(); }
+            """);
+    SimulatedCluster cluster = version.startCluster(1);
+
+    assertThatThrownBy(() -> version.call(cluster, "checkNames"))
+        .hasFieldOrPropertyWithValue("missingCount", 7L)
+        .hasFieldOrPropertyWithValue("names", null)
+        .satisfies(thrown ->
+            assertThat(thrown.getSuppressed())
+                .singleElement()
+                .asString()
+                .contains("with a comparator cannot be returned"));
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}
