@@ -13,14 +13,12 @@ import org.jspecify.annotations.Nullable;
  * subtype of the declared class follows a shape: its dimension count and the id of its innermost
  * class, followed by that class's name if it is a JDK class that has no id.
  */
-final class ArrayCodec extends ValueCodec {
+final class ArrayCodec extends LibraryCodec {
   private final ValueCodec elementCodec;
-  private final ValueCodecs codecs;
 
   ArrayCodec(ValueType type, ValueCodec elementCodec, ValueCodecs codecs) {
-    super(type);
+    super(type, codecs);
     this.elementCodec = elementCodec;
-    this.codecs = codecs;
   }
 
   @Override

@@ -43,6 +43,10 @@ public final class CanonicalValues {
         reader.skipBytes(reader.readVarInt());
         copyValue(output, depth + 1);
       }
+      case Tag.CONSTANT -> {
+        reader.skipBytes(Integer.BYTES);
+        copyValue(output, depth + 1);
+      }
       case Tag.CLASS_ID -> {
         int classId = reader.readInt();
         output.writeByte(tag).writeInt(classId == DEQUE_ID ? LIST_ID : classId);

@@ -185,12 +185,19 @@ public final class KeyCodec {
     ByteReader input =
         new ByteReader(unitKey, prefix.length + 1, unitKey.length - prefix.length - 1);
     if (declaredScalar != null) {
-      return declaredScalar.readKey(input);
+      return resolveConstant(codec, declaredScalar.readKey(input));
     } else if (form == Form.ORDERED) {
       return codec.getType().rawClass().getEnumConstants()[input.readInt()];
     }
     Class<?> keyClass = Objects.requireNonNull(codecs.findClass(input.readInt()));
-    return Objects.requireNonNull(findOrderedScalar(keyClass)).readKey(input);
+    return resolveConstant(
+        codecs.getExactCodec(ValueType.of(keyClass)),
+        Objects.requireNonNull(findOrderedScalar(keyClass)).readKey(input));
+  }
+
+  private static Object resolveConstant(ValueCodec scalarCodec, Object key) {
+    LibraryConstants constants = scalarCodec.findLibraryConstants();
+    return constants == null ? key : constants.resolveKey(key);
   }
 
   static void checkLength(int byteCount) {

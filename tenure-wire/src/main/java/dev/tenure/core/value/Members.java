@@ -135,7 +135,7 @@ public final class Members {
       case Tag.TEXT, Tag.BYTES, Tag.ENCODING_FAILURE -> reader.skipBytes(reader.readVarInt());
       case Tag.ENUM -> reader.readInt();
       case Tag.CONTEXT, Tag.REF -> ContextKey.readFrom(reader);
-      case Tag.CLASS_ID -> childCount = 1;
+      case Tag.CLASS_ID, Tag.CONSTANT -> childCount = 1;
       case Tag.CLASS_NAME, Tag.SHAPE -> {
         reader.skipBytes(reader.readVarInt());
         childCount = 1;
@@ -159,6 +159,7 @@ public final class Members {
     return tag == Tag.STRUCT
         || tag == Tag.INPUT_STRUCT
         || tag == Tag.COMPUTED_RECORD
+        || tag == Tag.CONSTANT
         || tag == Tag.CLASS_ID;
   }
 }

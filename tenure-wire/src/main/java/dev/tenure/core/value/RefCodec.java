@@ -5,16 +5,16 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 
 /** Stores a {@link Ref} as the key of its context. */
-final class RefCodec extends ValueCodec {
+final class RefCodec extends LibraryCodec {
   private final ClassCatalog catalog;
   private final Class<?> declaredClass;
 
   /** 0 if the declared class of the context does not determine its hierarchy. */
   private final int rootClassId;
 
-  RefCodec(ValueType type, ClassCatalog catalog) {
-    super(type);
-    this.catalog = catalog;
+  RefCodec(ValueType type, ValueCodecs codecs) {
+    super(type, codecs);
+    this.catalog = codecs.getCatalog();
     this.declaredClass = type.getArgument(0).rawClass();
     this.rootClassId = StoredNames.getRootClassId(declaredClass);
   }

@@ -4,11 +4,11 @@ import dev.tenure.core.codec.MalformedDataException;
 import java.time.DateTimeException;
 
 /** The codec of a primitive type or of a class in {@link Scalars}. */
-final class ScalarCodec extends ValueCodec {
+final class ScalarCodec extends LibraryCodec {
   private final Scalar scalar;
 
-  ScalarCodec(ValueType type, Scalar scalar) {
-    super(type);
+  ScalarCodec(ValueType type, Scalar scalar, ValueCodecs codecs) {
+    super(type, codecs);
     this.scalar = scalar;
   }
 

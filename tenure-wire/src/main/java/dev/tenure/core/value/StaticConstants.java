@@ -8,9 +8,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +36,33 @@ final class StaticConstants {
    */
   StaticConstants(Class<?> type, StructMembers members, IdentityHashMap<Object, String> paths) {
     this.members = members;
+    findInstances(type, paths).forEach(this::addConstant);
+  }
+
+  /**
+   * Returns the distinct constants of {@code type} by path, starting with those that it declares.
+   */
+  static Map<String, Object> findInstances(Class<?> type, IdentityHashMap<Object, String> paths) {
+    Predicate<Object> hasType =
+        value ->
+            LibraryConstants.supportsClass(type)
+                ? type.isInstance(value)
+                : value.getClass() == type;
+    Map<String, Object> instances = new LinkedHashMap<>();
+    Set<Object> declared = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Field field : listFields(type, true)) {
-      addConstant(type, readField(field, null), getPath(field));
+      boolean isReadable =
+          !ClassCatalog.isJdkClass(type) || Modifier.isPublic(field.getModifiers());
+      Object value = isReadable ? readField(field, null) : null;
+      if (value != null && hasType.test(value) && declared.add(value)) {
+        instances.put(getPath(field), value);
+      }
     }
     paths.entrySet().stream()
-        .filter(entry -> entry.getKey().getClass() == type)
+        .filter(entry -> hasType.test(entry.getKey()) && !declared.contains(entry.getKey()))
         .sorted(Map.Entry.comparingByValue())
-        .forEach(entry -> addConstant(type, entry.getKey(), entry.getValue()));
+        .forEach(entry -> instances.put(entry.getValue(), entry.getKey()));
+    return instances;
   }
 
   /** Returns a path to each object that the static fields of {@code classes} lead to. */
@@ -69,13 +92,11 @@ final class StaticConstants {
     return Arrays.deepEquals(members.getValues(constant), values);
   }
 
-  private void addConstant(Class<?> type, @Nullable Object value, String path) {
-    if (value != null && value.getClass() == type && !idsByConstant.containsKey(value)) {
-      long id = -1 - Integer.toUnsignedLong(StoredNames.computeId(path));
-      idsByConstant.put(value, id);
-      constantsById.put(id, value);
-      constants.add(value);
-    }
+  private void addConstant(String path, Object value) {
+    long id = -1 - Integer.toUnsignedLong(StoredNames.computeId(path));
+    idsByConstant.put(value, id);
+    constantsById.put(id, value);
+    constants.add(value);
   }
 
   private static void addPaths(

@@ -69,6 +69,9 @@ final class Tag {
   /** Like {@link #TEXT}: the reason why a field of an exception could not be encoded. */
   static final int ENCODING_FAILURE = 41;
 
+  /** The id of one of the {@link LibraryConstants}, then its value. Only in stored values. */
+  static final int CONSTANT = 42;
+
   /** A zigzag integer. It is the form of a counter, so escrow can add to any stored integer. */
   static final int INTEGER = CounterCodec.TAG;
 

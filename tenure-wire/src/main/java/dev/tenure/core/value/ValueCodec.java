@@ -137,6 +137,10 @@ public abstract class ValueCodec {
   /** Reports to {@code survey} what a value can contain. */
   abstract void describeContent(TypeSurvey survey);
 
+  @Nullable LibraryConstants findLibraryConstants() {
+    return null;
+  }
+
   boolean isInstance(Object value) {
     return boxedClass.isInstance(value);
   }

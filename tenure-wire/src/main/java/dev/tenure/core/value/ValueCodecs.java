@@ -64,12 +64,16 @@ public final class ValueCodecs {
   }
 
   StaticConstants findConstants(Class<?> type, StructMembers members) {
+    return new StaticConstants(type, members, getConstantPaths());
+  }
+
+  IdentityHashMap<Object, String> getConstantPaths() {
     IdentityHashMap<Object, String> paths = constantPaths;
     if (paths == null) {
       paths = StaticConstants.findPaths(catalog.listClasses());
       constantPaths = paths;
     }
-    return new StaticConstants(type, members, paths);
+    return paths;
   }
 
   /** Returns the built-in or application class with {@code id}, if any. */
@@ -110,7 +114,7 @@ public final class ValueCodecs {
     Class<?> rawClass = type.rawClass();
     Scalar scalar = Scalars.findScalar(rawClass);
     if (scalar != null) {
-      return new ScalarCodec(type, scalar);
+      return new ScalarCodec(type, scalar, this);
     } else if ((rawClass == EnumSet.class || rawClass == EnumMap.class)
         && !type.getArgument(0).rawClass().isEnum()) {
       throw new InvalidValueException(type + " is not a value type: it does not name its enum");
@@ -119,7 +123,7 @@ public final class ValueCodecs {
     } else if (rawClass.isArray()) {
       return new ArrayCodec(type, getCodec(type.getArgument(0)), this);
     } else if (rawClass == Ref.class) {
-      return new RefCodec(type, catalog);
+      return new RefCodec(type, this);
     } else if (rawClass == Optional.class) {
       return new OptionalCodec(type, getCodec(type.getArgument(0)));
     } else if (CollectionCodec.CLASSES.contains(rawClass)) {

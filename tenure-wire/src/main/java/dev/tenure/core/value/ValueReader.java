@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The input and the state of one decoding. */
 final class ValueReader {
-  /** Each level of a value can have a class id and a shape before it, and so can a leaf. */
-  private static final int MAX_ENCODED_DEPTH = 3 * (ValueCodec.MAX_DEPTH + 1);
+  /**
+   * Each level of a value can have a class id and a shape before it, and a leaf also the id of a
+   * constant.
+   */
+  private static final int MAX_ENCODED_DEPTH = 3 * (ValueCodec.MAX_DEPTH + 1) + 1;
 
   final ByteReader input;
   final ContextResolver resolver;
@@ -48,13 +51,28 @@ final class ValueReader {
         codec instanceof ContainerCodec container
                 && SortedResults.needsNodeOrder(container, tag, this)
             ? SortedResults.readContainer(container, tag, this)
-            : codec.readValue(tag, this);
+            : readContent(codec, tag);
     if (unknownMembers != null && resolver instanceof ObjectIdentities.Provider stored) {
       stored.retainUnknownMembers(value, unknownMembers);
     }
     unknownMembers = outerMembers;
     depth--;
     return value;
+  }
+
+  private Object readContent(ValueCodec codec, int tag) {
+    LibraryConstants constants = codec.findLibraryConstants();
+    if (constants == null) {
+      return codec.readValue(tag, this);
+    } else if (tag == Tag.CONSTANT && !isClientInput) {
+      int id = input.readInt();
+      return constants.resolveId(id, codec.readValue(input.readByte(), this));
+    }
+    Object value = codec.readValue(tag, this);
+    if (isKey) {
+      return constants.resolveKey(value);
+    }
+    return resolver instanceof ObjectIdentities.Provider ? value : constants.resolveCopy(value);
   }
 
   /** Reads the value of the member {@code id}, which the class of the current object lacks. */

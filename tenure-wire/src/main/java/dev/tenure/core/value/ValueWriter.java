@@ -99,6 +99,12 @@ final class ValueWriter {
               + ValueCodec.MAX_DEPTH
               + "; build deep structures from contexts");
     }
+    LibraryConstants constants = codec.findLibraryConstants();
+    if (constants != null
+        && purpose == Purpose.VALUE
+        && resolver instanceof ObjectIdentities.Provider) {
+      constants.writeId(value, output);
+    }
     codec.writeValue(value, this);
     depth--;
     checkSize(output.getSize());

@@ -1,0 +1,92 @@
+package dev.tenure.core.value;
+
+import dev.tenure.Ref;
+import dev.tenure.core.codec.ByteWriter;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The static constants of one scalar, array or {@code Ref} class: its public ones, and those of the
+ * application. Immutable.
+ *
+ * <p>A stored value has {@link Tag#CONSTANT} and an id, with the rules of {@link StaticConstants}.
+ * Keys and the copies that clients send and receive have no id, and are matched by content.
+ */
+final class LibraryConstants {
+  /** {@code isBuiltIn} says whether the class of {@code value} declares it. */
+  private record Constant(Object value, int id, boolean isBuiltIn) {}
+
+  private final Map<Object, List<Constant>> constantsByContent = new HashMap<>();
+
+  LibraryConstants(Class<?> type, IdentityHashMap<Object, String> paths) {
+    Set<String> builtInPaths =
+        StaticConstants.findInstances(type, new IdentityHashMap<>()).keySet();
+    StaticConstants.findInstances(type, paths)
+        .forEach((path, value) ->
+            constantsByContent
+                .computeIfAbsent(getContent(value), _ -> new ArrayList<>())
+                .add(
+                    new Constant(value, StoredNames.computeId(path), builtInPaths.contains(path))));
+  }
+
+  /** Returns whether constants of {@code type} keep their identity. Strings and boxes do not. */
+  static boolean supportsClass(Class<?> type) {
+    return type.isArray()
+        || type == Ref.class
+        || (Scalars.findScalar(type) != null && !type.getPackageName().equals("java.lang"));
+  }
+
+  /** Writes the tag and id that precede {@code value}, if it is a constant. */
+  @SuppressWarnings("ReferenceEquality") // An equal object is not the constant.
+  void writeId(Object value, ByteWriter output) {
+    for (Constant constant : listEqualConstants(value)) {
+      if (constant.value() == value) {
+        output.writeByte(Tag.CONSTANT).writeInt(constant.id());
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns the constant that was stored as {@code id} and {@code value}, or else {@code value}.
+   */
+  Object resolveId(int id, Object value) {
+    List<Constant> candidates = listEqualConstants(value);
+    for (Constant constant : candidates) {
+      if (constant.id() == id || candidates.size() == 1) {
+        return constant.value();
+      }
+    }
+    return value;
+  }
+
+  /** Returns the first constant that equals {@code key}, or else {@code key}. */
+  Object resolveKey(Object key) {
+    List<Constant> candidates = listEqualConstants(key);
+    return candidates.isEmpty() ? key : candidates.getFirst().value();
+  }
+
+  /** Returns the built-in constant that equals {@code copy}, or else {@code copy}. */
+  Object resolveCopy(Object copy) {
+    List<Constant> candidates = listEqualConstants(copy);
+    return candidates.isEmpty() || !candidates.getFirst().isBuiltIn()
+        ? copy
+        : candidates.getFirst().value();
+  }
+
+  private List<Constant> listEqualConstants(Object value) {
+    return constantsByContent.isEmpty()
+        ? List.of()
+        : constantsByContent.getOrDefault(getContent(value), List.of());
+  }
+
+  /** Only an empty array can be a constant. */
+  private static Object getContent(Object value) {
+    return value.getClass().isArray() && Array.getLength(value) == 0 ? value.getClass() : value;
+  }
+}
