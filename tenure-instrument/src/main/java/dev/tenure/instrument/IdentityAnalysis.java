@@ -1,7 +1,9 @@
 package dev.tenure.instrument;
 
+import dev.tenure.Ref;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -45,6 +47,29 @@ final class IdentityAnalysis {
         .anyMatch(comparison ->
             hierarchy.isSubtype(node.name, comparison.firstType())
                 && hierarchy.isSubtype(node.name, comparison.secondType()));
+  }
+
+  /**
+   * Returns an operand's type for each {@code ==} that can compare instances of library classes.
+   */
+  List<Type> listComparedLibraryTypes() {
+    return comparisons.stream()
+        .filter(comparison ->
+            isLibraryType(comparison.firstType()) && isLibraryType(comparison.secondType()))
+        .map(comparison ->
+            comparison.firstType().equals(ClassHierarchy.OBJECT)
+                ? comparison.secondType()
+                : comparison.firstType())
+        .distinct()
+        .sorted()
+        .map(Type::getObjectType)
+        .toList();
+  }
+
+  private static boolean isLibraryType(String type) {
+    return type.startsWith("java/")
+        || type.startsWith("[")
+        || type.equals(Type.getInternalName(Ref.class));
   }
 
   /**

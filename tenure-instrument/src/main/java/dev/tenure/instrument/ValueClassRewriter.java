@@ -35,12 +35,14 @@ final class ValueClassRewriter {
           Type.VOID_TYPE, Type.getType(Object[].class), Type.getType(RecordObject.class));
 
   private final IdentityAnalysis identityAnalysis;
+  private final List<Type> comparedLibraryTypes;
   private final Function<String, byte @Nullable []> classFileFinder;
 
   ValueClassRewriter(
       IdentityAnalysis identityAnalysis, Function<String, byte @Nullable []> classFileFinder) {
     this.classFileFinder = classFileFinder;
     this.identityAnalysis = identityAnalysis;
+    this.comparedLibraryTypes = identityAnalysis.listComparedLibraryTypes();
   }
 
   void addTraits(ClassNode node) {
@@ -58,6 +60,8 @@ final class ValueClassRewriter {
             .filter(method -> method.name.equals(Bytecode.CONSTRUCTOR))
             .flatMap(method -> Arrays.stream(method.instructions.toArray()))
             .anyMatch(instruction -> mayModifyArgument(instruction, node)));
+    AnnotationVisitor comparedClasses = traits.visitArray("comparedLibraryClasses");
+    comparedLibraryTypes.forEach(type -> comparedClasses.visit(null, type));
     AnnotationVisitor components = traits.visitArray("computedComponents");
     if (node.superName.equals(RECORD)) {
       findComputedComponents(node).forEach(name -> components.visit(null, name));

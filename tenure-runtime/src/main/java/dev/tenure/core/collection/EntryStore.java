@@ -48,7 +48,7 @@ final class EntryStore {
   private final CollectionModel model;
   private final CollectionHost host;
 
-  /** Null if the values are immutable. */
+  /** Null if the values are immutable, and the application cannot tell them from their copies. */
   private final @Nullable NavigableMap<byte[], OwnedValue> liveValues;
 
   /** The entries whose values the run has replaced, which iterators may hold in an older page. */
@@ -57,6 +57,9 @@ final class EntryStore {
   private final FieldLayout layout;
 
   private final @Nullable LiveKeys liveKeys;
+
+  /** The other keys that the run has used, if it can compare them with {@code ==}. */
+  private final @Nullable NavigableMap<byte[], Object> immutableKeys;
 
   private int structureVersion;
   private @Nullable Counter sizeCounter;
@@ -79,7 +82,12 @@ final class EntryStore {
     this.model = model;
     this.layout = layout;
     this.host = host;
-    this.liveValues = model.hasMutableValues() ? new TreeMap<>(UnitKeys::compare) : null;
+    this.immutableKeys =
+        field.hasComparedScalars() && !model.isSequence() ? new TreeMap<>(UnitKeys::compare) : null;
+    this.liveValues =
+        model.hasMutableValues() || field.hasComparedScalars()
+            ? new TreeMap<>(UnitKeys::compare)
+            : null;
 
     this.liveKeys =
         getStoredKeys().hasLiveKeys() ? new LiveKeys(field, model.keyCodec(), host) : null;
@@ -208,6 +216,9 @@ final class EntryStore {
 
   @Nullable Object decodeKey(Unit entry) {
     Object key = liveKeys == null ? null : liveKeys.findKey(entry.key());
+    if (key == null && immutableKeys != null) {
+      key = immutableKeys.get(entry.key());
+    }
     if (key == null) {
       byte[] storedKey = getStoredKeys().getStoredKey(entry.value());
       key =
@@ -374,7 +385,7 @@ final class EntryStore {
     if (liveKeys != null) {
       liveKeys.flushKeys(aliases, this::replaceStoredKey);
     }
-    if (liveValues == null) {
+    if (liveValues == null || !model.hasMutableValues()) {
       return;
     }
     for (var next = liveValues.firstEntry();
@@ -416,6 +427,8 @@ final class EntryStore {
   private void addLiveKey(byte[] unitKey, @Nullable Object key, boolean hasStoredShapes) {
     if (liveKeys != null && key != null && getStoredKeys().isLiveKey(key)) {
       liveKeys.addKey(unitKey, key, hasStoredShapes);
+    } else if (immutableKeys != null && key != null) {
+      immutableKeys.put(unitKey, key);
     }
   }
 

@@ -23,6 +23,7 @@ public final class FieldModel {
   private final ValueCodec codec;
   private final TypeSurvey survey;
   private final boolean mayHoldContexts;
+  private final boolean hasComparedScalars;
   private final @Nullable CollectionModel collection;
   private final FieldKind kind;
   private final boolean isFinal;
@@ -48,6 +49,7 @@ public final class FieldModel {
     this.codec = codecs.getCodec(type);
     this.survey = TypeSurvey.of(codec);
     this.mayHoldContexts = hasUndeclaredMembers || !survey.getMemberClasses().isEmpty();
+    this.hasComparedScalars = codecs.hasComparedScalars(survey);
     this.collection = CollectionModel.createModel(id, type, codecs);
     if (field.isAnnotationPresent(Id.class)) {
       kind = FieldKind.ID;
@@ -105,6 +107,11 @@ public final class FieldModel {
   /** Returns the codec of the field's whole value. */
   public ValueCodec getCodec() {
     return codec;
+  }
+
+  /** See {@link ValueCodecs#hasComparedScalars}. */
+  public boolean hasComparedScalars() {
+    return hasComparedScalars;
   }
 
   public boolean mayHoldContexts() {

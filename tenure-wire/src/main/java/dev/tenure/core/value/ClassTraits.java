@@ -12,6 +12,9 @@ public @interface ClassTraits {
   /** Whether an instance can be an operand of {@code ==} or of {@code Object.equals}. */
   boolean isComparedByIdentity();
 
+  /** The library types of the operands of {@code ==}, anywhere in the application. */
+  Class<?>[] comparedLibraryClasses() default {};
+
   /** Whether the source code declares {@code equals}. */
   boolean hasExplicitEquals();
 

@@ -4,6 +4,7 @@ import dev.tenure.Ref;
 import dev.tenure.Timer;
 import java.io.Serializable;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -74,6 +75,33 @@ public final class ValueCodecs {
       constantPaths = paths;
     }
     return paths;
+  }
+
+  /**
+   * Returns whether the application can compare instances of the library class {@code type} with
+   * {@code ==}.
+   */
+  boolean isComparedByIdentity(Class<?> type) {
+    return catalog.listClasses().stream()
+        .map(other -> other.getAnnotation(ClassTraits.class))
+        .filter(Objects::nonNull)
+        .limit(1)
+        .flatMap(traits -> Arrays.stream(traits.comparedLibraryClasses()))
+        .anyMatch(compared -> compared.isAssignableFrom(type) || type.isAssignableFrom(compared));
+  }
+
+  /**
+   * Returns whether a value that {@code survey} describes can hold a scalar or {@code Ref} that is
+   * an operand of {@code ==}.
+   */
+  public boolean hasComparedScalars(TypeSurvey survey) {
+    return survey.listTypes().stream()
+        .map(ValueType::rawClass)
+        .filter(type ->
+            Scalars.listClasses().contains(type)
+                || type == Ref.class
+                || JDK_SUPERTYPES.contains(type))
+        .anyMatch(this::isComparedByIdentity);
   }
 
   /** Returns the built-in or application class with {@code id}, if any. */

@@ -1,0 +1,74 @@
+package dev.tenure.instrument;
+
+import static dev.tenure.instrument.EventSteps.assertSameResults;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code ==} on instances of the library's value classes answers as in plain Java. */
+class LibraryIdentityTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LocalDate    | LocalDate.of(9999, 12, 31)  | LocalDate.of(9999, 12, 31)
+          Instant      | Instant.MAX                 | Instant.MAX.minusNanos(1).plusNanos(1)
+          BigDecimal   | BigDecimal.ZERO             | new BigDecimal("0")
+          UUID         | new UUID(0, 0)              | new UUID(0, 0)
+          int[]        | new int[0]                  | new int[0]
+          byte[]       | new byte[0]                 | new byte[0]
+          Object[]     | new UUID[0]                 | new UUID[0]
+          Ref<Subject> | Ref.of(Subject.class, "x")  | Ref.of(Subject.class, "x")
+          """)
+  void constantKeepsItsIdentity(String type, String constant, String equalValue) {
+    String comparison =
+        "return List.of(field == UNSET, untyped == UNSET, list.get(0) == UNSET, list.get(1) == UNSET, holder.value() == UNSET);";
+    assertSameResults(
+        """
+        static final %1$s UNSET = %2$s;
+        record Holder(%1$s value) {}
+        %1$s field = UNSET; Object untyped = UNSET; Holder holder = new Holder(UNSET);
+        final List<%1$s> list = new ArrayList<>(List.of(UNSET, %3$s));
+        """
+            .formatted(type, constant, equalValue),
+        comparison,
+        "Collections.reverse(list); untyped = field = list.get(0); return null;",
+        comparison);
+  }
+
+  @Test
+  void constantKeyKeepsItsIdentity() {
+    assertSameResults(
+        """
+        static final Period TERM = Period.ofDays(90);
+        final SortedSet<Instant> times = new TreeSet<>(List.of(Instant.MAX));
+        final Set<Period> periods = new HashSet<>(List.of(TERM));
+        """,
+        "return List.of(times.first() == Instant.MAX, periods.iterator().next() == TERM);");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String  | "a"            | "b"
+          Integer | 1000           | 2000
+          UUID    | new UUID(0, 1) | new UUID(0, 2)
+          """)
+  void elementIsIdenticalToItselfWithinAnEvent(String type, String first, String second) {
+    assertSameResults(
+        """
+        final List<%1$s> list = new ArrayList<>(List.of(%2$s, %3$s));
+        final Set<%1$s> set = new HashSet<>(list);
+        final NavigableMap<%1$s, %1$s> map = new TreeMap<>(Map.of(%2$s, %2$s, %3$s, %3$s));
+        int countPairs(Collection<%1$s> values) { int count = 0; for (%1$s a : values) for (%1$s b : values) if (a != b) count++; return count; }
+        """
+            .formatted(type, first, second),
+        "return List.of(countPairs(list), countPairs(set), countPairs(map.keySet()), countPairs(map.values()));",
+        "var last = list.removeLast(); list.addFirst(last); return list + \" \" + (list.get(0) == last);",
+        "var key = list.get(1); map.remove(map.firstKey()); map.put(key, key); return List.of(map.firstKey() == key, map.get(key) == key);");
+  }
+}
