@@ -57,6 +57,16 @@ class EqualContextsTest {
   }
 
   @Test
+  void priorityQueueRequeuesAContextThatAnEarlierEventChanged() {
+    assertSameResults(
+        PLAYERS + "final Queue<Player> queue = new PriorityQueue<>(List.of(a, b, c, d));",
+        "return a.name = \"z\";",
+        "return queue.size() + \" \" + queue.contains(a);",
+        "return queue.remove(a) && queue.add(a);",
+        "return Stream.generate(queue::remove).limit(4).toList();");
+  }
+
+  @Test
   void linkedContainersKeepTheirOrder() {
     assertSameResults(
         PLAYERS
