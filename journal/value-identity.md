@@ -52,6 +52,7 @@ defaults, so absence means an older version. Only then, or without the tag, does
 A Java client's argument has been constructed once, but possibly by an older class. The node runs the
 constructor twice: if the second pass changes nothing, the first was a normalization and is kept. Otherwise the
 sent value is. An older client that lacks an escaping constructor therefore stores unescaped text; nothing in the bytes tells it from a current one.
+Later, [a hash of the constructor](bugs/record-constructor-applied-twice.md) limited this rule to clients with other code.
 A modification in place is [detected by a snapshot](remaining-differences.md).
 
 A client's classes are not rewritten, and reflection refuses to assign a record's fields. When the
