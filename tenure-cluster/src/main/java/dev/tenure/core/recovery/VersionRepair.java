@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives every shard the newest version of the application that any shard stores. A shard that lost
  * nothing can be behind too, if the decision of a deployment was lost before it had applied it.
+ *
+ * <p>A version from before a restore is unrelated to the restored one, whatever their numbers.
  */
 final class VersionRepair {
   private final RecoverySession session;
@@ -37,10 +39,16 @@ final class VersionRepair {
   }
 
   void repairVersions() throws IOException {
+    RestoreRepair restore = RestoreRepair.inspectShards(session);
+    installNewestVersion(restore);
+    restore.markShardsRestored();
+  }
+
+  private void installNewestVersion(RestoreRepair restore) throws IOException {
     List<StoredVersion> versions = new ArrayList<>();
     for (int shard : session.listShards()) {
       byte[] value = readUnit(shard, ApplicationKeys.VERSION);
-      if (value != null) {
+      if (value != null && !restore.hasLostRestore(shard)) {
         byte[] historyKey = ApplicationKeys.findHistoryKey(value);
         byte[] history = historyKey == null ? null : readUnit(shard, historyKey);
         versions.add(new StoredVersion(shard, value, history == null ? 0 : history.length));

@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's replicated progress in a restore.
@@ -14,7 +15,9 @@ import dev.tenure.core.unit.SystemContexts;
  * @param digest the checksum of that run's backup
  */
 public record RestoreMarker(Phase phase, long stepCount, long restoreId, String digest) {
-  private static final byte[] KEY = {0};
+  /** The key of the marker in {@link SystemContexts#RESTORE}. */
+  @SuppressWarnings("MutablePublicArray")
+  public static final byte[] KEY = {0};
 
   /**
    * The stored format depends on the order of the constants.
@@ -32,7 +35,11 @@ public record RestoreMarker(Phase phase, long stepCount, long restoreId, String 
   }
 
   public static RestoreMarker readFrom(UnitStore store) {
-    byte[] value = store.getValue(SystemContexts.RESTORE, KEY);
+    return decode(store.getValue(SystemContexts.RESTORE, KEY));
+  }
+
+  /** Decodes the {@code value} of {@link #KEY}, which is null before the first restore step. */
+  public static RestoreMarker decode(byte @Nullable [] value) {
     return value == null
         ? new RestoreMarker(Phase.NONE, 0, 0, "")
         : readFrom(new ByteReader(value));
