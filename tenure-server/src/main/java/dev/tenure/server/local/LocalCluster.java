@@ -6,6 +6,7 @@ import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
 import dev.tenure.transport.PrivateFiles;
+import dev.tenure.transport.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Lock launchLock = new ReentrantLock();
   private volatile long clusterId = ClusterMap.NO_CLUSTER;
 
+  /** How {@link #directory} relates to the one that the stored descriptor records. */
+  private Relocation relocation = Relocation.NONE;
+
   private LocalCluster(Path directory, LaunchSettings settings) {
     this.directory = directory.toAbsolutePath().normalize();
     this.settings = settings;
@@ -64,6 +68,8 @@ public final class LocalCluster implements AutoCloseable {
     if (PrivateFiles.isPresent(cluster.getDescriptorFile())) {
       ClusterDescriptor descriptor = ClusterDescriptor.read(cluster.getDescriptorFile());
       cluster.clusterId = descriptor.clusterId();
+      cluster.relocation =
+          Relocation.detectRelocation(descriptor.nodes().getFirst(), cluster.directory);
       for (NodeEntry entry : descriptor.nodes()) {
         cluster.nodes.add(new LocalNode(cluster.directory, entry));
       }
@@ -296,8 +302,12 @@ public final class LocalCluster implements AutoCloseable {
     return arguments;
   }
 
-  /** Writes the descriptor and the launch settings. */
+  /** Writes the descriptor and the launch settings, and new tokens after a {@link Relocation}. */
   public void saveConfiguration() throws IOException {
+    for (Role role : relocation.listRolesToRotate()) {
+      CredentialsGenerator.replaceToken(getCredentialsDirectory(), role);
+    }
+    relocation = Relocation.NONE;
     getDescriptor().write(getDescriptorFile());
     PrivateFiles.replaceFile(
         directory.resolve(SETTINGS_FILE), JsonMapper.shared().writeValueAsString(settings));

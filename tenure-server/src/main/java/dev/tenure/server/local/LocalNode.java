@@ -6,7 +6,6 @@ import dev.tenure.server.storage.BootMarker;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
-import dev.tenure.transport.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,7 +50,9 @@ public final class LocalNode {
     this.id = entry.id();
     this.address = entry.address();
     this.httpAddress = Objects.requireNonNull(entry.httpAddress(), "http_address");
-    this.pid = isRecordedIn(entry, clusterDirectory) ? entry.pid() : 0;
+    // The descriptor in a copy of a cluster's directory names the processes of the original.
+    this.pid =
+        Relocation.detectRelocation(entry, clusterDirectory) == Relocation.NONE ? entry.pid() : 0;
   }
 
   /** Returns the id of the node whose data directory or log file {@code file} is, if any. */
@@ -190,17 +191,6 @@ public final class LocalNode {
       log.skipNBytes(Math.max(logStartOffset, Files.size(getLogFile()) - MAX_LOG_EXCERPT_BYTES));
       return new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
     }
-  }
-
-  /** The descriptor in a copy of a cluster's directory names the processes of the original. */
-  private static boolean isRecordedIn(NodeEntry entry, Path clusterDirectory) throws IOException {
-    Path dataDirectory = entry.dataDirectory();
-    if (dataDirectory == null) {
-      return true;
-    }
-    Path recordedDirectory = Objects.requireNonNull(dataDirectory.toAbsolutePath().getParent());
-    return PrivateFiles.isPresent(recordedDirectory)
-        && Files.isSameFile(recordedDirectory, clusterDirectory);
   }
 
   /** A recorded pid may have been reused, so the process must also have this node's address. */

@@ -75,11 +75,20 @@ public final class CredentialsGenerator {
     }
   }
 
+  /** Replaces the token of {@code role} in {@code directory} with a new one, atomically. */
+  public static void replaceToken(Path directory, Role role) throws IOException {
+    PrivateFiles.replaceFile(directory.resolve(role.getTokenFileName()), generateTokenLine());
+  }
+
+  private static String generateTokenLine() {
+    byte[] token = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(token);
+    return HexFormat.of().formatHex(token) + "\n";
+  }
+
   private static void addTokenIfAbsent(Path file, Map<Path, String> contents) throws IOException {
     if (!PrivateFiles.isPresent(file)) {
-      byte[] token = new byte[TOKEN_BYTES];
-      new SecureRandom().nextBytes(token);
-      contents.put(file, HexFormat.of().formatHex(token) + "\n");
+      contents.put(file, generateTokenLine());
     }
   }
 
