@@ -58,7 +58,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens or creates the cluster in {@code directory}, and waits until all its nodes serve. */
   public static LocalCluster start(Path directory, LaunchSettings settings) throws IOException {
     LocalCluster cluster = open(directory, settings);
-    cluster.startStoppedNodes();
+    try {
+      cluster.startStoppedNodes();
+    } catch (ReadinessProbe.NotReadyException e) {
+      cluster.close();
+      throw e;
+    }
     return cluster;
   }
 
@@ -228,6 +233,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startNodes(List<LocalNode> stoppedNodes) throws IOException {
+    startNodes(stoppedNodes, ReadinessProbe.PROGRESS_TIMEOUT);
+  }
+
+  void startNodes(List<LocalNode> stoppedNodes, Duration progressTimeout) throws IOException {
     boolean isWholeCluster = nodes.stream().noneMatch(LocalNode::isRunning);
     if (isWholeCluster && clusterId != ClusterMap.NO_CLUSTER && !hasAnyClusterMap()) {
       throw new IOException(
@@ -240,9 +249,10 @@ public final class LocalCluster implements AutoCloseable {
         clusterId = ReadinessProbe.awaitFounding(getDescriptor(), stoppedNodes);
         saveConfiguration();
       }
-      ReadinessProbe.awaitNodes(getDescriptor(), stoppedNodes);
+      ReadinessProbe.awaitNodes(getDescriptor(), stoppedNodes, progressTimeout);
     } catch (IOException | RuntimeException e) {
-      if (isWholeCluster) {
+      // A recovery needs the nodes that are not ready.
+      if (isWholeCluster && !(e instanceof ReadinessProbe.NotReadyException)) {
         killNodes(stoppedNodes);
       }
       throw e;

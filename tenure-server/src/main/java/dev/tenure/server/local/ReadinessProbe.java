@@ -22,13 +22,22 @@ import java.util.concurrent.locks.LockSupport;
 /** Waits for launched nodes to serve, and explains a failure with the node's own report. */
 final class ReadinessProbe {
   /** Runs from the last time that a node became ready, so it suits any cluster size. */
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Frequent queries would make a node look busy, which pauses its warm-up. */
   private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** All launched nodes run, but some do not serve. Their shards may need an operator. */
+  static final class NotReadyException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NotReadyException(String message) {
+      super(message);
+    }
+  }
 
   private ReadinessProbe() {}
 
@@ -55,7 +64,9 @@ final class ReadinessProbe {
     }
   }
 
-  static void awaitNodes(ClusterDescriptor descriptor, List<LocalNode> nodes) throws IOException {
+  static void awaitNodes(
+      ClusterDescriptor descriptor, List<LocalNode> nodes, Duration progressTimeout)
+      throws IOException {
     try (AdminSession session = new AdminSession(descriptor)) {
       List<LocalNode> pendingNodes = nodes;
       long lastProgressNs = System.nanoTime();
@@ -65,13 +76,13 @@ final class ReadinessProbe {
         Map<LocalNode, String> problems = queryProblems(session, pendingNodes);
         if (problems.size() < pendingNodes.size()) {
           lastProgressNs = System.nanoTime();
-        } else if (System.nanoTime() - lastProgressNs > PROGRESS_TIMEOUT.toNanos()) {
+        } else if (System.nanoTime() - lastProgressNs > progressTimeout.toNanos()) {
           LocalNode node = pendingNodes.getFirst();
-          throw new IOException(
-              "%d nodes are not ready after %d s; %s: %s; see %s"
+          throw new NotReadyException(
+              "%d nodes are not ready after %d s; %s: %s; see %s. The nodes keep running: 'tenure status' lists the shards without a leader, and 'tenure recover' restarts them"
                   .formatted(
                       problems.size(),
-                      PROGRESS_TIMEOUT.toSeconds(),
+                      progressTimeout.toSeconds(),
                       node,
                       problems.get(node),
                       node.getLogFile()));

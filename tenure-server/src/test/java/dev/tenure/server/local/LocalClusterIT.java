@@ -55,6 +55,21 @@ class LocalClusterIT {
   }
 
   @Test
+  void nodeWithoutALeaderKeepsRunningAfterTheReadinessTimeout() throws IOException {
+    LaunchSettings settings = LaunchSettings.of(3, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
+      cluster.killAllNodes();
+      cluster.getNode(0).wipeData();
+
+      assertThatIOException()
+          .isThrownBy(() -> cluster.startNodes(List.of(cluster.getNode(0)), Duration.ZERO))
+          .withMessageContainingAll("1 nodes are not ready", "tenure recover");
+
+      assertThat(cluster.getNode(0).isRunning()).isTrue();
+    }
+  }
+
+  @Test
   void foundsNoSecondClusterWhenEveryDataDirectoryIsGone() throws IOException {
     LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
     try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
