@@ -72,12 +72,15 @@ final class LoopServer {
     FaultInjection injection =
         shared.isFaultInjectionEnabled() ? new FaultInjection(environment, disk) : null;
     faults = injection;
+    NodeConfig config =
+        shared
+            .config()
+            .fitToDisk(disk.getDirectory().measureCapacityBytes(shared.process().getLoopCount()));
     node =
         loop.callAndWait(() ->
             injection == null
-                ? new Node(environment, disk, shared.config(), runner)
-                : new Node(
-                    injection.getEnvironment(), injection.getDisk(), shared.config(), runner));
+                ? new Node(environment, disk, config, runner)
+                : new Node(injection.getEnvironment(), injection.getDisk(), config, runner));
     disk.getDirectory()
         .startMonitor(failureHandler, file -> loop.execute(() -> node.replaceLostSegment(file)));
     loop.execute(() -> startServices(environment));

@@ -45,6 +45,18 @@ public record NodeConfig(
         replicationOptions);
   }
 
+  /** Returns these settings for a loop whose files can total {@code diskBytes}. */
+  public NodeConfig fitToDisk(long diskBytes) {
+    return new NodeConfig(
+        foundingPlan,
+        zone,
+        machine,
+        ipAddress,
+        protocolOptions,
+        controllerOptions,
+        replicationOptions.fitToDisk(diskBytes));
+  }
+
   /** Collects settings, which {@link #build} validates. */
   public static final class Builder {
     private final List<Address> seeds;

@@ -14,4 +14,19 @@ public record ReplicationOptions(int segmentBytes, long minLogBytes, long entryC
 
   /** Limits so small that a short simulation reuses segments and takes and transfers snapshots. */
   public static final ReplicationOptions SMALL = new ReplicationOptions(8 << 10, 24 << 10, 8 << 10);
+
+  /**
+   * Leaves space for a compaction threshold of up to 1.5 times {@link #minLogBytes}, the growth
+   * during a compaction, spare segments and snapshots.
+   */
+  private static final int DISK_TO_LOG_RATIO = 8;
+
+  /**
+   * Returns these options with {@link #minLogBytes} lowered, if needed, to fit {@code diskBytes}.
+   */
+  public ReplicationOptions fitToDisk(long diskBytes) {
+    long fittingBytes = Math.max(segmentBytes, diskBytes / DISK_TO_LOG_RATIO);
+    return new ReplicationOptions(
+        segmentBytes, Math.min(minLogBytes, fittingBytes), entryCacheBytes);
+  }
 }

@@ -72,6 +72,12 @@ public final class DataDirectory implements Closeable {
     monitor.start(onLoss, onSegmentLoss);
   }
 
+  /** Returns the size of the files, plus one of {@code loopCount} shares of the usable space. */
+  public long measureCapacityBytes(int loopCount) throws IOException {
+    return listFiles().stream().mapToLong(name -> resolveFile(name).toFile().length()).sum()
+        + path.toFile().getUsableSpace() / loopCount;
+  }
+
   Path resolveFile(String name) {
     return path.resolve(name);
   }
