@@ -91,17 +91,25 @@ public final class BackupService {
         RestoreTarget.STEP,
         createCommand(ReplyMode.CONFIRMED, (term, input) -> term.target.handleStep(input)));
     Map<String, Handler> recoveryHandlers =
-        Map.of(
-            RecoveryTarget.INSPECT, (term, _) -> term.recovery.handleInspect(),
-            RecoveryTarget.READ, (term, input) -> term.recovery.handleRead(input),
-            RecoveryTarget.WRITE, (term, input) -> term.recovery.handleWrite(input),
-            RecoveryTarget.ERASE, (term, input) -> term.recovery.handleErase(input),
-            RecoveryTarget.DROP_COPIES, (term, input) -> term.recovery.handleDropCopies(input),
-            RecoveryTarget.SCAN, (term, input) -> term.recovery.handleScan(input),
-            RecoveryTarget.SCAN_EDGES, (term, input) -> term.recovery.handleScanEdges(input),
-            RecoveryTarget.COUNT_COMMITS, (term, input) -> term.recovery.handleCountCommits(input),
-            RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input),
-            RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input));
+        Map.ofEntries(
+            Map.entry(RecoveryTarget.INSPECT, (term, _) -> term.recovery.handleInspect()),
+            Map.entry(RecoveryTarget.READ, (term, input) -> term.recovery.handleRead(input)),
+            Map.entry(RecoveryTarget.WRITE, (term, input) -> term.recovery.handleWrite(input)),
+            Map.entry(RecoveryTarget.ERASE, (term, input) -> term.recovery.handleErase(input)),
+            Map.entry(
+                RecoveryTarget.ERASE_DROPPED_STATE,
+                (term, input) -> term.recovery.handleEraseDroppedState(input)),
+            Map.entry(
+                RecoveryTarget.DROP_COPIES, (term, input) -> term.recovery.handleDropCopies(input)),
+            Map.entry(RecoveryTarget.SCAN, (term, input) -> term.recovery.handleScan(input)),
+            Map.entry(
+                RecoveryTarget.SCAN_EDGES, (term, input) -> term.recovery.handleScanEdges(input)),
+            Map.entry(
+                RecoveryTarget.COUNT_COMMITS,
+                (term, input) -> term.recovery.handleCountCommits(input)),
+            Map.entry(
+                RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input)),
+            Map.entry(RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input)));
     recoveryHandlers.forEach((name, handler) ->
         registry.registerCommand(name, createCommand(ReplyMode.CONFIRMED, handler)));
   }

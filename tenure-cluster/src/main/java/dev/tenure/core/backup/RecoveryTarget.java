@@ -1,5 +1,6 @@
 package dev.tenure.core.backup;
 
+import dev.tenure.core.backup.DroppedStateEraser.Erasure;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.CommitHistory;
@@ -47,6 +48,11 @@ public final class RecoveryTarget {
    * whether any are left.
    */
   public static final String ERASE = "recovery-erase";
+
+  /**
+   * Takes a list of {@link Erasure}s. Applies one page of them, and returns whether any are left.
+   */
+  public static final String ERASE_DROPPED_STATE = "recovery-erase-dropped-state";
 
   /** Deletes some standing copies that a recovery affects, and returns whether any are left. */
   public static final String DROP_COPIES = "recovery-drop-copies";
@@ -149,6 +155,7 @@ public final class RecoveryTarget {
 
   private Iterator<ContextKey> scan = Collections.emptyIterator();
   private @Nullable EdgeScan edgeScan;
+  private @Nullable DroppedStateEraser eraser;
   private long scanId;
   private int nextPageIndex;
 
@@ -223,6 +230,19 @@ public final class RecoveryTarget {
       }
     }
     return writer -> writer.writeBoolean(false);
+  }
+
+  Message handleEraseDroppedState(ByteReader arguments) {
+    if (!readFencedShards(arguments).contains(shard)) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " serves, so only a deployment can erase its dropped state");
+    }
+    List<Erasure> erasures = arguments.readList(Erasure::readFrom);
+    if (eraser == null || !eraser.getErasures().equals(erasures)) {
+      eraser = new DroppedStateEraser(log, erasures);
+    }
+    boolean hasNextPage = eraser.erasePage();
+    return writer -> writer.writeBoolean(hasNextPage);
   }
 
   Message handleScan(ByteReader arguments) {

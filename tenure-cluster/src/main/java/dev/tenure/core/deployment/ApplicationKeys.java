@@ -24,7 +24,7 @@ public final class ApplicationKeys {
    * The {@link SchemaDescriptor}. The primary shard uses it, and the shards after it keep copies
    * for its recovery. If it is absent, it is that of the current application alone.
    */
-  static final byte[] DESCRIPTOR = UnitKeys.createFieldKey(3);
+  public static final byte[] DESCRIPTOR = UnitKeys.createFieldKey(3);
 
   private static final byte[] BUNDLES = UnitKeys.createEntryPrefix(4);
 

@@ -91,7 +91,12 @@ final class ApplicationUnits {
       return DeploymentStatus.of(current, stored);
     }
     writeDescriptor(evolved);
-    writeVersion(next, evolved.createHistory(declared).withRules(rules));
+    writeVersion(
+        next,
+        evolved
+            .createHistory(declared)
+            .withRules(rules)
+            .withPurges(readHistory(), evolved.getPendingDrops(), next.number()));
     return DeploymentStatus.of(next, evolved);
   }
 

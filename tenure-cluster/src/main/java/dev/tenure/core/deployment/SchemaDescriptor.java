@@ -160,7 +160,7 @@ final class SchemaDescriptor {
     }
   }
 
-  private Stream<Drop> listDrops() {
+  Stream<Drop> listDrops() {
     return classes.values().stream().flatMap(StoredClass::listDrops);
   }
 
@@ -215,7 +215,7 @@ final class SchemaDescriptor {
                     .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop)),
                 Stream.concat(erasedFields.stream(), listFormerOwners(running)))
             .toList();
-    return new VersionHistory(formerCalls, drops, RegionalRules.NONE);
+    return new VersionHistory(formerCalls, drops, RegionalRules.NONE, List.of());
   }
 
   /** Returns the fields of contexts that could hold contexts only before {@code running}. */

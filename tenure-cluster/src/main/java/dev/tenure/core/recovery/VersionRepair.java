@@ -1,9 +1,12 @@
 package dev.tenure.core.recovery;
 
+import dev.tenure.core.backup.DroppedStateEraser.Erasure;
+import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Location;
 import dev.tenure.core.backup.RecoveryTarget.Write;
 import dev.tenure.core.deployment.ApplicationKeys;
 import dev.tenure.core.deployment.ApplicationVersion;
+import dev.tenure.core.deployment.FinishedPurges;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.io.IOException;
@@ -49,8 +52,7 @@ final class VersionRepair {
     for (int shard : session.listShards()) {
       byte[] value = readUnit(shard, ApplicationKeys.VERSION);
       if (value != null && !restore.hasLostRestore(shard)) {
-        byte[] historyKey = ApplicationKeys.findHistoryKey(value);
-        byte[] history = historyKey == null ? null : readUnit(shard, historyKey);
+        byte[] history = readHistory(shard, value);
         versions.add(new StoredVersion(shard, value, history == null ? 0 : history.length));
       }
     }
@@ -65,6 +67,8 @@ final class VersionRepair {
     if (newest == null) {
       return;
     }
+    // A repeated attempt must still find the old version number of a shard that is partly erased.
+    eraseDroppedState(versions, newest);
     Set<Integer> outdatedShards = new TreeSet<>(session.listShards());
     versions.stream()
         .filter(version -> Arrays.equals(version.value(), newest.value()))
@@ -82,6 +86,29 @@ final class VersionRepair {
     for (int shard : outdatedShards) {
       replaceVersion(shard, units);
     }
+  }
+
+  private void eraseDroppedState(List<StoredVersion> versions, StoredVersion newest)
+      throws IOException {
+    FinishedPurges purges =
+        new FinishedPurges(
+            readHistory(newest.shard(), newest.value()),
+            readUnit(newest.shard(), ApplicationKeys.DESCRIPTOR));
+    for (StoredVersion version : versions) {
+      if (session.isFenced(version.shard())) {
+        for (List<Erasure> pass : purges.listPasses(version.getNumber())) {
+          session.repeatCommand(
+              RecoveryTarget.ERASE_DROPPED_STATE,
+              List.of(version.shard()),
+              writer -> writer.writeList(pass, Erasure::writeTo));
+        }
+      }
+    }
+  }
+
+  private byte @Nullable [] readHistory(int shard, byte[] version) throws IOException {
+    byte[] historyKey = ApplicationKeys.findHistoryKey(version);
+    return historyKey == null ? null : readUnit(shard, historyKey);
   }
 
   private void replaceVersion(int shard, Map<byte[], byte[]> units) throws IOException {

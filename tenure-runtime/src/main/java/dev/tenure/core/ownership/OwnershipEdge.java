@@ -2,6 +2,7 @@ package dev.tenure.core.ownership;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of an {@link UnitKeys#OWNERS} unit, which the member stores. Deleting an owner deletes
@@ -20,6 +21,13 @@ public record OwnershipEdge(int referenceCount, long ownerIncarnation) {
   public static long readOwnerIncarnation(ByteReader reader) {
     reader.readVarInt();
     return reader.readLong();
+  }
+
+  /** Returns the value of this edge with one reference fewer, or null if it has only one. */
+  public byte @Nullable [] encodeDecremented() {
+    return referenceCount > 1
+        ? new OwnershipEdge(referenceCount - 1, ownerIncarnation).encode()
+        : null;
   }
 
   byte[] encode() {

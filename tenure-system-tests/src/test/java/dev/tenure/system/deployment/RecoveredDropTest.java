@@ -1,0 +1,144 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.deployment.Deployer;
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard is recovered from a replica that has missed the purge of dropped state. */
+class RecoveredDropTest {
+  private static final String FIELDS =
+      """
+      %s amount; final List<Integer> numbers = new ArrayList<>();
+      public int fill() { amount = 12; for (int index = 0; index < 3000; index++) { numbers.add(index); } return 0; }
+      public String describe() { return amount + " " + numbers.size(); }
+      """;
+  private static final String CARD =
+      """
+      @Context class Card {
+        @Id final String id; %s limit;
+        public Card(String id) { this.id = id; }
+        public int fill() { limit = 7; return 0; }
+        public String describe() { return "" + limit; }
+        public int delete() { Tenure.deleteContext(this); return 0; }
+      }
+      """;
+  private static final String CARD_FIELDS =
+      "Card first; Card second; public int fill() { first = new Card(\"%s\"); second = first; return first.fill(); }";
+
+  @TempDir Path directory;
+  private SimulatedCluster cluster;
+  private String accountId;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fieldThatReusesADroppedNameStartsEmpty(int shard) {
+    CompiledVersion last = compile(FIELDS.formatted("long"), "");
+    startCluster(compile(FIELDS.formatted("double"), ""), shard);
+
+    recoverWithout(shard, () -> dropFieldsAndDeploy(last));
+
+    assertThat(callAccount(last, "describe")).isEqualTo("0 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valueAssignedAfterADropIsErasedOnlyByALaterDrop(boolean isDroppedAgain) {
+    CompiledVersion first = compile(FIELDS.formatted("long"), "");
+    CompiledVersion last = compile(FIELDS.formatted("int count; long"), "");
+    startCluster(first, 1);
+    dropFieldsAndDeploy(first);
+    callAccount(first, "fill");
+
+    recoverWithout(
+        1, isDroppedAgain ? () -> dropFieldsAndDeploy(last) : () -> last.deploy(cluster));
+
+    assertThat(callAccount(last, "describe")).isEqualTo(isDroppedAgain ? "0 0" : "12 3000");
+  }
+
+  @Test
+  void replicaThatHasTheSwitchButNotThePurgeIsPurged() {
+    CompiledVersion first = compile(FIELDS.formatted("long"), "");
+    CompiledVersion second = compile("", "");
+    startCluster(first, 1);
+    Deployer.CommandSender sender = ApplicationJars.createCommandSender(cluster);
+    Deployer.CommandSender senderWithoutPurge =
+        (shard, command, arguments) ->
+            command.equals("purge-dropped-state")
+                ? CompletableFuture.completedFuture(AdminResult.ofFailure("interrupted"))
+                : sender.sendToLeader(shard, command, arguments);
+    assertThat(second.tryDeploy(cluster, senderWithoutPurge, "Account.amount", "Account.numbers"))
+        .contains("dropped state is still stored");
+
+    recoverWithout(1, () -> second.deploy(cluster));
+
+    first.deploy(cluster);
+    assertThat(callAccount(first, "describe")).isEqualTo("0 0");
+  }
+
+  @Test
+  void memberOfADroppedFieldCanBeDeleted() {
+    String cardId = ForcedRecoveries.findId("app.Card", "c", 1);
+    CompiledVersion last = compile("", CARD.formatted("long"));
+    startCluster(compile(CARD_FIELDS.formatted(cardId), CARD.formatted("long")), 1);
+
+    recoverWithout(1, () -> last.deploy(cluster, "Account.first", "Account.second"));
+
+    String call = "client.call(Ref.of(Card.class, \"%s\"), Card::%s)";
+    assertThat(last.evaluate(cluster, call.formatted(cardId, "describe"))).isEqualTo("7");
+    last.evaluate(cluster, call.formatted(cardId, "delete"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void classThatReusesADroppedNameHasNoInstances(int hashShard) {
+    String cardId = ForcedRecoveries.findId("app.Card", "c", hashShard);
+    CompiledVersion last = compile("", CARD.formatted("long"));
+    startCluster(compile(CARD_FIELDS.formatted(cardId), CARD.formatted("double")), 1);
+
+    recoverWithout(
+        1,
+        () -> {
+          compile("", "").deploy(cluster, "Account.first", "Account.second", "Card");
+          last.deploy(cluster);
+        });
+
+    String call = "client.call(client.create(Card::new, \"%s\"), Card::describe)".formatted(cardId);
+    assertThat(last.evaluate(cluster, call)).isEqualTo("0");
+  }
+
+  private void startCluster(CompiledVersion version, int accountShard) {
+    cluster = ForcedRecoveries.createBuilder(version.getBundle()).start();
+    accountId = ForcedRecoveries.findId("app.Account", "a", accountShard);
+    version.evaluate(cluster, "client.create(Account::new, \"%s\")".formatted(accountId));
+    callAccount(version, "fill");
+  }
+
+  private void dropFieldsAndDeploy(CompiledVersion version) {
+    compile("", "").deploy(cluster, "Account.amount", "Account.numbers");
+    version.deploy(cluster);
+  }
+
+  private void recoverWithout(int shard, Runnable events) {
+    ForcedRecoveries.recoverWithout(cluster, shard, /* isSurvivorEmpty= */ false, events);
+    cluster.runUntilSettled();
+    cluster.checkInvariants();
+  }
+
+  private Object callAccount(CompiledVersion version, String method) {
+    return version.evaluate(
+        cluster,
+        "client.call(Ref.of(Account.class, \"%s\"), Account::%s)".formatted(accountId, method));
+  }
+
+  private CompiledVersion compile(String members, String declarations) {
+    return new CompiledVersion(directory, "", members, declarations);
+  }
+}
