@@ -1,5 +1,6 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.recovery.RecoveryClient;
 import dev.tenure.server.topology.AdminSession;
@@ -46,6 +47,14 @@ final class RecoverCommand implements Callable<Integer> {
       description =
           "Continue from one replica. Without this option the command only prints its plan.")
   boolean isDataLossAccepted;
+
+  @Option(
+      names = "--survivor",
+      paramLabel = "HOST:PORT",
+      converter = MoveCommand.LoopConverter.class,
+      description =
+          "The replica that the plan named. The command fails if it would now keep another.")
+  @Nullable Address expectedSurvivor;
 
   @Override
   public Integer call() throws IOException {
@@ -179,8 +188,10 @@ final class RecoverCommand implements Callable<Integer> {
     if (!isDataLossAccepted) {
       printLeaderlessShards(status, id);
       throw new IllegalArgumentException(
-          "nothing was changed; pass --accept-data-loss to recover, or --disks-intact if a majority of the replicas has only rebooted");
+          "nothing was changed; pass --accept-data-loss --survivor %s to recover, or --disks-intact if a majority of the replicas has only rebooted"
+              .formatted(survivor.node()));
     }
+    plan.requireSurvivor(expectedSurvivor);
     operator.recoverShard(plan, status.map(), waitOption.getTimeout());
     System.out.println(
         "Recovered. Start any lost nodes again, or add nodes and drain the lost ones.");

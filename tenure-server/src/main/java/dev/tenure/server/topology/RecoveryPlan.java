@@ -5,6 +5,7 @@ import dev.tenure.core.placement.ReplicaReport;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to recover a shard that has permanently lost its majority.
@@ -47,5 +48,22 @@ public record RecoveryPlan(
         survivor,
         reachableNodes.stream().filter(node -> !node.equals(survivor.node())).toList(),
         hosts.stream().filter(node -> !reachableNodes.contains(node)).toList());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless this plan keeps {@code expectedSurvivor}. Null
+   * accepts any plan but one that keeps an empty replica while a host does not answer.
+   */
+  public void requireSurvivor(@Nullable Address expectedSurvivor) {
+    if (expectedSurvivor != null && !expectedSurvivor.equals(survivor.node())) {
+      throw new IllegalArgumentException(
+          "nothing was changed: --survivor is %s, but the most recent replica that answers is on %s"
+              .formatted(expectedSurvivor, survivor.node()));
+    }
+    if (expectedSurvivor == null && survivor.lastIndex() == 0 && !lostNodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "nothing was changed: every replica that answers is empty, and those on %s may have data; to discard it, pass --survivor %s"
+              .formatted(lostNodes, survivor.node()));
+    }
   }
 }

@@ -31,6 +31,41 @@ class RecoveryPlanTest {
         .hasMessageContaining("has not lost its majority");
   }
 
+  @Test
+  void planWithAnotherSurvivorIsRefused() {
+    RecoveryPlan plan = RecoveryPlan.of(createStatus(1), 0);
+
+    plan.requireSurvivor(null);
+    plan.requireSurvivor(plan.survivor().node());
+    assertThatThrownBy(() -> plan.requireSurvivor(plan.lostNodes().getFirst()))
+        .hasMessageContaining("nothing was changed");
+  }
+
+  @Test
+  void emptySurvivorMustBeNamedWhileAHostIsSilent() {
+    Address node = createAddresses(1).getFirst();
+    ReplicaReport empty =
+        new ReplicaReport(
+            node,
+            0,
+            ReplicaReport.Role.CATCHING_UP,
+            0,
+            0,
+            0,
+            0,
+            0,
+            false,
+            0,
+            0,
+            0,
+            new TreeMap<>());
+    RecoveryPlan plan = new RecoveryPlan(empty, createAddresses(2), createAddresses(3));
+
+    assertThatThrownBy(() -> plan.requireSurvivor(null)).hasMessageContaining("may have data");
+    plan.requireSurvivor(node);
+    new RecoveryPlan(empty, createAddresses(2, 3), List.of()).requireSurvivor(null);
+  }
+
   private static ClusterStatus createStatus(Integer... reachablePorts) {
     Assignment assignment =
         new Assignment(createAddresses(1, 2, 3), createAddresses(4, 5), 2, 2, 0);
