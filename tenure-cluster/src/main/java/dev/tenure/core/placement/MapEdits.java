@@ -3,6 +3,7 @@ package dev.tenure.core.placement;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.Member.State;
 import java.util.Comparator;
@@ -112,8 +113,9 @@ public final class MapEdits {
   /**
    * Lists as retiring each replica in {@code report} that {@code map} omits, if the metadata group
    * was ever recovered. Its shard can then be found, and the replica is dropped only once the shard
-   * has committed a membership without it. A node that the map omits becomes an active member
-   * again.
+   * has committed a membership without it. A node that the map omits becomes a member again: a
+   * draining one if a forced recovery has superseded one of its replicas, since an operator drains
+   * such lost nodes, and else an active one.
    */
   static ClusterMap adoptReplicas(ClusterMap map, ClusterMessage.Report report) {
     Member member = report.member();
@@ -129,7 +131,15 @@ public final class MapEdits {
     }
     ClusterMap editedMap = map;
     if (map.findMember(member.address()) == null) {
-      for (Member loop : member.withState(State.ACTIVE).createLoops(report.loopCount())) {
+      boolean wasLost =
+          omitted.stream()
+              .anyMatch(replica ->
+                  Generations.getGeneration(replica.lastTerm())
+                      < map.getAssignment(replica.shard()).generation());
+      for (Member loop :
+          member
+              .withState(wasLost ? State.DRAINING : State.ACTIVE)
+              .createLoops(report.loopCount())) {
         if (map.findMember(loop.address()) == null) {
           editedMap = editedMap.withMember(loop);
         }

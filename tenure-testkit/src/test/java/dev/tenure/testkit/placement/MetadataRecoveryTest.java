@@ -6,11 +6,13 @@ import dev.tenure.Ref;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -77,6 +79,33 @@ class MetadataRecoveryTest {
     assertThat(Clusters.getMap(cluster).getActiveMembers())
         .extracting(member -> member.address())
         .containsAll(destinations.stream().map(SimulatedNode::getAddress).toList());
+  }
+
+  @Test
+  void lostNodesThatWereDrainedLeaveAgainWhenTheyReturn() {
+    SimulatedCluster cluster = Clusters.startCluster(3);
+    cluster.runUntilSettled();
+    SimulatedNode survivor = cluster.getNodes().getFirst();
+    List<SimulatedNode> lostNodes = List.copyOf(cluster.getNodes().subList(1, 3));
+    List<Address> lostAddresses = lostNodes.stream().map(SimulatedNode::getAddress).toList();
+    lostNodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+    for (int shard : survivor.getNode().getReplicationHost().getGroups()) {
+      assertThat(Clusters.recoverShard(cluster, survivor, shard).getText()).isEmpty();
+    }
+    new AdminConnection(cluster).reconcileShards();
+    cluster.addNode();
+    cluster.addNode();
+    cluster.runFor(Duration.ofSeconds(10));
+    Clusters.editMap(cluster, new MapEditRequest.SetDraining(lostAddresses, true));
+    Clusters.waitUntil(
+        cluster, "the drain has ended", () -> Clusters.getMap(cluster).members().size() == 3);
+
+    lostNodes.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(Clusters.getMap(cluster).getProcesses()).doesNotContainAnyElementsOf(lostAddresses);
+    assertThat(lostNodes).allMatch(node -> node.getReplicaStatus(SHARD) == null);
   }
 
   private static void moveReplica(SimulatedCluster cluster, Address source, Address destination) {
