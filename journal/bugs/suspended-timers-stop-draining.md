@@ -1,6 +1,6 @@
 # Suspended timers drained at one a second
 
-**Found by** an independent tester: 201 contended timers stalled for minutes in one of two runs, without a fault. In the simulator, 240 of 1,000 timers for one list had run 3 s after
+**Found by** an independent tester: 201 contended timers stalled for minutes in one of two runs, without a fault. Another showed it after a failover and after `move context`. In the simulator, 240 of 1,000 timers for one list had run 3 s after
 a delay of the messages had ended.
 
 **Cause.** A queue of suspended follow-ups drained only through the successes of those that it had resumed. Timers that were suspended for a briefly silent shard were

@@ -75,7 +75,10 @@ final class FollowUpHandDowns {
   void handleHandBack(int shard, FollowUpHandBack message) {
     Entry entry = entries.get(ByteBuffer.wrap(message.key()));
     EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
-    if (entry == null || entry.shard() != shard || outcome.status() == Reply.Status.READY) {
+    if (entry == null
+        || entry.shard() != shard
+        || entry.message().followUpStepBudget() != message.stepBudget()
+        || outcome.status() == Reply.Status.READY) {
       return;
     }
     if (outcome.status() == Reply.Status.NOT_LEADER) {

@@ -35,8 +35,12 @@ public final class HandedEvents {
   /** Further contexts share one queue. */
   private static final int MAX_CONTEXT_QUEUES = 16;
 
-  /** Identifies a request at the leader that handed it down, which may resend it. */
-  private record Origin(Address node, int shard, ByteBuffer outcomeKey, boolean isFollowUp) {}
+  /**
+   * Identifies a request at the leader that handed it down, which may resend it. The short and the
+   * long try of a follow-up differ in {@code stepBudget}.
+   */
+  private record Origin(
+      Address node, int shard, ByteBuffer outcomeKey, boolean isFollowUp, long stepBudget) {}
 
   private final LeaderTerm leader;
   private final EventCoordinator events;
@@ -54,7 +58,12 @@ public final class HandedEvents {
 
   public void handleHandDown(Address sender, int fromShard, HandDown message) {
     Origin origin =
-        new Origin(sender, fromShard, ByteBuffer.wrap(message.outcomeKey()), message.isFollowUp());
+        new Origin(
+            sender,
+            fromShard,
+            ByteBuffer.wrap(message.outcomeKey()),
+            message.isFollowUp(),
+            message.followUpStepBudget());
     if (acceptedOrigins.containsKey(origin)) {
       // Without an answer, the sender would take a long event for a silent shard.
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY), false);
@@ -127,7 +136,7 @@ public final class HandedEvents {
         origin.node(),
         origin.shard(),
         origin.isFollowUp()
-            ? new FollowUpHandBack(key, outcome.encode(), hasOverrun)
+            ? new FollowUpHandBack(key, origin.stepBudget(), outcome.encode(), hasOverrun)
             : new HandBack(key, outcome.encode()),
         Urgency.IMMEDIATE);
   }

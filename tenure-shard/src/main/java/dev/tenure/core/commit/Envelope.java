@@ -144,7 +144,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case STORAGE_REPORT -> new StorageReport(reader.readEnum(StorageLevel.values()));
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
       case FOLLOW_UP_HAND_BACK ->
-          new FollowUpHandBack(reader.readBytes(), reader.readBytes(), reader.readBoolean());
+          new FollowUpHandBack(
+              reader.readBytes(), reader.readLong(), reader.readBytes(), reader.readBoolean());
       case CONTENDED ->
           new Contended(ContextKey.readFrom(reader), reader.readBytes(), reader.readVarInt());
       case NOT_LEADER -> new NotLeader();
@@ -244,6 +245,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           writer
               .writeEnum(Type.FOLLOW_UP_HAND_BACK)
               .writeBytes(handBack.key())
+              .writeLong(handBack.stepBudget())
               .writeBytes(handBack.outcome())
               .writeBoolean(handBack.hasOverrun());
       case Contended contended -> {

@@ -134,8 +134,11 @@ public sealed interface ShardMessage {
    */
   record HandBack(byte[] outcomeKey, byte[] outcome) implements ShardMessage {}
 
-  /** Like {@link HandBack}, for the follow-up with the outbox key {@code key}. */
-  record FollowUpHandBack(byte[] key, byte[] outcome, boolean hasOverrun) implements ShardMessage {}
+  /**
+   * Like {@link HandBack}, for the try with {@code stepBudget} of the follow-up with {@code key}.
+   */
+  record FollowUpHandBack(byte[] key, long stepBudget, byte[] outcome, boolean hasOverrun)
+      implements ShardMessage {}
 
   /**
    * Tells a sender of hand-downs that the unit {@code key} is still contended.

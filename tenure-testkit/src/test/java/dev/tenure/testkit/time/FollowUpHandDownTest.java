@@ -169,6 +169,30 @@ class FollowUpHandDownTest {
   }
 
   @Test
+  void lateOverrunOfTheShortTryDoesNotEndTheLongTry() {
+    client.call(target, Ledger::addLabels, 0, 1_000);
+    var network = cluster.getNetwork();
+    var overruns =
+        network.holdPackets(
+            packet -> packet.findShardMessage() instanceof ShardMessage.FollowUpHandBack);
+    client.call(sender, Ledger::scheduleRead, target, 2_000_000L);
+    cluster.runUntil(overruns::hasPackets, "the short try has overrun");
+    var longTries =
+        network.holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.HandDown);
+    var overrun = overruns.getPackets().getFirst();
+    overruns.releasePackets();
+    cluster.runUntil(longTries::hasPackets, "the long try is handed down");
+
+    network.injectPacket(overrun);
+    cluster.runFor(Duration.ofMillis(50));
+    longTries.releasePackets();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(target, Ledger::getRunCount)).isOne();
+  }
+
+  @Test
   void followUpWhoseGuardsExceedAMessageCommits() {
     for (int start = 0; start < 150_000; start += 50_000) {
       client.call(target, Ledger::addLabels, start, 50_000);
