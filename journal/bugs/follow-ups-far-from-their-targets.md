@@ -20,6 +20,4 @@ later appends had another one. It now reports the first, the tail.
 **Cost.** A handed-down follow-up needs a fetch of its outbox unit and a second replication round. Its repetitions do not become dead letters with it.
 A follow-up that looks up thousands of keys on several other shards is still slow.
 
-**Still open.** A timer stays on the shard that coordinated its sender, such as that of an idempotency key, and waits while that shard has no majority. `FailedShardIssueTest.timerFiresAfterItsSendersCoordinatorFails` shows it.
-
 **Test.** `FollowUpHandDownTest`.

@@ -143,6 +143,7 @@ final class EventRun implements RunHandler {
   }
 
   private byte[] runApplicationEvent(Invocation event) throws Throwable {
+    outbox.setSender(event);
     catalog.reportInitializerRules();
     MethodModel method = catalog.getMethods().findMethod(event, isFollowUp(), table);
     Object target = null;

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * sender. It has one of the {@link OutboxKeys}, and its value is a {@link FollowUp}. Its own run
  * and a cancellation both delete the unit under a guard, so exactly one of them commits.
  *
- * <p>The unit is on the shard that coordinates the sender, which a timer's id names. A stream of
- * several follow-ups and no timer is on its target's shard instead. There each follows the last in
- * one log, and need not wait for a replication round.
+ * <p>A single sent call is on the shard that coordinates the sender. A stream of several is on its
+ * target's shard, where each follows the last in one log, and need not wait for a replication
+ * round. A stream with a timer is on the shard that the timer's id names.
  */
 final class Outbox {
   private static final int DEAD_LETTER_PAGE_SIZE = 32;
@@ -68,12 +68,25 @@ final class Outbox {
   }
 
   /** This run's calls to {@code target}, whose keys share {@code nonce}. */
-  private record CallStream(ContextKey target, long nonce, List<SentCall> calls) {}
+  private static final class CallStream {
+    final ContextKey target;
+    final long nonce;
+    final List<SentCall> calls = new ArrayList<>(1);
+
+    /** The outbox of all its calls, once one has been scheduled. */
+    @Nullable ContextUnits outbox;
+
+    CallStream(ContextKey target, long nonce) {
+      this.target = target;
+      this.nonce = nonce;
+    }
+  }
 
   private final ApplicationCatalog catalog;
   private final Transaction transaction;
   private final EventInput input;
   private int sentCount;
+  private @Nullable Invocation sender;
 
   /** The calls of this run, by target. */
   private @Nullable Map<ContextKey, CallStream> streams;
@@ -82,6 +95,11 @@ final class Outbox {
     this.catalog = catalog;
     this.transaction = transaction;
     this.input = input;
+  }
+
+  /** Sets the application event that this run executes. */
+  void setSender(Invocation event) {
+    sender = event;
   }
 
   /** Sends {@code invocation}, which is due at once unless {@code delay} is positive. */
@@ -93,12 +111,11 @@ final class Outbox {
     Duration minDelay = MAX_DELAY.negated();
     Instant dueTime = input.getTime().plus(delay.compareTo(minDelay) < 0 ? minDelay : delay);
     FollowUp followUp = new FollowUp(invocation, !delay.isZero(), List.of());
-    byte[] key =
-        addFollowUp(delay.isPositive() ? dueTime.plusNanos(999_999).toEpochMilli() : 0, followUp);
+    byte[] key = addFollowUp(computeDueMs(delay, dueTime), followUp);
     if (invocation.kind() == Invocation.Kind.CALL) {
       addCall(new SentCall(invocation, 0, followUp.isTimer(), key));
     }
-    int shard = transaction.getView().getCoordinatorShard();
+    int shard = openTimerOutbox(openStream(invocation.target())).getShard();
     return new Timer(dueTime, shard + "-" + HexFormat.of().formatHex(key));
   }
 
@@ -115,16 +132,14 @@ final class Outbox {
     }
     Recipients recipients = new Recipients(catalog, table, input);
     for (CallStream stream : streams.values()) {
-      stream
-          .calls()
-          .removeIf(call ->
-              call.key != null && !openLocalContext(SystemContexts.OUTBOX).isUnitPresent(call.key));
+      stream.calls.removeIf(
+          call -> call.key != null && !openTimerOutbox(stream).isUnitPresent(call.key));
     }
     transaction.forEachBatchingMisses(
         streams.values(),
         stream ->
             transaction.forEachBatchingMisses(
-                stream.calls(),
+                stream.calls,
                 call -> call.recipients = recipients.readRecipients(call.invocation)));
   }
 
@@ -134,7 +149,7 @@ final class Outbox {
       // In key order, each insertion into a large outbox finds the previous one's path in the CPU
       // cache.
       List<CallStream> sortedStreams = new ArrayList<>(streams.values());
-      sortedStreams.sort((first, second) -> Long.compareUnsigned(first.nonce(), second.nonce()));
+      sortedStreams.sort((first, second) -> Long.compareUnsigned(first.nonce, second.nonce));
       sortedStreams.forEach(this::storeStream);
     }
   }
@@ -247,8 +262,17 @@ final class Outbox {
     }
   }
 
+  /** Returns the due time for a key, in which 0 stands for the time of sending. */
+  private long computeDueMs(Duration delay, Instant dueTime) {
+    if (delay.isPositive()) {
+      return dueTime.plusNanos(999_999).toEpochMilli();
+    }
+    long dueMs = dueTime.toEpochMilli();
+    return dueMs < input.timeUs() / 1_000 ? Math.max(1, dueMs) : 0;
+  }
+
   private void addCall(SentCall call) {
-    openStream(call.invocation.target()).calls().add(call);
+    openStream(call.invocation.target()).calls.add(call);
   }
 
   private CallStream openStream(ContextKey target) {
@@ -259,40 +283,58 @@ final class Outbox {
   }
 
   private CallStream createStream(ContextKey target) {
-    return new CallStream(
-        target, OutboxKeys.computeNonce(input.randomSeed(), target), new ArrayList<>(1));
+    return new CallStream(target, OutboxKeys.computeNonce(input.randomSeed(), target));
   }
 
   private void storeStream(CallStream stream) {
     ContextUnits outbox =
-        transaction.openSystemContext(
-            selectShard(stream.target(), stream.calls()), SystemContexts.OUTBOX);
-    for (SentCall call : stream.calls()) {
+        stream.outbox != null
+            ? stream.outbox
+            : openOutbox(stream.calls.size() > 1 ? findHomeUnits(stream.target) : null);
+    for (SentCall call : stream.calls) {
       byte[] key = call.key;
       if (key == null) {
         transaction.countBytes(-SENT_CALL_BYTES - call.invocation.arguments().length);
-        key = createUnusedKey(outbox, 0, stream.nonce(), call.sequence);
+        key = createUnusedKey(outbox, 0, stream.nonce, call.sequence);
       }
       outbox.writeUnit(key, new FollowUp(call.invocation, call.isTimer, call.recipients).encode());
     }
   }
 
-  private int selectShard(ContextKey target, List<SentCall> stream) {
-    if (stream.size() > 1
-        && transaction.isOpen(target)
-        && stream.stream().allMatch(call -> call.key == null)) {
-      ContextUnits units = transaction.openContext(target);
-      if (units.isResident() && transaction.getView().requestOptionalRead(units.getShard())) {
-        return units.getShard();
-      }
+  /**
+   * Prefers the shard of the sender's routing context, because the coordinator may be an unrelated
+   * shard that an idempotency key has selected.
+   */
+  private ContextUnits openTimerOutbox(CallStream stream) {
+    if (stream.outbox == null) {
+      stream.outbox =
+          openOutbox(sender == null ? null : findHomeUnits(sender.findRoutingContext()));
     }
-    return transaction.getView().getCoordinatorShard();
+    return stream.outbox;
+  }
+
+  /** Returns null unless the run uses {@code context}, and its shard is not silent. */
+  private @Nullable ContextUnits findHomeUnits(ContextKey context) {
+    if (!transaction.isOpen(context)) {
+      return null;
+    }
+    ContextUnits units = transaction.openContext(context);
+    return units.isResident() && transaction.getView().requestOptionalRead(units.getShard())
+        ? units
+        : null;
+  }
+
+  /** Opens the outbox on the shard of {@code home}, or on the coordinator's if that is null. */
+  private ContextUnits openOutbox(@Nullable ContextUnits home) {
+    return home == null
+        ? openLocalContext(SystemContexts.OUTBOX)
+        : transaction.openSystemContext(home.getShard(), SystemContexts.OUTBOX);
   }
 
   private byte[] addFollowUp(long dueMs, FollowUp followUp) {
-    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
-    long nonce = openStream(followUp.invocation().target()).nonce();
-    byte[] key = createUnusedKey(outbox, dueMs, nonce, sentCount++);
+    CallStream stream = openStream(followUp.invocation().target());
+    ContextUnits outbox = openTimerOutbox(stream);
+    byte[] key = createUnusedKey(outbox, dueMs, stream.nonce, sentCount++);
     outbox.writeUnit(key, followUp.encode());
     return key;
   }

@@ -16,7 +16,6 @@ import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.OutboxKeys.StreamId;
-import dev.tenure.core.unit.UnitKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -55,7 +54,7 @@ public final class FollowUpScheduler {
   /** A stream with due follow-ups. It is ready, running, suspended, delayed or awaiting a slot. */
   private static final class Stream {
     final StreamId id;
-    final TreeSet<byte[]> batchPrefixes = new TreeSet<>(UnitKeys.ORDER);
+    final TreeSet<byte[]> batchPrefixes = new TreeSet<>(OutboxKeys.DUE_ORDER);
 
     /** The undecided run of its first follow-up. */
     @Nullable Run run;

@@ -7,6 +7,7 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.Tenure;
+import dev.tenure.Timer;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.testkit.SimulatedCluster;
@@ -48,6 +49,14 @@ class FailedShardIssueTest {
       Tenure.scheduleEvent(Duration.ofSeconds(5), Tenure.getRef(this), Tally::incrementCount);
     }
 
+    public Timer scheduleIncrementOf(Ref<Tally> target) {
+      return Tenure.scheduleEvent(Duration.ofSeconds(5), target, Tally::incrementCount);
+    }
+
+    public boolean cancelTimer(Timer timer) {
+      return Tenure.cancelTimer(timer);
+    }
+
     public int getMemberCount() {
       return members.getFirst().count;
     }
@@ -75,10 +84,7 @@ class FailedShardIssueTest {
                 .findFirst()
                 .orElseThrow());
     this.owner = createTally(shard -> shard == 0);
-    this.member =
-        createTally(shard ->
-            lostNodes.stream().anyMatch(node -> node.getReplicaStatus(shard) == null)
-                && !lostNodes.contains(cluster.awaitLeader(shard)));
+    this.member = createTally(this::isHealthy);
     client.call(owner, Tally::addMember, asContext(member));
     cluster.runUntilSettled();
   }
@@ -110,7 +116,6 @@ class FailedShardIssueTest {
 
   /** An idempotency key selects the coordinator just as {@code withShard} does. */
   @Test
-  @ExpectedFailure(message = "runs of the timer")
   void timerFiresAfterItsSendersCoordinatorFails() {
     client.withShard(0).call(member, Tally::scheduleIncrement);
     cluster.runFor(Duration.ofSeconds(1));
@@ -118,6 +123,38 @@ class FailedShardIssueTest {
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(client.call(member, Tally::getCount)).as("runs of the timer").isOne();
+  }
+
+  @Test
+  void timerOfAnotherContextFiresOrIsCancelledAfterItsSendersCoordinatorFails() {
+    Ref<Tally> sender =
+        createTally(shard -> isHealthy(shard) && shard != cluster.findHomeShard(member));
+    client.withShard(0).call(sender, Tally::scheduleIncrementOf, member);
+    Timer timer = client.withShard(0).call(sender, Tally::scheduleIncrementOf, member);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    lostNodes.forEach(SimulatedNode::crash);
+    assertThat(client.call(sender, Tally::cancelTimer, timer)).isTrue();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.call(member, Tally::getCount)).as("runs of the timers").isOne();
+  }
+
+  @Test
+  @ExpectedFailure(message = "runs of the timer")
+  void timerFiresAfterItsSendersShardFails() {
+    client.call(owner, Tally::scheduleIncrementOf, member);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    lostNodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.call(member, Tally::getCount)).as("runs of the timer").isOne();
+  }
+
+  private boolean isHealthy(int shard) {
+    return lostNodes.stream().anyMatch(node -> node.getReplicaStatus(shard) == null)
+        && !lostNodes.contains(cluster.awaitLeader(shard));
   }
 
   private Ref<Tally> createTally(IntPredicate acceptsShard) {

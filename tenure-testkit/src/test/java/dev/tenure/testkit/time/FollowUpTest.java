@@ -57,6 +57,14 @@ class FollowUpTest extends RecorderScenario {
   }
 
   @Test
+  void timersWithNegativeDelaysRunInTheOrderOfTheirDueTimes() {
+    client.call(sender, Recorder::scheduleOverdueValues, remote);
+    cluster.runUntilSettled();
+
+    assertThat(client.call(remote, Recorder::getValues)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
   void followUpsThatAreSentWhileTheTargetIsSilentKeepTheirOrder() {
     client.call(sender, Recorder::sendIncrementsTo, remote, 2);
     PacketFilter filter =

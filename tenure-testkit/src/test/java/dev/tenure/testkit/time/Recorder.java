@@ -187,6 +187,13 @@ public class Recorder {
     sendValue(target, 2);
   }
 
+  public void scheduleOverdueValues(Ref<Recorder> target) {
+    sendValue(target, 3);
+    scheduleValue(target, Duration.ofSeconds(-1), 2);
+    scheduleValue(target, Duration.ofMinutes(-1), 1);
+    scheduleValue(target, Duration.ofDays(-100_000), 0);
+  }
+
   public void sendValueAndDelete() {
     Tenure.sendEvent(Tenure.getRef(this), Recorder::addValue, 1);
     Tenure.deleteContext(this);

@@ -3,6 +3,7 @@ package dev.tenure.core.unit;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * The keys of {@link SystemContexts#OUTBOX}: the due time in ms, the time of sending in ms, a nonce
@@ -13,6 +14,10 @@ import java.util.Arrays;
  * sending and the nonce. Those that also share the due time form a <i>batch</i>, and are adjacent.
  */
 public final class OutboxKeys {
+  /** Orders keys, or batch prefixes, by {@link #getDueMs}. */
+  public static final Comparator<byte[]> DUE_ORDER =
+      Comparator.<byte[]>comparingLong(OutboxKeys::getDueMs).thenComparing(UnitKeys.ORDER);
+
   private static final int BATCH_PREFIX_LENGTH = 3 * Long.BYTES;
 
   private static final int KEY_LENGTH = BATCH_PREFIX_LENGTH + Integer.BYTES;
