@@ -19,6 +19,9 @@ Delaying each resend in proportion to the lag only postponed the copies. A limit
 **Still open.** At six times the capacity, the events that started first contend for about 8 s, in which the goodput is 10 to 100 of 170 a second and some refusals say `deadline exceeded`.
 `SaturationIssueTest.sixfoldLoadOnSlowNodesKeepsGoodput` has the original requirement. Under excess hand-downs the goodput varies widely, and with nearby parameters or 180 µs a message some seeds still had elections.
 
+Three further attempts missed the required 136 commits a second in the fourth and fifth second (four seeds each). With the [client's window](starved-nodes-depose-leaders.md) there were 41 to 70,
+also with a shard's window of 8 events 37 to 81, and also with stalled events keeping their slots 46 to 95.
+
 `OverloadTest` requires its original goodput again. Its original window of 256 events after 60 ms needs faster growth, with which two of four seeds had elections, so that test is kept as expected to fail.
 
 **Cost.** A message that is lost while its shard lags is resent up to 4 s later, and the search for a failed leader that lagged can start up to 1 s later. A leader query and its answer have 8 more bytes, and a new client sends one.

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every node is short of CPU, and nothing fails. */
 @TenureTest(value = StarvedNodesTest.Tally.class, nodeCount = 6)
@@ -35,7 +37,6 @@ class StarvedNodesTest {
   }
 
   @Test
-  @ExpectedFailure(message = "leader timeouts")
   void overloadDeposesNoLeader(SimulatedCluster cluster) {
     runStarved(cluster, Duration.ofNanos(500_000));
     assertThat(cluster.getCounters().getOrDefault("replication.leader_timeouts", 0L))
@@ -44,9 +45,33 @@ class StarvedNodesTest {
   }
 
   @Test
-  @ExpectedFailure(message = "unknown outcomes")
   void overloadLeavesNoOutcomeUnknown(SimulatedCluster cluster) {
     List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(2));
+    assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
+        .as("unknown outcomes")
+        .isZero();
+  }
+
+  /** The requests alone, if all were refused, would take two thirds or twice the nodes' time. */
+  @ParameterizedTest
+  @CsvSource({"4, 1000", "2, 6000"})
+  void clientRefusesWhatTheNodesHaveNoTimeToRefuse(
+      int messageCostMs, int rate, SimulatedCluster cluster) {
+    List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(messageCostMs), rate);
+
+    assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
+        .as("unknown outcomes")
+        .isZero();
+    assertThat(cluster.getCounters().getOrDefault("replication.leader_timeouts", 0L)).isZero();
+    assertThat(outcomes.stream().filter(Outcome.Committed.class::isInstance).count())
+        .isGreaterThan(4_000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "unknown outcomes")
+  void nodesThatHandle100MessagesASecondLeaveNoOutcomeUnknown(SimulatedCluster cluster) {
+    List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(10));
+
     assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
         .as("unknown outcomes")
         .isZero();
@@ -58,8 +83,13 @@ class StarvedNodesTest {
     assertThat(cluster.getCounters().getOrDefault("replication.leader_timeouts", 0L)).isZero();
   }
 
-  /** Sends 1,000 requests/s for 20 s to nodes that each get a fifth of a core. */
   private static List<Outcome<Integer>> runStarved(SimulatedCluster cluster, Duration messageCost) {
+    return runStarved(cluster, messageCost, 1_000);
+  }
+
+  /** Sends {@code rate} requests/s for 20 s to nodes that are paused for 80 ms of every 100. */
+  private static List<Outcome<Integer>> runStarved(
+      SimulatedCluster cluster, Duration messageCost, int rate) {
     TenureClient client = cluster.getClient();
     List<Ref<Tally>> tallies =
         IntStream.range(0, 200).mapToObj(index -> client.create(Tally::new, "t" + index)).toList();
@@ -70,9 +100,9 @@ class StarvedNodesTest {
       cluster.runFor(Duration.ofMillis(26));
     }
     List<CompletableFuture<Outcome<Integer>>> outcomes = new ArrayList<>();
-    for (int index = 0; index < 20_000; index++) {
+    for (int index = 0; index < 20 * rate; index++) {
       outcomes.add(client.submit(tallies.get(index % tallies.size()), Tally::incrementCount));
-      cluster.runFor(Duration.ofMillis(1));
+      cluster.runFor(Duration.ofSeconds(1).dividedBy(rate));
     }
     cluster.runFor(Duration.ofSeconds(10));
     return outcomes.stream().map(CompletableFuture::resultNow).toList();

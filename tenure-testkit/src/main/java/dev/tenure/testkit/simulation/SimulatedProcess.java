@@ -198,6 +198,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   private void runIteration() {
+    if (iterationCostNs > 0) {
+      finishIteration(); // A pause has interrupted the previous iteration before its flush.
+      return;
+    }
     // Tasks that this input submits wait for the next iteration, so that time always advances.
     runTasks(input, input.size());
     if (iterationCostNs == 0) {
@@ -208,6 +212,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   private void finishIteration() {
+    if (isPaused && iterationCostNs > 0) {
+      isIterationScheduled = false;
+      return;
+    }
     cpuTimeNs += iterationCostNs;
     iterationCostNs = 0;
     runTasks(beforeFlush, Integer.MAX_VALUE);

@@ -41,6 +41,7 @@ final class LeaderContact {
   private volatile long epoch;
   private @Nullable Long epochQueryNs;
   private long nextProbeNs;
+  private int unansweredProbeCount;
   private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
 
   LeaderContact(int shard, Network network, ShardRouter router) {
@@ -59,6 +60,11 @@ final class LeaderContact {
 
   boolean isLagging() {
     return router.getLagNs(shard) > 0;
+  }
+
+  /** Returns whether the leader lags, or has left a probe unanswered until the next one. */
+  boolean isSlow() {
+    return unansweredProbeCount > 1 || isLagging();
   }
 
   boolean isLeaderMissing() {
@@ -160,6 +166,7 @@ final class LeaderContact {
     } else if (isConfirmed || reply.status() == Reply.Status.READY) {
       // Only READY confirms: a deposed leader still reports the outcomes of its earlier entries.
       isConfirmed = true;
+      unansweredProbeCount = 0;
       heardNs = nowNs;
       epoch = reply.epoch();
       nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
@@ -185,6 +192,7 @@ final class LeaderContact {
   }
 
   private Request createProbe() {
+    unansweredProbeCount++;
     RequestId id = RequestId.createAnonymous(shard);
     return new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]);
   }

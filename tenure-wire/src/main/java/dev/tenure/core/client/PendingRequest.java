@@ -41,6 +41,9 @@ final class PendingRequest {
   @Nullable PendingRequest older;
   @Nullable PendingRequest younger;
 
+  /** Its sequence number in the {@link RequestWindow}, once it has been sent. */
+  long windowSequence;
+
   private Request.Kind initialKind;
 
   /** Null for a look-up and for a shed request. */

@@ -27,6 +27,9 @@ final class ShardClient {
   /** A request that leaves later would have little time to be decided. */
   private static final long MAX_BACKLOG_WAIT_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
 
+  /** The longest wait for a window that has been full for {@link #MAX_BACKLOG_WAIT_NS}. */
+  private static final long MAX_OVERLOAD_WAIT_NS = 400_000_000;
+
   private final int shard;
   private final LeaderContact contact;
   private final HomeShardCache homeShards;
@@ -35,11 +38,18 @@ final class ShardClient {
   private final RequestQueue sent = new RequestQueue();
   private final RequestIndex index;
   private final OverloadThrottle throttle = new OverloadThrottle();
+  private final RequestWindow window = new RequestWindow();
   private final ResendBudget resendBudget = new ResendBudget();
   private final ResendBudget laggingResendBudget = ResendBudget.createForLaggingShard();
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
   private boolean hasMisdirectedRequests;
+
+  /** Whether the window applies: from a sign of a slow leader until no request is held. */
+  private boolean isWindowEnforced;
+
+  /** When the held requests last had another reason to wait than the window. */
+  private long windowOpenNs;
 
   ShardClient(
       int shard,
@@ -70,9 +80,11 @@ final class ShardClient {
     if (getPendingCount() == 0) {
       contact.startMonitoring(nowNs);
     }
+    updateWindowState(nowNs);
     if (held.isEmpty()
         && contact.isFresh(nowNs)
         && !contact.isBacklogFull()
+        && !isWindowFull(nowNs)
         && !request.isPastClientTimeout(nowNs)) {
       sendFirstCopy(request, nowNs);
     } else {
@@ -82,6 +94,9 @@ final class ShardClient {
   }
 
   void handleReply(Address sender, Reply reply, long nowNs) {
+    if (reply.status() == Reply.Status.READY && !contact.isSlow()) {
+      window.acknowledgeAll(nowNs);
+    }
     contact.handleReply(sender, reply, nowNs);
     switch (reply.status()) {
       case READY -> sendDueRequests(nowNs);
@@ -101,6 +116,7 @@ final class ShardClient {
   /** Events of the previous term may never be answered, so each sent request needs another copy. */
   void handleLeaderChange(long nowNs) {
     contact.handleLeaderChange();
+    windowOpenNs = nowNs;
     for (PendingRequest request : sent) {
       request.resetBackoff(nowNs);
       hasMisdirectedRequests = true;
@@ -111,6 +127,7 @@ final class ShardClient {
   }
 
   void checkTimeouts(long nowNs) {
+    updateWindowState(nowNs);
     abandonRequests(
         nowNs,
         PendingRequest.COORDINATOR_TIMEOUT_NS,
@@ -262,6 +279,7 @@ final class ShardClient {
     if (request == null) {
       return;
     }
+    window.acknowledgeUpTo(request.windowSequence, nowNs);
     if (reply.id().isKeyed() && status == Completion.Status.REFUSED) {
       VersionPin current =
           VersionPin.findInRefusal(new String(reply.body(), StandardCharsets.UTF_8));
@@ -312,7 +330,7 @@ final class ShardClient {
   }
 
   private void resendDueRequests(long nowNs) {
-    ResendBudget budget = contact.isLagging() ? laggingResendBudget : resendBudget;
+    ResendBudget budget = isWindowEnforced ? laggingResendBudget : resendBudget;
     for (PendingRequest request : sent) {
       if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
         break;
@@ -340,18 +358,46 @@ final class ShardClient {
       if (request.isPastClientTimeout(nowNs)) {
         // After a pause of this process, a fresh epoch would hide that its key may have expired.
         abandonUnsentRequest(request, "deadline exceeded: the request timed out in the client");
+      } else if (isWindowFull(nowNs) && !request.isVersionQuery()) {
+        if (nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS
+            || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
+          return;
+        }
+        shedOldestRequest("requests", nowNs);
       } else if (!contact.isBacklogFull()) {
         sendFirstCopy(held.removeOldest(), nowNs);
       } else if (request.getAgeNs(nowNs) < MAX_BACKLOG_WAIT_NS) {
         return;
-      } else if (request.hasExternalId()) {
-        request.shedPayload();
-        sendFirstCopy(held.removeOldest(), nowNs);
       } else {
-        held.removeOldest()
-            .abandon(
-                "overloaded: this client submits more bytes than shard " + shard + " receives");
+        shedOldestRequest("bytes", nowNs);
       }
+    }
+  }
+
+  private void updateWindowState(long nowNs) {
+    isWindowEnforced = contact.isSlow() || (isWindowEnforced && !held.isEmpty());
+    if (held.isEmpty() || (!contact.isFresh(nowNs) && !contact.isLagging())) {
+      windowOpenNs = nowNs;
+    }
+  }
+
+  private boolean isWindowFull(long nowNs) {
+    return isWindowEnforced && window.isFull(sent.getSize(), nowNs);
+  }
+
+  /** Refuses the oldest held request, or has the shard do so if its id is external. */
+  private void shedOldestRequest(String resourceName, long nowNs) {
+    PendingRequest request = held.removeOldest();
+    if (request.hasExternalId()) {
+      request.shedPayload();
+      sendFirstCopy(request, nowNs);
+    } else {
+      request.abandon(
+          "overloaded: this client submits more "
+              + resourceName
+              + " than shard "
+              + shard
+              + " receives");
     }
   }
 
@@ -363,6 +409,7 @@ final class ShardClient {
 
   private void sendOrJoin(PendingRequest request, @Nullable PendingRequest original, long nowNs) {
     if (original == null) {
+      request.windowSequence = window.takeSequence();
       contact.sendRequest(request.createCopy(nowNs));
     } else {
       original.addDuplicate(request);
