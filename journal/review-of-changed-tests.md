@@ -8,7 +8,7 @@ A reviewer who had written none of them compared each changed test with its earl
 | `DiskRecoveryIT` | The same assertions and limit. The added reboot leaves damage without a later summary to the simulator, and a node may take 60 s to start instead of 10 |
 | `MonitoringIT`, `ElasticityIT` | Their five minutes bound only progress. Neither safety nor the 10 s deadline depends on them |
 | `TlsTest`, `HistoryCheckerTest`, `NodeLossTest`, `SoleNodeDamageTest` | As strict |
-| `OverloadTest` | The goodput is restored, and the first window bound is an expected failure. **Not restored:** 128 runs (now 320), 128 shards (now 64), and a wait of 1,100 ms (now 4,100) |
+| `OverloadTest` | The goodput is restored, and the first window bound is an expected failure. The wait of 1,100 ms is restored. The bound of 128 runs is an expected failure beside that of 320, since a shard's window grows. `OverloadOn128ShardsTest` runs the class on 128 shards, where three tests that need 64 unanswered prepares are expected to fail, since the window holds 32 |
 | `SimulatedDeploymentTest` | It combines more faults, but **declares the disks intact for any shard that is leaderless for 10 s**, which can hide a failed election |
 | `LostMembersTest` | **Lost** the case of one shard that serves while the others stay down, since a recovered shard now waits for them |
 | The history of `replay --retries` | Suspected of hiding a refused attempt that took effect, if its retry is rejected. A test of that history, added later, shows that the checker reports it |

@@ -23,12 +23,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Admission queues, prepare windows and resends, under overload and beside a silent shard. */
 class OverloadTest {
-  /** With this many shards a prepare window holds 64 prepares, fewer than an admission window. */
-  private final ScriptedCluster cluster = new ScriptedCluster(64, ProtocolOptions.DEFAULT);
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(getShardCount(), ProtocolOptions.DEFAULT);
 
   private final ContextKey local = cluster.createContext(0, 1);
   private final ContextKey first = cluster.createContext(1, 2);
   private final ContextKey second = cluster.createContext(2, 3);
+
+  /** With this many shards a prepare window holds 64 prepares, fewer than an admission window. */
+  int getShardCount() {
+    return 64;
+  }
+
+  /** Skips the calling test if {@code test} fails with {@code message}, and otherwise fails it. */
+  static void expectFailure(String message, Runnable test) {
+    assertThatThrownBy(test::run)
+        .as("the expected failure")
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(message);
+    Assumptions.abort("failed as expected: " + message);
+  }
 
   @AfterEach
   void assertNothingLeaked() {
@@ -37,6 +51,16 @@ class OverloadTest {
 
   @Test
   void burstIsQueuedBehindBothWindowsAndNotRefused() {
+    assertBurstIsQueued(320);
+  }
+
+  /** Is expected to fail: the window grows until its events are 100 ms old. */
+  @Test
+  void shardWindowStaysAt128EventsWhileNoneFinishes() {
+    expectFailure("started events", () -> assertBurstIsQueued(128));
+  }
+
+  private void assertBurstIsQueued(int expectedRunCount) {
     cluster.submitEvent(0, addTo(first)).awaitResult();
     long initialRunCount = cluster.getCount("event.runs");
     cluster.sentEnvelopes.clear();
@@ -44,10 +68,12 @@ class OverloadTest {
     List<Call> calls = submitEvents(3_000, 0, addTo(first));
     cluster.clock.runFor(50);
 
-    assertThat(cluster.getCount("event.runs") - initialRunCount).isEqualTo(320);
-    assertThat(countMessages(ShardMessage.Prepare.class)).isEqualTo(64);
+    long runCount = cluster.getCount("event.runs") - initialRunCount;
+    long prepareCount = countMessages(ShardMessage.Prepare.class);
     answers.deliverMessages();
     calls.forEach(Call::awaitResult);
+    assertThat(runCount).as("started events").isEqualTo(expectedRunCount);
+    assertThat(prepareCount).isEqualTo(64);
   }
 
   @Test
@@ -97,8 +123,8 @@ class OverloadTest {
 
   @Test
   void handedEventsThatNeedASilentShardDelayNoOtherEventOfTheirContext() {
-    // The first two marks last 4 s, and the third 16 s.
-    for (int expiryMs : List.of(4_100, 4_100, 0)) {
+    // The third mark lasts 16 s.
+    for (int expiryMs : List.of(1_100, 4_100, 0)) {
       makeContended(second);
       cluster.clock.runFor(expiryMs);
     }
@@ -157,10 +183,9 @@ class OverloadTest {
   void contextWindowReaches256EventsWithin60Ms() {
     long handedRunCount = countHandedRunsOfABurst();
 
-    assertThatThrownBy(() -> assertThat(handedRunCount).isBetween(256L, 512L))
-        .as("the expected failure")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("failed as expected: the window has " + handedRunCount + " events");
+    expectFailure(
+        "handed events",
+        () -> assertThat(handedRunCount).as("handed events").isBetween(256L, 512L));
   }
 
   @ParameterizedTest
