@@ -8,6 +8,8 @@
 
 **Cost.** With `--balancer false`, events that need two contended contexts on different shards are slower: the test's 1,000 events/s are then partly refused as overloaded.
 
-**Not changed.** With the balancer, a backlog over many contended contexts still gathers them on one shard, because that is [what drains it](../contention-backlogs.md).
+**Still open.** With the balancer, a backlog over many contended contexts still gathers them on one shard, because that is [what drains it](../contention-backlogs.md).
+They stay there afterwards, as `ColocationIssueTest` shows, which is expected to fail. No return has been built. It needs a durable record of each context's origin, because an operator's move looks the same
+and a leader's memory ends with its term. It also needs a measure of use, because gathered contexts no longer wait for each other, so a return after a fixed time would repeat the backlog.
 
 **Test.** `ColocationTest.contendedSequencesStayApartWithoutTheBalancer`.

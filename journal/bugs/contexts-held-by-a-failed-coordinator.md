@@ -11,6 +11,9 @@ If a third of a shard's events needed them, its unrelated events were throttled 
 told of the commit, and only the failed shard's log has the decision, so a participant that decided alone could lose or invent half of an event. Storing each decision on
 further shards would only change which failure blocks. `FailedShardIssueTest.preparedContextIsReadableAfterItsCoordinatorFails` shows it.
 
+A prepared switch is the same case, with a unit that every event reads. The participant receives the same messages whether the switch has committed, and other shards already run
+the new version, or has aborted, and they run the old one. Either choice can therefore mix versions. `BlockedSwitchTest` shows it, and passes if the coordinator keeps its majority.
+
 **Cost.** One byte in each notice of a wait. A holder is known to be blocked only after 300 ms.
 
 **Test.** `CongestionIsolationTest.waitsForAFailedCoordinatorAreNoContention`.

@@ -8,7 +8,8 @@
 
 **Still open.** A shard that fails while it is reading the unit blocks its writers until it returns. The writer cannot tell a failed shard from one that is cut off and still serves
 its copy. A lease would make strict serializability depend on clocks. Removing standing access would not help under steady reads either, because the failed shard's prepared
-events hold the same unit. `FailedShardIssueTest.writerCommitsAfterItsReaderFails` shows it.
+events hold the same unit. It would free the writers only if none of those was prepared at the failure, and would put a much-read shard on the path of every event.
+A shard cannot both read without asking the unit's home and let the home write without asking it, so no fix keeps standing access. `FailedShardIssueTest.writerCommitsAfterItsReaderFails` shows it.
 
 **Cost.** One more commit for each idle period, after which the shard needs 32 reads for a new copy.
 
