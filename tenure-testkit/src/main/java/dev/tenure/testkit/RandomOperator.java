@@ -99,6 +99,16 @@ final class RandomOperator {
           GroupStatus status = replicas.get(voter);
           return status != null && !status.isRecovering();
         };
+    // A status has the committed voters, but an uncommitted promotion of a learner counts too.
+    for (GroupStatus status : replicas.values()) {
+      if (status.lastIndex() > status.commitIndex()
+          && status.voters().stream().anyMatch(lostNode::sharesProcessWith)
+          && status.learners().stream().filter(replicas::containsKey).anyMatch(isVerified.negate())
+          && 2 * status.voters().stream().filter(isVerified).count()
+              <= status.voters().size() + 1) {
+        return true;
+      }
+    }
     return replicas.values().stream()
         .anyMatch(status ->
             status.isRecovering()
