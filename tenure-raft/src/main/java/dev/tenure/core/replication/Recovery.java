@@ -64,6 +64,7 @@ final class Recovery {
   /** The epoch that the queries of this round carry, or -1 until a round has shown the last one. */
   private long claimedEpoch = -1;
 
+  private boolean isVoterInBestLog;
   private boolean isBlockedByDamage;
   private boolean isBlockedByEmptyMajority;
   private Set<Address> missingNodes = Set.of();
@@ -93,6 +94,13 @@ final class Recovery {
 
   boolean permitsVoteFor(LogPosition candidatePosition) {
     return group.store.isVerified() || (floor != null && candidatePosition.isAtLeast(floor));
+  }
+
+  /**
+   * Returns whether this replica is unverified, and a voter in a log that may be ahead of its own.
+   */
+  boolean isAwaitedAsVoter() {
+    return isVoterInBestLog && !group.store.isVerified();
   }
 
   /** Returns what keeps this replica from being verified, or null if only time does. */
@@ -233,6 +241,7 @@ final class Recovery {
     Map.Entry<Address, RecoveryReply> best = round.getBest();
     missingNodes = round.findMissingNodes(group.host.directory().getSeeds());
     addContacts(missingNodes);
+    isVoterInBestLog = best.getValue().membership().voters().contains(self);
     if (best.getValue().membership().voters().isEmpty()) {
       isBlockedByDamage = group.repair.isDamaged();
       return;

@@ -58,6 +58,7 @@ final class ReplicaMonitor {
   /** A joining replica is expected to lag, and no majority depends on it. */
   private boolean isRequired() {
     return group.repair.isDamaged()
+        || group.getRecovery().isAwaitedAsVoter()
         || group.log.getMembership().voters().contains(group.host.getLocalAddress());
   }
 

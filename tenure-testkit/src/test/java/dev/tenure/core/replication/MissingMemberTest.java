@@ -144,6 +144,30 @@ final class MissingMemberTest extends ThreeVoterScenario {
   }
 
   @Test
+  void rebootedLearnerWhosePromotionIsUncommittedNamesTheNodeThatItAwaits() {
+    PacketFilter queries = cluster.holdMessages(spare, leader, RaftMessage.RecoveryQuery.class);
+    third.process.crash();
+    spare.host.joinGroup(GROUP, RaftCluster.getAddresses(voters));
+    leader.host.changeMembers(
+        GROUP, RaftCluster.getAddresses(List.of(leader, second, spare)), ++goalVersion);
+    cluster.runForMs(1_000);
+    long lastIndex = getStatus(second).lastIndex();
+    queries.releasePackets();
+    cluster.runUntil(() -> !getStatus(spare).isRecovering());
+    PacketFilter appends = cluster.holdMessages(leader, spare, Append.class);
+    cluster.runUntil(() -> getStatus(second).lastIndex() > lastIndex);
+    spare.losePower();
+    cluster.runForMs(3_000);
+    appends.stopCapture();
+    spare.restartProcess();
+
+    assertNoNewLeader();
+    assertThat(getStatus(spare).problem()).contains("unverified until [" + third.address + "]");
+    assertThat(spare.host.declareIntact(GROUP)).isTrue();
+    cluster.commitValue(GROUP);
+  }
+
+  @Test
   void emptyReplicaCannotBeDeclaredIntact() {
     leader.process.crash();
     restartWithEmptyDisk(second);
