@@ -9,8 +9,8 @@ A reviewer who had written none of them compared each changed test with its earl
 | `MonitoringIT`, `ElasticityIT` | Their five minutes bound only progress. Neither safety nor the 10 s deadline depends on them |
 | `TlsTest`, `HistoryCheckerTest`, `NodeLossTest`, `SoleNodeDamageTest` | As strict |
 | `OverloadTest` | The goodput is restored, and the first window bound is an expected failure. The wait of 1,100 ms is restored. The bound of 128 runs is an expected failure beside that of 320, since a shard's window grows. `OverloadOn128ShardsTest` runs the class on 128 shards, where three tests that need 64 unanswered prepares are expected to fail, since the window holds 32 |
-| `SimulatedDeploymentTest` | It combines more faults, but **declares the disks intact for any shard that is leaderless for 10 s**, which can hide a failed election |
-| `LostMembersTest` | **Lost** the case of one shard that serves while the others stay down, since a recovered shard now waits for them |
+| `SimulatedDeploymentTest` | It declared the disks intact for any shard that was leaderless for 10 s, which could hide a failed election. It now does so only if a replica awaits the lost node and the verified voters are no majority, and the earlier variant without an operator runs too |
+| `LostMembersTest` | It had lost the case of one shard that is recovered while the others stay down. A new case checks that the shard stays fenced, and that its lost members serve no client that has reached it |
 | The history of `replay --retries` | Suspected of hiding a refused attempt that took effect, if its retry is rejected. A test of that history, added later, shows that the checker reports it |
 | `ClientProtocolTest`, `UnitStoreTest` | The first no longer checks an unsent request's raw id, and the second allows 1,100 bytes instead of 1,050 |
 
