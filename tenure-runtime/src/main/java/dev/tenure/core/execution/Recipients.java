@@ -56,7 +56,7 @@ final class Recipients {
 
   /**
    * Returns false if {@code followUp}, which this run executes, is a timer whose target was
-   * deleted.
+   * deleted. Only an incarnation proves that the target has existed.
    *
    * @throws ContextNotFoundException if the id of another recipient has been reused
    */
@@ -69,7 +69,7 @@ final class Recipients {
       units.claimHeader();
       if (followUp.isTimer()
           && recipient.context().equals(followUp.invocation().target())
-          && (recipient.incarnation() != null || !units.isResident())) {
+          && recipient.incarnation() != null) {
         return false;
       } else if (units.isResident()) {
         throw new ContextNotFoundException(

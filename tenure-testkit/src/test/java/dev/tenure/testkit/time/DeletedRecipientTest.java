@@ -118,6 +118,24 @@ class DeletedRecipientTest extends RecorderScenario {
     assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timerForAnIdThatStaysUnusedBecomesADeadLetter(boolean isShardSilent) {
+    Ref<Recorder> target = generateRef(findShardOnOtherNode(0));
+    PacketFilter filter = holdCommitMessages();
+    if (!isShardSilent) {
+      filter.stopCapture();
+    }
+    client.call(sender, Recorder::scheduleValue, target, DELAY, 1);
+    filter.stopCapture();
+    cluster.advanceClock(DELAY);
+
+    assertThat(cluster.listDeadLetters()).hasSize(1);
+    client.create(Recorder::new, target.getId());
+    retryDeadLetter(0, cluster.listDeadLetters().getFirst());
+    assertThat(client.call(target, Recorder::getValues)).containsExactly(1);
+  }
+
   @Test
   void timerReachesNoSuccessorWhoseCreationStartedBeforeItWasScheduled() {
     PacketFilter filter = holdCommitMessages();
