@@ -30,8 +30,11 @@ final class FollowUpHandDowns {
   private static final int MAX_COUNT_PER_CONTEXT = 32;
   private static final int MAX_COUNT = 1_024;
 
-  /** Lets the other shard's own refusal arrive, which says whether the code overran. */
-  private static final long TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS + 1_000_000_000;
+  /**
+   * Lets the other shard's own refusal arrive, which says whether the code overran. A run that
+   * started late delays it by up to half a timeout.
+   */
+  private static final long TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS * 3 / 2 + 1_000_000_000;
 
   /** Learns, once, that a hand-down has ended. The status is NOT_LEADER if it was taken back. */
   interface Listener {

@@ -142,7 +142,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   @Override
   public boolean hasOverrun() {
     return (run instanceof RunResult.LimitExceeded exceeded && exceeded.isStepLimit())
-        || planner.getWorkerTimeNs() >= EventSpec.MAX_TIMEOUT_NS / 2;
+        || planner.hasReachedTimeLimit();
   }
 
   @Override
@@ -295,7 +295,7 @@ final class Event implements Attempt.Listener, RunningEvent {
           // The coordinator's own guards are in no message.
           onRemoteHome(planner.getRoutingShard(), routingContext);
         }
-        refuseEvent(explainRefusal(reason));
+        refuseAfterMeasuringRun(explainRefusal(reason));
       }
       case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
@@ -351,6 +351,18 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
     if (!planner.isFinished()) {
       leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, this::avoidSilentShard);
+    }
+  }
+
+  private void refuseAfterMeasuringRun(String reason) {
+    if (planner.tryDeferRefusal(reason)) {
+      // The new attempt prepares nothing. It only reports the end of the term.
+      attempt.abortAttempt();
+      attempt =
+          events.coordinator.startAttempt(
+              Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+    } else {
+      refuseEvent(reason);
     }
   }
 

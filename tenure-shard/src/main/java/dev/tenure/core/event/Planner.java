@@ -75,6 +75,7 @@ final class Planner implements Fetcher.Listener {
   private long workerTimeNs;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
+  private @Nullable String deferredRefusalReason;
   private Set<Integer> fetchedShards = Set.of();
   private int homeFetchCount;
   private int fetchCount;
@@ -197,9 +198,22 @@ final class Planner implements Fetcher.Listener {
     randomSeed++;
   }
 
-  /** Returns for how long a worker has been executing the current run of a follow-up, or 0. */
-  long getWorkerTimeNs() {
-    return isOnWorker ? workerTimeNs : 0;
+  /** Returns whether a worker has executed the current run of a follow-up for the time limit. */
+  boolean hasReachedTimeLimit() {
+    return isOnWorker && workerTimeNs >= EventSpec.MAX_TIMEOUT_NS;
+  }
+
+  /**
+   * Returns true if a follow-up's run has used half its time limit. It may have started late, so
+   * the event's deadline does not show that it is too long. This planner then refuses the event for
+   * {@code reason} when the run ends or reaches the limit.
+   */
+  boolean tryDeferRefusal(String reason) {
+    if (!isOnWorker || workerTimeNs < EventSpec.MAX_TIMEOUT_NS / 2 || hasReachedTimeLimit()) {
+      return false;
+    }
+    deferredRefusalReason = reason;
+    return true;
   }
 
   boolean isWaitingForWorker() {
@@ -262,7 +276,11 @@ final class Planner implements Fetcher.Listener {
         () -> {
           if (!isFinished && runView.equals(view)) {
             workerTimeNs += isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
-            measureWorkerTime(runView);
+            if (deferredRefusalReason != null && hasReachedTimeLimit()) {
+              listener.refuseEvent(deferredRefusalReason);
+            } else {
+              measureWorkerTime(runView);
+            }
           }
         });
   }
@@ -325,6 +343,10 @@ final class Planner implements Fetcher.Listener {
     }
     hasWorkerTask = false;
     isOnWorker = false;
+    if (deferredRefusalReason != null) {
+      listener.refuseEvent(deferredRefusalReason);
+      return;
+    }
     if (runView.hasOptionalRead()) {
       listener.onOptionalRead();
     }

@@ -18,7 +18,7 @@ public interface RunningEvent {
   /** Returns whether the event is large or exclusive, so that the others give way to it. */
   boolean hasRank();
 
-  /** Returns whether its code exhausted the step budget, or ran for half the maximum timeout. */
+  /** Returns whether its code exhausted the step budget, or one run lasted the maximum timeout. */
   boolean hasOverrun();
 
   /** Refuses the event, unless it is decided or has ended. */
