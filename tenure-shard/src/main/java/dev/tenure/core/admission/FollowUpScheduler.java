@@ -65,6 +65,9 @@ public final class FollowUpScheduler {
     /** The key of its last follow-up to overrun a short run. */
     byte @Nullable [] longRunKey;
 
+    /** Whether its last long run ended while it waited for a silent shard. */
+    boolean wasLongRunStalled;
+
     /** The key of a follow-up that another shard has refused, and that runs here next. */
     byte @Nullable [] localKey;
 
@@ -83,6 +86,7 @@ public final class FollowUpScheduler {
     final boolean isLong;
     boolean isStoringDeadLetter;
     boolean isHandedDown;
+    boolean isWaitingForSilentShard;
     @Nullable RunningEvent event;
     @Nullable Stall suspension;
 
@@ -241,7 +245,7 @@ public final class FollowUpScheduler {
         releaseSlot();
       }
     } else if (!holdsSlot && Arrays.equals(key, stream.longRunKey)) {
-      longRunSlots.requestSlot(() -> acceptSlot(stream));
+      longRunSlots.requestSlot(() -> acceptSlot(stream), stream.wasLongRunStalled);
     } else {
       leader.incrementCounter("outbox.started_events");
       long stepBudget = holdsSlot ? EventInput.MAX_FOLLOW_UP_STEPS : SHORT_RUN_STEPS;
@@ -256,6 +260,32 @@ public final class FollowUpScheduler {
     run.stream.run = run;
     runs.add(run);
     run.event = events.startEvent(spec, end -> handleEventEnd(run, spec, end));
+    if (run.isLong) {
+      checkLongRunStall(run);
+    }
+  }
+
+  /**
+   * Refuses {@code run} if two consecutive checks find it waiting for a silent shard, and another
+   * follow-up can use its slot. Between the two, the event may drop an optional read of the shard.
+   * An overrun awaits its validation, because a refusal would make it a dead letter.
+   */
+  private void checkLongRunStall(Run run) {
+    if (!runs.contains(run)) {
+      return;
+    }
+    RunningEvent event = Objects.requireNonNull(run.event);
+    Stall stall = event.findStall();
+    if (stall == null || !stall.isShardSilent()) {
+      run.isWaitingForSilentShard = false;
+    } else if (run.isWaitingForSilentShard
+        && longRunSlots.hasUnstalledWaiter()
+        && !event.hasOverrun()) {
+      event.refuseEvent(leader.getLinks().describeStall(stall));
+    } else {
+      run.isWaitingForSilentShard = true;
+    }
+    leader.scheduleTask(STALL_CHECK_INTERVAL_NS, () -> checkLongRunStall(run));
   }
 
   private void handleEventEnd(Run run, EventSpec spec, EventEnd end) {
@@ -304,6 +334,8 @@ public final class FollowUpScheduler {
   private void endRun(Run run, @Nullable EventOutcome outcome, boolean hasOverrun) {
     scheduleScan();
     if (run.isLong) {
+      run.stream.wasLongRunStalled =
+          run.isWaitingForSilentShard || (outcome != null && outcome.isNoMajorityRefusal());
       releaseSlot();
     }
     Stream stream = run.stream;

@@ -48,6 +48,12 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
     return isTooLarge(reason) || reason.startsWith(INTERNAL_ERROR_PREFIX);
   }
 
+  /** Returns whether the event was refused because a shard is unreachable. */
+  public boolean isNoMajorityRefusal() {
+    return status == Reply.Status.REFUSED
+        && new String(body, StandardCharsets.UTF_8).startsWith("no majority");
+  }
+
   static boolean isTooLarge(String reason) {
     return reason.startsWith("too large");
   }
