@@ -132,7 +132,7 @@ final class CompatibilityCheck {
           member.displayName(),
           "was added, but its class is part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
           "If no key of that class is stored");
-    } else if (member.hasInitializer()) {
+    } else if (member.initialValue() == StoredMember.InitialValue.OTHER) {
       problems.reportUnlessDropped(
           stored.storedName(),
           member.displayName(),

@@ -1,5 +1,6 @@
 package dev.tenure.core.deployment;
 
+import dev.tenure.core.deployment.StoredMember.InitialValue;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
@@ -163,12 +164,16 @@ final class DescriptorBuilder {
         field.isFinal()
             && (field.getKind() == FieldKind.VALUE || field.getKind() == FieldKind.COUNTER);
     boolean isTracked = field.getKind() == FieldKind.COLLECTION;
-    boolean hasInitializer =
+    InitialValue initialValue =
         switch (code.getInitializer(field.getField())) {
-          case NONE -> false;
-          case EMPTY_COLLECTION -> !isTracked;
-          case EMPTY_TREE -> !isTracked || field.getCollection().findSortedModel() == null;
-          case OTHER -> true;
+          case NONE ->
+              isTracked && !field.isFinal() ? InitialValue.UNASSIGNED : InitialValue.DEFAULT;
+          case EMPTY_COLLECTION -> isTracked ? InitialValue.DEFAULT : InitialValue.OTHER;
+          case EMPTY_TREE ->
+              isTracked && field.getCollection().findSortedModel() != null
+                  ? InitialValue.DEFAULT
+                  : InitialValue.OTHER;
+          case OTHER -> InitialValue.OTHER;
         };
     List<String> viewSourceNames =
         model.getFields().stream()
@@ -176,7 +181,7 @@ final class DescriptorBuilder {
             .map(sibling -> StoredNames.getStoredName(sibling.getField()))
             .toList();
     return describeMember(
-        field.getField(), field.getCodec(), isConstant, hasInitializer, viewSourceNames);
+        field.getField(), field.getCodec(), isConstant, initialValue, viewSourceNames);
   }
 
   private StoredClass describeStruct(Class<?> type) {
@@ -188,7 +193,9 @@ final class DescriptorBuilder {
                     field,
                     schema.getCodecs().getCodec(fieldType),
                     false,
-                    code.getInitializer(field) != InitializerSurvey.Initializer.NONE,
+                    code.getInitializer(field) == InitializerSurvey.Initializer.NONE
+                        ? InitialValue.DEFAULT
+                        : InitialValue.OTHER,
                     List.of())));
     return describeClass(type, StoredClass.Kind.STRUCT, members);
   }
@@ -206,7 +213,7 @@ final class DescriptorBuilder {
                     false,
                     false,
                     Status.CURRENT,
-                    false,
+                    InitialValue.DEFAULT,
                     List.of()))
             .toList();
     return describeClass(type, StoredClass.Kind.ENUM, constants);
@@ -258,7 +265,7 @@ final class DescriptorBuilder {
       Field field,
       ValueCodec codec,
       boolean isConstant,
-      boolean hasInitializer,
+      InitialValue initialValue,
       List<String> viewSourceNames) {
     List<?> typeParameters = Arrays.asList(field.getDeclaringClass().getTypeParameters());
     List<Integer> typeVariables =
@@ -272,7 +279,7 @@ final class DescriptorBuilder {
         isOwning,
         isConstant,
         Status.CURRENT,
-        hasInitializer,
+        initialValue,
         viewSourceNames);
   }
 

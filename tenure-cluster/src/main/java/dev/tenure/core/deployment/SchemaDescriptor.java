@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -210,10 +211,13 @@ final class SchemaDescriptor {
             .map(StoredCall::toFormerCall)
             .toList();
     List<Drop> drops =
-        Stream.concat(
+        Stream.of(
                 listDrops()
                     .filter(drop -> drop.kind() == Drop.Kind.CLASS || pendingDrops.contains(drop)),
-                Stream.concat(erasedFields.stream(), listFormerOwners(running)))
+                erasedFields.stream(),
+                listFormerOwners(running),
+                classes.values().stream().flatMap(StoredClass::listUnassignedCollections))
+            .flatMap(Function.identity())
             .toList();
     return new VersionHistory(formerCalls, drops, RegionalRules.NONE, List.of());
   }

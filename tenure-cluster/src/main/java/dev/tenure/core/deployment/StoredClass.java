@@ -2,6 +2,7 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.deployment.StoredMember.InitialValue;
 import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.StoredNames;
 import java.util.Collections;
@@ -148,9 +149,10 @@ record StoredClass(
         members.stream()
             .map(member -> {
               StoredMember stored = previous.findMember(member.storedName());
-              return stored == null || previous.use != Use.STATE
-                  ? member
-                  : member.mergeHistory(stored);
+              if (stored == null) {
+                return member.toAdded();
+              }
+              return previous.use == Use.STATE ? member.mergeHistory(stored) : member;
             });
     return new StoredClass(
         storedName,
@@ -177,6 +179,21 @@ record StoredClass(
         members.stream().filter(member -> member.status() != Status.DROPPED).toList();
     return new StoredClass(
         storedName, displayName, kind, rootName, declaredTypes, keyUse, kept, status, use);
+  }
+
+  /** Returns the collection fields that start unassigned, and that some version has lacked. */
+  Stream<Drop> listUnassignedCollections() {
+    int classId = StoredNames.computeId(storedName);
+    return members.stream()
+        .mapMulti((member, output) -> {
+          int fieldId = StoredNames.computeId(member.storedName());
+          if (member.initialValue() == InitialValue.UNASSIGNED_WHEN_ADDED) {
+            output.accept(new Drop(Drop.Kind.ADDED_COLLECTION, classId, fieldId));
+          } else if (member.initialValue() == InitialValue.UNASSIGNED
+              && member.status() == Status.RETIRED) {
+            output.accept(new Drop(Drop.Kind.RETIRED_COLLECTION, classId, fieldId));
+          }
+        });
   }
 
   /** Returns what is dropped of this class. */

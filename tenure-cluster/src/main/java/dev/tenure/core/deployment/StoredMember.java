@@ -14,7 +14,6 @@ import java.util.stream.Stream;
  *     occurrence; {@code type} has only their bounds
  * @param isOwning whether a value of any version can own contexts
  * @param isConstant whether nodes read the field from their caches without validation
- * @param hasInitializer whether a new instance starts with another value than an existing one reads
  * @param viewSourceNames the stored names of the fields of which any version may have stored a view
  *     in this one
  */
@@ -26,8 +25,19 @@ record StoredMember(
     boolean isOwning,
     boolean isConstant,
     Status status,
-    boolean hasInitializer,
+    InitialValue initialValue,
     List<String> viewSourceNames) {
+  /** What a new instance starts with. Stored descriptors depend on the order of the constants. */
+  enum InitialValue {
+    /** The value that an instance without the member reads. */
+    DEFAULT,
+    OTHER,
+    /** No collection, in a tracked field that can be assigned later. */
+    UNASSIGNED,
+    /** Like {@link #UNASSIGNED} in the version that added the field to an existing class. */
+    UNASSIGNED_WHEN_ADDED
+  }
+
   static StoredMember readFrom(ByteReader reader, int formatVersion) {
     return new StoredMember(
         reader.readString(),
@@ -37,7 +47,7 @@ record StoredMember(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readEnum(Status.values()),
-        formatVersion > 1 && reader.readBoolean(),
+        formatVersion > 1 ? reader.readEnum(InitialValue.values()) : InitialValue.DEFAULT,
         formatVersion > 1 ? reader.readList(ByteReader::readString) : List.of());
   }
 
@@ -48,7 +58,7 @@ record StoredMember(
         .writeBoolean(isOwning)
         .writeBoolean(isConstant)
         .writeEnum(status)
-        .writeBoolean(hasInitializer)
+        .writeEnum(initialValue)
         .writeList(viewSourceNames, (name, output) -> output.writeString(name));
   }
 
@@ -67,7 +77,21 @@ record StoredMember(
         isOwning,
         isConstant,
         nextStatus,
-        hasInitializer,
+        initialValue,
+        viewSourceNames);
+  }
+
+  /** Returns this member as one that no existing instance has. */
+  StoredMember toAdded() {
+    return new StoredMember(
+        storedName,
+        displayName,
+        type,
+        typeVariables,
+        isOwning,
+        isConstant,
+        status,
+        initialValue == InitialValue.UNASSIGNED ? InitialValue.UNASSIGNED_WHEN_ADDED : initialValue,
         viewSourceNames);
   }
 
@@ -81,7 +105,9 @@ record StoredMember(
         isOwning || previous.isOwning,
         isConstant,
         status,
-        hasInitializer,
+        previous.initialValue == InitialValue.UNASSIGNED_WHEN_ADDED
+            ? previous.initialValue
+            : initialValue,
         Stream.concat(viewSourceNames.stream(), previous.viewSourceNames.stream())
             .distinct()
             .toList());

@@ -36,6 +36,9 @@ public final class CollectionField {
   private final CollectionHost host;
   private final SiblingFields siblings;
 
+  /** The layout that needs no unit. */
+  private final FieldLayout defaultLayout;
+
   private FieldLayout layout;
 
   /** Differs from {@link #layout} only in a new context, until the assignment or the flush. */
@@ -50,7 +53,14 @@ public final class CollectionField {
   /** The content that the store holds for such a view. */
   private List<@Nullable Object> storedContent = List.of();
 
-  public CollectionField(FieldModel field, CollectionHost host, SiblingFields siblings) {
+  /**
+   * Opens {@code field} of {@code host}.
+   *
+   * @param isAdded whether a deployment added the field without an initial value, so that it is
+   *     unassigned in a context that has no layout unit for it
+   */
+  public CollectionField(
+      FieldModel field, CollectionHost host, SiblingFields siblings, boolean isAdded) {
     this.field = field;
     this.host = host;
     this.siblings = siblings;
@@ -59,7 +69,9 @@ public final class CollectionField {
       // The header decides the layout, which a null test reads without claiming any other unit.
       units.claimHeader();
     }
-    this.storedLayout = FieldLayout.readLayout(field, units, host);
+    this.defaultLayout = isAdded ? FieldLayout.Simple.UNASSIGNED : FieldLayout.Simple.PLAIN;
+    this.storedLayout =
+        Objects.requireNonNullElse(FieldLayout.readLayout(field, units, host), defaultLayout);
     this.layout = units.isNew() ? FieldLayout.Simple.UNASSIGNED : storedLayout;
     this.store = createStore(layout);
   }
@@ -72,6 +84,13 @@ public final class CollectionField {
     return FieldLayout.readLayout(field, host.getUnits(), host) == FieldLayout.Simple.WHOLE
         ? field.getCodec()
         : field.getCollection().valueCodec();
+  }
+
+  /**
+   * Records that the field {@code fieldId}, which the class of {@code host} lacks, is unassigned.
+   */
+  public static void storeUnassignedLayout(int fieldId, CollectionHost host) {
+    FieldLayout.Simple.UNASSIGNED.writeLayout(fieldId, host.getUnits(), host);
   }
 
   /** Returns the object that reading the field yields, until the next {@link #assign}. */
@@ -225,7 +244,11 @@ public final class CollectionField {
 
   private void storeLayout() {
     if (!layout.equals(storedLayout)) {
-      layout.writeLayout(field, host.getUnits(), host);
+      if (layout.equals(defaultLayout)) {
+        FieldLayout.deleteLayout(field.getId(), host.getUnits());
+      } else {
+        layout.writeLayout(field.getId(), host.getUnits(), host);
+      }
       storedLayout = layout;
     }
   }

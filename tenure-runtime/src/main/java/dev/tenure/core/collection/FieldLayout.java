@@ -7,18 +7,23 @@ import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ContainerShape;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.Projection;
+import dev.tenure.core.value.ValueCodec;
+import dev.tenure.core.value.ValueCodecs;
+import dev.tenure.core.value.ValueType;
 import dev.tenure.core.value.Wrapper;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the units of a collection field hold what was assigned to it.
  *
- * <p>A layout other than {@link Simple#PLAIN} is a unit of its own, and sets the field's bit in the
- * header's {@link Header.Resident#layoutMask}. A run has the header anyway, so a plain field costs
- * no further read or claim.
+ * <p>A layout other than the default, which is usually {@link Simple#PLAIN}, is a unit of its own,
+ * and sets the field's bit in the header's {@link Header.Resident#layoutMask}. A run has the header
+ * anyway, so a plain field costs no further read or claim.
  */
 sealed interface FieldLayout {
   /** Stored data depends on the order. */
@@ -41,15 +46,19 @@ sealed interface FieldLayout {
 
   int SHAPED_CODE = 0x40;
   int VIEW_CODE = 0x41;
+  ValueCodec CODEC =
+      new ValueCodecs(ClassCatalog.ofClasses(List.of())).getCodec(ValueType.of(byte[].class));
 
-  static FieldLayout readLayout(FieldModel field, ContextUnits units, ContextResolver resolver) {
-    if ((units.peekLayoutMask() & getMaskBit(field)) == 0) {
-      return Simple.PLAIN;
+  /** Returns null if {@code field} has no layout unit. */
+  static @Nullable FieldLayout readLayout(
+      FieldModel field, ContextUnits units, ContextResolver resolver) {
+    if ((units.peekLayoutMask() & getMaskBit(field.getId())) == 0) {
+      return null;
     }
     CollectionModel model = field.getCollection();
-    Object bytes = model.layoutCodec().decode(units.readUnit(createUnitKey(field)), resolver);
+    Object bytes = CODEC.decode(units.readUnit(createUnitKey(field.getId())), resolver);
     if (bytes == null) {
-      return Simple.PLAIN;
+      return null;
     }
     ByteReader input = new ByteReader((byte[]) bytes);
     int code = input.readByte();
@@ -65,11 +74,11 @@ sealed interface FieldLayout {
     };
   }
 
-  default void writeLayout(FieldModel field, ContextUnits units, ContextResolver resolver) {
-    if (this == Simple.PLAIN) {
-      units.deleteUnit(createUnitKey(field));
-      return;
-    }
+  static void deleteLayout(int fieldId, ContextUnits units) {
+    units.deleteUnit(createUnitKey(fieldId));
+  }
+
+  default void writeLayout(int fieldId, ContextUnits units, ContextResolver resolver) {
     ByteWriter output = new ByteWriter(16);
     switch (this) {
       case Simple simple -> output.writeEnum(simple);
@@ -82,10 +91,8 @@ sealed interface FieldLayout {
               .writeEnum(view.wrapper())
               .writeBoolean(view.isReadOnly());
     }
-    units.writeUnit(
-        createUnitKey(field),
-        field.getCollection().layoutCodec().encode(output.toByteArray(), resolver));
-    units.writeHeader(units.peekHeader().addLayoutBits(getMaskBit(field)));
+    units.writeUnit(createUnitKey(fieldId), CODEC.encode(output.toByteArray(), resolver));
+    units.writeHeader(units.peekHeader().addLayoutBits(getMaskBit(fieldId)));
   }
 
   /** Returns whether the field's elements are units of their own. */
@@ -94,12 +101,12 @@ sealed interface FieldLayout {
   }
 
   /** Fields may share a bit, which costs the plain one a read. */
-  private static int getMaskBit(FieldModel field) {
-    return 1 << Math.floorMod(field.getId(), Header.LAYOUT_BIT_COUNT);
+  private static int getMaskBit(int fieldId) {
+    return 1 << Math.floorMod(fieldId, Header.LAYOUT_BIT_COUNT);
   }
 
   /** The suffixes 0 and 1 are those of {@link ElementSequence}. */
-  private static byte[] createUnitKey(FieldModel field) {
-    return UnitKeys.concatenate(field.getUnitKey(), new byte[] {2});
+  private static byte[] createUnitKey(int fieldId) {
+    return UnitKeys.concatenate(UnitKeys.createFieldKey(fieldId), new byte[] {2});
   }
 }

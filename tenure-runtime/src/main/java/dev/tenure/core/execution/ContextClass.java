@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ContextClass {
   final ClassModel model;
   final FieldModel[] fields;
+
+  /** The ids of the fields that {@link Drop.Kind#ADDED_COLLECTION} describes. */
+  final List<Integer> addedCollectionIds;
+
+  /** The ids of the fields that {@link Drop.Kind#RETIRED_COLLECTION} describes. */
+  final List<Integer> retiredCollectionIds;
+
   final long initialLevel;
   final boolean mayHaveMembers;
 
@@ -58,6 +65,8 @@ final class ContextClass {
                     ? field.withoutFinal(code.getSchema().getCodecs())
                     : field)
             .toArray(FieldModel[]::new);
+    this.addedCollectionIds = listFieldIds(drops, Drop.Kind.ADDED_COLLECTION, model);
+    this.retiredCollectionIds = listFieldIds(drops, Drop.Kind.RETIRED_COLLECTION, model);
     this.initialLevel = initialLevel;
     this.mayHaveMembers = Arrays.stream(fields).anyMatch(FieldModel::mayHoldContexts);
     this.memberRanges = computeMemberRanges(fields);
@@ -75,6 +84,13 @@ final class ContextClass {
       prototype = object;
     }
     return object;
+  }
+
+  private static List<Integer> listFieldIds(List<Drop> drops, Drop.Kind kind, ClassModel model) {
+    return drops.stream()
+        .filter(drop -> drop.kind() == kind && drop.classId() == model.getId())
+        .map(Drop::memberId)
+        .toList();
   }
 
   private static List<KeyRange> computeMemberRanges(FieldModel[] fields) {

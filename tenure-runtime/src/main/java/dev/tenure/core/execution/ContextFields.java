@@ -103,6 +103,11 @@ final class ContextFields implements SiblingFields {
   void flushMutableValues(AliasDetector aliases) {
     // A new context also records which collection fields it has left unassigned.
     boolean isNew = units.isNew();
+    if (isNew) {
+      for (int fieldId : contextClass.retiredCollectionIds) {
+        CollectionField.storeUnassignedLayout(fieldId, host);
+      }
+    }
     for (int index = 0; index < slots.length; index++) {
       Object slot = slots[index];
       if ((slot == null && !isNew) || slot instanceof Counter) {
@@ -124,7 +129,9 @@ final class ContextFields implements SiblingFields {
     if (slots[field.getIndex()] instanceof CollectionField collection) {
       return collection;
     }
-    CollectionField collection = new CollectionField(field, host, this);
+    CollectionField collection =
+        new CollectionField(
+            field, host, this, contextClass.addedCollectionIds.contains(field.getId()));
     slots[field.getIndex()] = collection;
     return collection;
   }

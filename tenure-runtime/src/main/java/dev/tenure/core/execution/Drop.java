@@ -25,7 +25,11 @@ public record Drop(Kind kind, int classId, int memberId) {
     /** A removed record or plain class, whose stored instances give up their contexts. */
     SUBTYPE,
     /** A field whose type no longer admits contexts. Its stored values may still hold some. */
-    FORMER_OWNER
+    FORMER_OWNER,
+    /** A collection field that starts unassigned, and that is newer than its class. */
+    ADDED_COLLECTION,
+    /** Any other collection field that starts unassigned, while the running version lacks it. */
+    RETIRED_COLLECTION
   }
 
   /** Returns whether a value of {@code field} can contain a member that {@code drops} name. */

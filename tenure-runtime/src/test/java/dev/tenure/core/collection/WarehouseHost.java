@@ -57,7 +57,7 @@ final class WarehouseHost extends ItemResolver
 
   CollectionField getField(String name) {
     return fields.computeIfAbsent(
-        name, _ -> new CollectionField(MODEL.findField(name), this, this));
+        name, _ -> new CollectionField(MODEL.findField(name), this, this, /* isAdded= */ false));
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param keyCodec for the keys of a map, the elements of a set, or the positions of a list or deque
  * @param valueCodec for the values of a map or the elements of a list or deque; a set stores null
  * @param hasMutableValues whether a decoded value can be modified
- * @param layoutCodec for the bytes of the field's layout unit
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CollectionModel(
@@ -34,8 +33,7 @@ public record CollectionModel(
     byte[] entryEnd,
     KeyCodec keyCodec,
     ValueCodec valueCodec,
-    boolean hasMutableValues,
-    ValueCodec layoutCodec) {
+    boolean hasMutableValues) {
   /** The interface that the field's view implements. */
   public enum Kind {
     MAP,
@@ -91,8 +89,7 @@ public record CollectionModel(
         UnitKeys.getPrefixEnd(prefix),
         keyCodec,
         valueCodec,
-        TypeSurvey.of(valueCodec).needsFlush(),
-        codecs.getCodec(ValueType.of(byte[].class)));
+        TypeSurvey.of(valueCodec).needsFlush());
   }
 
   /** Returns whether a field whose declared class has {@code className} is a collection field. */
@@ -112,17 +109,11 @@ public record CollectionModel(
     Kind sortedKind =
         kind == Kind.MAP || kind == Kind.SORTED_MAP ? Kind.SORTED_MAP : Kind.SORTED_SET;
     return new CollectionModel(
-        sortedKind,
-        entryPrefix,
-        entryEnd,
-        keyCodec.toSorted(),
-        valueCodec,
-        hasMutableValues,
-        layoutCodec);
+        sortedKind, entryPrefix, entryEnd, keyCodec.toSorted(), valueCodec, hasMutableValues);
   }
 
   /** Returns the model of entries whose values are mutable, and encoded by {@code codec}. */
   public CollectionModel withValueCodec(ValueCodec codec) {
-    return new CollectionModel(kind, entryPrefix, entryEnd, keyCodec, codec, true, layoutCodec);
+    return new CollectionModel(kind, entryPrefix, entryEnd, keyCodec, codec, true);
   }
 }
