@@ -8,6 +8,7 @@ import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.StoredType;
 import dev.tenure.core.value.InvalidValueException;
+import dev.tenure.core.value.StoredConstant;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.core.value.TypeSurvey;
 import dev.tenure.core.value.ValueCodec;
@@ -76,7 +77,12 @@ final class DescriptorBuilder {
                     .map(type -> type.isEnum() ? describeEnum(type) : describeStruct(type)))
             .toList(),
         calls,
-        code.usesPriorityQueue());
+        code.usesPriorityQueue(),
+        StoredConstant.listConstants(
+            schema.getCodecs(),
+            valueClasses.keySet().stream()
+                .filter(type -> valueClasses.get(type) != StoredClass.Use.RESULT)
+                .toList()));
   }
 
   private void surveyField(FieldModel field) {

@@ -19,7 +19,7 @@ public final class FinishedPurges {
     this.history = history == null ? VersionHistory.EMPTY : VersionHistory.decode(history);
     this.descriptor =
         descriptor == null
-            ? new SchemaDescriptor(List.of(), List.of(), false)
+            ? new SchemaDescriptor(List.of(), List.of(), false, List.of())
             : SchemaDescriptor.decode(descriptor);
   }
 

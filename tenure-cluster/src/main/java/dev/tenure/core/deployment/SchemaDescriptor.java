@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.execution.FormerCall;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.value.StoredConstant;
 import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +44,9 @@ final class SchemaDescriptor {
    */
   private final boolean usesPriorityQueue;
 
+  /** Those of the running version. */
+  private final List<StoredConstant> constants;
+
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
 
@@ -50,7 +54,11 @@ final class SchemaDescriptor {
   private final Set<Drop> erasedFields = new LinkedHashSet<>();
 
   SchemaDescriptor(
-      Collection<StoredClass> classes, Collection<StoredCall> calls, boolean usesPriorityQueue) {
+      Collection<StoredClass> classes,
+      Collection<StoredCall> calls,
+      boolean usesPriorityQueue,
+      List<StoredConstant> constants) {
+    this.constants = constants;
     this.usesPriorityQueue = usesPriorityQueue;
     classes.forEach(type -> this.classes.put(type.storedName(), type));
     calls.forEach(call -> this.calls.put(call.getKey(), call));
@@ -77,12 +85,18 @@ final class SchemaDescriptor {
     List<StoredClass> classes =
         reader.readList(input -> StoredClass.readFrom(input, formatVersion));
     if (formatVersion == 1) {
-      return new SchemaDescriptor(classes, List.of(), false);
+      return new SchemaDescriptor(classes, List.of(), false, List.of());
     }
+    List<StoredCall> calls = reader.readList(StoredCall::readFrom);
+    boolean usesPriorityQueue = reader.readBoolean();
+    List<Drop> pendingDrops = reader.readList(Drop::readFrom);
+    List<Drop> erasedFields = reader.readList(Drop::readFrom);
+    List<StoredConstant> constants =
+        reader.hasRemaining() ? reader.readList(StoredConstant::readFrom) : List.of();
     SchemaDescriptor descriptor =
-        new SchemaDescriptor(classes, reader.readList(StoredCall::readFrom), reader.readBoolean());
-    descriptor.pendingDrops.addAll(reader.readList(Drop::readFrom));
-    descriptor.erasedFields.addAll(reader.readList(Drop::readFrom));
+        new SchemaDescriptor(classes, calls, usesPriorityQueue, constants);
+    descriptor.pendingDrops.addAll(pendingDrops);
+    descriptor.erasedFields.addAll(erasedFields);
     return descriptor;
   }
 
@@ -94,6 +108,7 @@ final class SchemaDescriptor {
         .writeBoolean(usesPriorityQueue)
         .writeList(pendingDrops, Drop::writeTo)
         .writeList(erasedFields, Drop::writeTo)
+        .writeList(constants, StoredConstant::writeTo)
         .toByteArray();
   }
 
@@ -109,7 +124,8 @@ final class SchemaDescriptor {
         new SchemaDescriptor(
             running.classes.values(),
             Stream.concat(running.calls.values().stream(), followUps).toList(),
-            running.usesPriorityQueue);
+            running.usesPriorityQueue,
+            running.constants);
     completed.mergeClasses(this, new DroppedNames(List.of(), this));
     return completed;
   }
@@ -125,12 +141,14 @@ final class SchemaDescriptor {
     DroppedNames drops = new DroppedNames(droppedNames, this);
     Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
+    ConstantCheck.checkConstants(this, next, problems);
     CallCheck callCheck = new CallCheck(this, next, problems);
     SchemaDescriptor evolved =
         new SchemaDescriptor(
             next.classes.values(),
             next.calls.values(),
-            usesPriorityQueue || next.usesPriorityQueue);
+            usesPriorityQueue || next.usesPriorityQueue,
+            next.constants);
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
@@ -177,7 +195,8 @@ final class SchemaDescriptor {
             .filter(type -> type.status() != Status.DROPPED || !isPurging(type) || mayBeHeld(type))
             .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
             .toList();
-    SchemaDescriptor purged = new SchemaDescriptor(kept, calls.values(), usesPriorityQueue);
+    SchemaDescriptor purged =
+        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, constants);
     purged.erasedFields.addAll(erasedFields);
     pendingDrops.stream()
         .filter(drop -> drop.kind() == Drop.Kind.FIELD)
@@ -242,6 +261,10 @@ final class SchemaDescriptor {
 
   boolean usesPriorityQueue() {
     return usesPriorityQueue;
+  }
+
+  List<StoredConstant> getConstants() {
+    return constants;
   }
 
   List<Drop> getPendingDrops() {

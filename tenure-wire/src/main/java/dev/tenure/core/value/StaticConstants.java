@@ -72,6 +72,13 @@ final class StaticConstants {
       listFields(type, true)
           .forEach(field -> addPaths(readField(field, null), getPath(field), paths));
     }
+    // The name of a field is more stable than an index in a collection.
+    IdentityHashMap<Object, String> fieldPaths = new IdentityHashMap<>();
+    for (Class<?> type : classes) {
+      listFields(type, true)
+          .forEach(field -> fieldPaths.putIfAbsent(readField(field, null), getPath(field)));
+    }
+    paths.replaceAll(fieldPaths::getOrDefault);
     return paths;
   }
 
@@ -79,13 +86,21 @@ final class StaticConstants {
     return idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
   }
 
-  /** Returns a constant whose members are {@code values}, preferably the one with {@code id}. */
+  /**
+   * Returns a constant whose members are {@code values}: the one with {@code id}, else the only
+   * one. A key, which has no id, takes the first.
+   */
   @Nullable Object findConstant(long id, @Nullable Object[] values) {
     Object named = constantsById.get(id);
     if (named != null && hasValues(named, values)) {
       return named;
     }
-    return constants.stream().filter(other -> hasValues(other, values)).findFirst().orElse(null);
+    List<Object> candidates =
+        constants.stream()
+            .filter(other -> hasValues(other, values))
+            .limit(id == ObjectIdentities.NO_ID ? 1 : 2)
+            .toList();
+    return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 
   private boolean hasValues(Object constant, @Nullable Object[] values) {

@@ -76,6 +76,10 @@ final class StructCodec extends ValueCodec {
     return new RecordFactory(recordClass, List.copyOf(fields.keySet()));
   }
 
+  boolean hasIdentity() {
+    return hasIdentity;
+  }
+
   StructMembers getMembers() {
     StructMembers resolved = members;
     if (resolved == null) {

@@ -1,0 +1,85 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.core.value.StoredConstant;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the changes after which a stored static constant would be read as another one, or as a
+ * copy.
+ */
+final class ConstantCheck {
+  private record Content(String className, long hash) {
+    Content(StoredConstant constant) {
+      this(constant.className(), constant.contentHash());
+    }
+  }
+
+  private ConstantCheck() {}
+
+  static void checkConstants(SchemaDescriptor previous, SchemaDescriptor next, Problems problems) {
+    Map<Content, Long> previousCounts = countByContent(previous);
+    Map<Content, Long> nextCounts = countByContent(next);
+    Set<StoredConstant> nextConstants = new HashSet<>(next.getConstants());
+    Set<String> previousPaths = listPaths(previous);
+    Set<String> nextPaths = listPaths(next);
+    Set<String> classesWithNewConstants =
+        next.getConstants().stream()
+            .filter(constant -> !previousPaths.contains(constant.path()))
+            .map(StoredConstant::className)
+            .collect(Collectors.toSet());
+    for (StoredConstant constant : previous.getConstants()) {
+      long equalCount = nextCounts.getOrDefault(new Content(constant), 0L);
+      boolean isFoundByContent =
+          equalCount == 1 && previousCounts.getOrDefault(new Content(constant), 0L) == 1;
+      if (isFoundByContent || nextConstants.contains(constant)) {
+        continue;
+      }
+      boolean isRemoved = !nextPaths.contains(constant.path());
+      if (equalCount > 0) {
+        reportConstant(
+            constant,
+            "was removed or changed, and its stored values could be read as another constant with equal content. If it was renamed, annotate it with @StoredAs.",
+            problems);
+      } else if (isRemoved && classesWithNewConstants.contains(constant.className())) {
+        reportConstant(
+            constant,
+            "was removed, and its stored values would not be read as any new constant. If it was renamed, keep its content and annotate it with @StoredAs.",
+            problems);
+      } else if (!isRemoved && hasAddedFields(constant.className(), previous, next)) {
+        reportConstant(
+            constant,
+            "changed its content while its class gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
+            problems);
+      }
+    }
+  }
+
+  private static Map<Content, Long> countByContent(SchemaDescriptor descriptor) {
+    return descriptor.getConstants().stream()
+        .collect(Collectors.groupingBy(Content::new, Collectors.counting()));
+  }
+
+  private static Set<String> listPaths(SchemaDescriptor descriptor) {
+    return descriptor.getConstants().stream().map(StoredConstant::path).collect(Collectors.toSet());
+  }
+
+  private static boolean hasAddedFields(
+      String className, SchemaDescriptor previous, SchemaDescriptor next) {
+    StoredClass stored = previous.findClass(className);
+    StoredClass successor = next.findClass(className);
+    return stored != null
+        && successor != null
+        && !successor.listMembersMissingFrom(stored).isEmpty();
+  }
+
+  private static void reportConstant(StoredConstant constant, String problem, Problems problems) {
+    problems.reportUnlessDropped(
+        constant.className(),
+        constant.getDisplayName(),
+        problem,
+        "If no stored value needs its identity");
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deployments that change static constants, which stored values may refer to. */
+class ChangedConstantsTest {
+  private static final String ACCOUNT =
+      """
+      static final class State { final int code; State(int code) { this.code = code; } }
+      static final Object OPEN = new State(0);
+      static final Object CLOSED = new State(0);
+      Object state = CLOSED;
+      public String getState() { return state == OPEN ? "open" : state == CLOSED ? "closed" : "other"; }
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new State(0)", "LocalDate.of(2000, 1, 1)"})
+  void renameAmongEqualConstantsNeedsStoredAs(String initializer) {
+    String members = ACCOUNT.replace("new State(0)", initializer);
+    String renamed = members.replace("CLOSED", "ENDED");
+    CompiledVersion first = compileVersion(members);
+    SimulatedCluster cluster = first.startCluster(1);
+
+    assertThat(compileVersion(renamed).tryDeploy(cluster))
+        .contains("@StoredAs", "--drop Account.CLOSED");
+    compileVersion(
+            renamed.replace(
+                "static final Object ENDED", "@StoredAs(\"CLOSED\") static final Object ENDED"))
+        .deploy(cluster);
+    assertThat(first.call(cluster, "getState")).isEqualTo("closed");
+
+    compileVersion(renamed).deploy(cluster, "Account.CLOSED");
+    assertThat(first.call(cluster, "getState")).isEqualTo("other");
+  }
+
+  @Test
+  void constantWithUniqueContentSurvivesARename() {
+    String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
+    CompiledVersion first = compileVersion(members);
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.replace("CLOSED", "ENDED")).deploy(cluster);
+
+    assertThat(first.call(cluster, "getState")).isEqualTo("closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "new State(1)"})
+  void changeThatLeavesOnlyAnotherEqualConstantNeedsConfirmation(String initializer) {
+    String changed = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = " + initializer);
+
+    assertThat(compileVersion(changed).tryDeploy(compileVersion(ACCOUNT).startCluster(1)))
+        .contains("--drop Account.CLOSED")
+        .doesNotContain("--drop Account.OPEN");
+  }
+
+  @Test
+  void addedFieldThatChangesAConstantNeedsConfirmation() {
+    String labeled =
+        ACCOUNT
+            .replace(
+                "State(int code) {",
+                "final String label; State(int code, String label) { this.label = label;")
+            .replace("State(0)", "State(0, \"x\")");
+
+    assertThat(compileVersion(labeled).tryDeploy(compileVersion(ACCOUNT).startCluster(1)))
+        .contains("--drop Account.CLOSED");
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}

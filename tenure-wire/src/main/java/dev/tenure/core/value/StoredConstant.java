@@ -1,0 +1,75 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.Digests;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A static constant whose identity stored values keep, as a deployment compares it.
+ *
+ * @param className the stored name of its class
+ * @param path the stored names of a class and its static field, and the indexes of any parts
+ * @param contentHash the hash of its canonical encoding
+ */
+public record StoredConstant(String className, String path, long contentHash) {
+  /**
+   * Returns the constants of {@code valueClasses} and of library classes whose identity the
+   * application can observe.
+   */
+  public static List<StoredConstant> listConstants(
+      ValueCodecs codecs, Collection<Class<?>> valueClasses) {
+    IdentityHashMap<Object, String> paths = codecs.getConstantPaths();
+    Set<Class<?>> types = new TreeSet<>(Comparator.comparing(Class::getName));
+    valueClasses.stream()
+        .filter(type ->
+            codecs.getExactCodec(ValueType.of(type)) instanceof StructCodec struct
+                && struct.hasIdentity())
+        .forEach(types::add);
+    paths.keySet().stream()
+        .map(BuiltInClasses::getStoredClass)
+        .distinct()
+        .filter(type -> LibraryConstants.supportsClass(type) && codecs.isComparedByIdentity(type))
+        .forEach(types::add);
+    return types.stream()
+        .flatMap(type ->
+            StaticConstants.findInstances(type, paths).entrySet().stream()
+                .flatMap(entry ->
+                    Stream.ofNullable(
+                        describeConstant(codecs, type, entry.getKey(), entry.getValue()))))
+        .toList();
+  }
+
+  /** Returns null if no event can store {@code value}. */
+  private static @Nullable StoredConstant describeConstant(
+      ValueCodecs codecs, Class<?> type, String path, Object value) {
+    try {
+      byte[] encoded = codecs.getExactCodec(ValueType.of(type)).encode(value, Trees.NO_CONTEXTS);
+      byte[] digest = Digests.digestValue(CanonicalValues.canonicalizeValues(encoded));
+      return new StoredConstant(
+          StoredNames.getStoredName(type), path, new ByteReader(digest).readLong());
+    } catch (InvalidValueException _) {
+      return null;
+    }
+  }
+
+  public static StoredConstant readFrom(ByteReader reader) {
+    return new StoredConstant(reader.readString(), reader.readString(), reader.readLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(className).writeString(path).writeLong(contentHash);
+  }
+
+  /** Returns the name of the static field in messages, such as {@code State.CLOSED}. */
+  public String getDisplayName() {
+    return path.replaceFirst("([.][0-9]+)+$", "").replaceFirst("^.*[.$](?=[^.$]+[.][^.]+$)", "");
+  }
+}
