@@ -98,6 +98,7 @@ public final class EventRoutes {
     PinnedSchema schema = schemas.getSchema();
     // Set once a copy may have committed before a deployment. No answer may then say otherwise.
     Supplier<RouteResponse> unknownResponse = null;
+    RequestId unknownId = null;
     try {
       while (true) {
         Call call;
@@ -125,17 +126,23 @@ public final class EventRoutes {
         if (call.conversionError() != null
             && completion.status() == Completion.Status.REFUSED
             && completion.id() == null) {
-          throw call.conversionError();
+          if (unknownId == null) {
+            throw call.conversionError();
+          }
+          // A delayed copy could commit after a rollback, unless a look-up stores its refusal.
+          completion = submitLookUp(request, unknownId, outcomes);
         }
         Schema callSchema = schema.schema();
         int resultId = call.resultId();
+        Completion callCompletion = completion;
         Supplier<RouteResponse> response =
-            () -> outcomes.createResponse(callSchema, resultId, completion);
+            () -> outcomes.createResponse(callSchema, resultId, callCompletion);
         if (unknownResponse != null && completion.id() == null) {
           return unknownResponse.get();
         } else if (completion.status() == Completion.Status.UNKNOWN
             && call.conversionError() == null) {
           unknownResponse = response;
+          unknownId = completion.id();
         }
         schema = refreshIfStale(request, completion);
         if (schema == null) {
@@ -173,12 +180,7 @@ public final class EventRoutes {
   private RouteResponse lookUpOutcome(RouteRequest request) {
     JsonOutcomes outcomes = new JsonOutcomes(request);
     LookUpKey key = LookUpKey.parse(request.getPathParameter("request_id"));
-    long startNs = request.getReceivedNs();
-    CompletableFuture<Completion> future = new CompletableFuture<>();
-    Consumer<Completion> callback =
-        completion -> future.complete(outcomes.admitCompletion(completion));
-    connection.runWhenOpen(startNs, open -> open.lookUpOutcome(key.requestId(), startNs, callback));
-    Completion completion = future.join();
+    Completion completion = submitLookUp(request, key.requestId(), outcomes);
     PinnedSchema schema = schemas.getSchema();
     if (JsonOutcomes.hasValue(completion)) {
       try {
@@ -223,6 +225,15 @@ public final class EventRoutes {
         open ->
             open.submit(
                 submission, startNs, completion -> future.complete(filter.apply(completion))));
+    return future.join();
+  }
+
+  private Completion submitLookUp(RouteRequest request, RequestId id, JsonOutcomes outcomes) {
+    long startNs = request.getReceivedNs();
+    CompletableFuture<Completion> future = new CompletableFuture<>();
+    Consumer<Completion> callback =
+        completion -> future.complete(outcomes.admitCompletion(completion));
+    connection.runWhenOpen(startNs, open -> open.lookUpOutcome(id, startNs, callback));
     return future.join();
   }
 

@@ -441,6 +441,10 @@ class EventRoutesTest {
 
     @Override
     public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
+      if (lookUpStatus != null && id.equals(REQUEST_ID)) {
+        callback.accept(new Completion(lookUpStatus, id, 0, new byte[0], true));
+        return;
+      }
       callback.accept(
           id.equals(REQUEST_ID) ? lastCompletion : Completion.createRefusal(id, "absent"));
     }
@@ -485,6 +489,7 @@ class EventRoutesTest {
   private volatile Completion lastCompletion;
   private volatile Completion.Status forcedStatus;
   private volatile boolean isClusterReachable = true;
+  private volatile Completion.Status lookUpStatus;
   private volatile boolean isVersionQueryRefused;
   private volatile boolean isOutcomeStored = true;
   private volatile boolean isConnectionClosed;
@@ -713,6 +718,17 @@ class EventRoutesTest {
       Completion.Status status, int expectedStatus, String expectedText) throws Exception {
     deployedSchema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
     forcedStatus = status;
+    lookUpStatus = Completion.Status.UNKNOWN;
+    assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED, 503, refused", "COMMITTED, 200, committed"})
+  void resentRequestIsLookedUpAfterItsMethodIsRemoved(
+      Completion.Status status, int expectedStatus, String expectedText) throws Exception {
+    deployedSchema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
+    forcedStatus = Completion.Status.UNKNOWN;
+    lookUpStatus = status;
     assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
   }
 
