@@ -9,6 +9,7 @@
 **Cost.** While long follow-ups queue, a brief silence of a shard can discard a finished run, which is repeated a second or more later.
 
 **Limits.** Each follow-up still runs once in the first queue, since only its run shows which shards it needs. A long try that was handed down keeps its slot until it is refused, because its sender cannot tell a long run from a brief silence.
+That is the ordinary time to detect a failure (`ShardLinks.isUnreachable`), and no bug: 4 s from the start of the silence, and 0.4 s for a hand-down that is sent later.
 
 **Rejected.** Releasing the slot without refusing the try: when the shard returns, all would run at once, and could exceed their time limit.
 
