@@ -47,12 +47,18 @@ class GatewayConnectionIT {
     try (LocalCluster cluster = LocalCluster.start(directory, settings);
         AdminSession session = new AdminSession(cluster.getDescriptor())) {
       Credentials credentials = cluster.getDescriptor().loadCredentials(Role.CLIENT);
-      try (TenureClient client =
-          new TenureClient(Connection.open(cluster.getNode(0).getAddress(), credentials))) {
-        assertThat(countAnsweredProbes(session)).isZero();
-        client.create(Account::new, "a");
-        assertThat(countAnsweredProbes(session)).isPositive();
+      // A connection's periodic probes can precede the count, but awaited ones always would.
+      boolean hasOpenedWithoutProbe = false;
+      for (int index = 0; index < 100 && !hasOpenedWithoutProbe; index++) {
+        long initialCount = countAnsweredProbes(session);
+        try (TenureClient client =
+            new TenureClient(Connection.open(cluster.getNode(0).getAddress(), credentials))) {
+          hasOpenedWithoutProbe = countAnsweredProbes(session) == initialCount;
+          client.create(Account::new, "a" + index);
+          assertThat(countAnsweredProbes(session)).isGreaterThan(initialCount);
+        }
       }
+      assertThat(hasOpenedWithoutProbe).isTrue();
       checkFailureOfTheLoop(Connection.open(cluster.getNode(0).getAddress(), credentials));
     }
   }
