@@ -7,7 +7,9 @@ A refusal at the deadline also quoted the first step budget as if it were the li
 
 **Fix.** At most 8 threads are added for runs that compute. An event that is still waiting for a worker at its deadline is refused as `overloaded`, and one that is running says so.
 
-**Cost.** On a busy machine, the tester's script then had no `unknown`, but committed 342 events instead of 989: a run that needs more steps queues again, and the node gets a smaller share of the cores.
-More endless loops than threads now delay a node's other long events.
+**A regression of that fix.** The script's commits fell from 989 to 342, which was first accepted as a cost. A second independent tester got 16 in 25 s, against 1,080 before the fix.
+A run that needed more steps queued again, and two waits outlasted the deadline. A repeated run now precedes the queue, and that script committed 1,245, with no `unknown`.
 
-**Test.** `WorkerPoolTest.limitsTheThreadsOfTasksThatCompute`.
+**Cost.** More endless loops than threads now delay a node's other long events.
+
+**Tests.** `WorkerPoolTest.limitsTheThreadsOfTasksThatCompute` and `resubmittedTaskPrecedesMoreStuckTasksThanThreads`.

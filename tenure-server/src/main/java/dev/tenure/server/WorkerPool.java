@@ -4,8 +4,10 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Workers;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,6 +32,21 @@ final class WorkerPool implements Workers, AutoCloseable {
   /** The JVM's usual 1 MiB for an event's recursion, and as much again for the run's headroom. */
   private static final long STACK_BYTES = 2 << 20;
 
+  private record QueuedTask(boolean isFirstRun, long submittedNs, Runnable task)
+      implements Runnable, Comparable<QueuedTask> {
+    @Override
+    public void run() {
+      task.run();
+    }
+
+    @Override
+    public int compareTo(QueuedTask other) {
+      return isFirstRun == other.isFirstRun
+          ? Long.signum(submittedNs - other.submittedNs)
+          : Boolean.compare(isFirstRun, other.isFirstRun);
+    }
+  }
+
   private final Scheduler scheduler;
   private final int parallelism;
   private final ThreadPoolExecutor executor;
@@ -41,8 +58,8 @@ final class WorkerPool implements Workers, AutoCloseable {
   WorkerPool(Scheduler scheduler, int parallelism) {
     this.scheduler = scheduler;
     this.parallelism = parallelism;
-    executor = createExecutor("tenure-worker-");
-    urgentExecutor = createExecutor("tenure-urgent-worker-");
+    executor = createExecutor("tenure-worker-", new PriorityBlockingQueue<>());
+    urgentExecutor = createExecutor("tenure-urgent-worker-", new LinkedBlockingQueue<>());
     taskStartTimesNs = new ConcurrentHashMap<>();
   }
 
@@ -58,9 +75,12 @@ final class WorkerPool implements Workers, AutoCloseable {
   /** {@inheritDoc} Call it on the loop, where an exception of {@code task} is rethrown. */
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    pendingTaskCount++;
-    executor.execute(() -> runTask(task, callback));
-    scheduleResize();
+    enqueueTask(/* isFirstRun= */ true, () -> runTask(task, callback));
+  }
+
+  @Override
+  public <T> void resubmit(Supplier<T> task, Consumer<T> callback) {
+    enqueueTask(/* isFirstRun= */ false, () -> runTask(task, callback));
   }
 
   @Override
@@ -75,14 +95,20 @@ final class WorkerPool implements Workers, AutoCloseable {
     urgentExecutor.shutdownNow();
   }
 
-  private ThreadPoolExecutor createExecutor(String namePrefix) {
+  private void enqueueTask(boolean isFirstRun, Runnable task) {
+    pendingTaskCount++;
+    executor.execute(new QueuedTask(isFirstRun, System.nanoTime(), task));
+    scheduleResize();
+  }
+
+  private ThreadPoolExecutor createExecutor(String namePrefix, BlockingQueue<Runnable> queue) {
     ThreadPoolExecutor created =
         new ThreadPoolExecutor(
             parallelism,
             parallelism + MAX_SLOW_TASKS,
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            queue,
             Thread.ofPlatform().name(namePrefix, 0).daemon().stackSize(STACK_BYTES).factory());
     created.allowCoreThreadTimeOut(true);
     return created;

@@ -58,6 +58,20 @@ class WorkerPoolTest {
   }
 
   @Test
+  void resubmittedTaskPrecedesMoreStuckTasksThanThreads() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CompletableFuture<String> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      for (int index = 0; index < 1_000; index++) {
+        pool.submit(release::join, _ -> {});
+      }
+      pool.resubmit(() -> "repeated", result::complete);
+    });
+    assertThat(result.get(30, TimeUnit.SECONDS)).isEqualTo("repeated");
+    release.complete(true);
+  }
+
+  @Test
   void runsUrgentTaskBehindMoreStuckTasksThanThreads() throws Exception {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     CompletableFuture<String> result = new CompletableFuture<>();

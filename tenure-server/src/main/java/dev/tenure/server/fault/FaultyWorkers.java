@@ -36,6 +36,15 @@ final class FaultyWorkers implements Workers {
   }
 
   @Override
+  public <T> void resubmit(Supplier<T> task, Consumer<T> callback) {
+    if (faults.isActive(NodeFault.BLOCK_WORKERS)) {
+      submit(task, callback);
+    } else {
+      delegate.resubmit(task, callback);
+    }
+  }
+
+  @Override
   public <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
     delegate.submitUrgent(task, callback);
   }

@@ -70,6 +70,7 @@ final class Planner implements Fetcher.Listener {
   private long timeUs;
   private long stepBudget = EVENT_LOOP_STEPS;
   private boolean readsLargeValue;
+  private boolean hasQueuedForWorker;
   private boolean hasWorkerTask;
   private volatile boolean isOnWorker;
   private long workerTimeNs;
@@ -126,7 +127,10 @@ final class Planner implements Fetcher.Listener {
       Consumer<RunResult> callback = result -> handleResult(result, runView, onResult);
       if (spec.origin() == EventInput.Origin.SYSTEM) {
         workers.submitUrgent(task, callback);
+      } else if (hasQueuedForWorker) {
+        workers.resubmit(task, callback);
       } else {
+        hasQueuedForWorker = true;
         workers.submit(task, callback);
       }
     }

@@ -10,6 +10,11 @@ public interface Workers {
    */
   <T> void submit(Supplier<T> task, Consumer<T> callback);
 
+  /** Like {@link #submit}, for work that has had its turn already and precedes the queued tasks. */
+  default <T> void resubmit(Supplier<T> task, Consumer<T> callback) {
+    submit(task, callback);
+  }
+
   /**
    * Like {@link #submit}, for the runtime's own work. It never waits behind application code, so a
    * correction can be deployed while that code occupies every other thread.
