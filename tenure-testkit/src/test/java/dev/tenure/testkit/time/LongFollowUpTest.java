@@ -46,6 +46,23 @@ class LongFollowUpTest {
       }
     }
 
+    public void scheduleLoop(String otherId) {
+      Tenure.scheduleEvent(Duration.ofSeconds(1), Tenure.getRef(this), Job::runLoop, otherId);
+    }
+
+    /** Terminates only if the context {@code otherId} exists. */
+    public void runLoop(String otherId) {
+      int stepCount = 0;
+      while (stepCount < 1_100_000) {
+        stepCount++;
+      }
+      boolean isMissing = Tenure.findContext(Job.class, otherId).isEmpty();
+      while (isMissing) {
+        stepCount++;
+      }
+      runCount++;
+    }
+
     public int getRunCount() {
       return runCount;
     }
@@ -104,6 +121,24 @@ class LongFollowUpTest {
     cluster.runFor(Duration.ofSeconds(60));
 
     assertOnlyStalledLookupsWait(healthy, filter);
+  }
+
+  @Test
+  void stepLimitOnAStaleCacheCausesNoDeadLetter() {
+    PacketFilter filter = scheduleLoopOnStaleCache();
+    cluster.runFor(Duration.ofSeconds(8));
+    filter.stopCapture();
+    cluster.runUntilSettled();
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(job, Job::getRunCount)).isEqualTo(2);
+  }
+
+  private PacketFilter scheduleLoopOnStaleCache() {
+    client.call(job, Job::runLookup, remoteId);
+    client.create(Job::new, remoteId);
+    client.call(job, Job::scheduleLoop, remoteId);
+    return cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
   }
 
   /** The first run of the long try misses the cache for {@code remoteId}, and is repeated. */

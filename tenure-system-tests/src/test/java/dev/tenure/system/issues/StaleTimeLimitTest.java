@@ -1,0 +1,104 @@
+package dev.tenure.system.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.Tenure;
+import dev.tenure.client.TenureClient;
+import dev.tenure.core.execution.DeadLetter;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A follow-up whose code reaches its time limit only on a stale copy of another shard's state. */
+@TenureTest(value = StaleTimeLimitTest.Job.class, nodeCount = 3)
+class StaleTimeLimitTest {
+  @Context
+  public static class Job {
+    @Id final String id;
+
+    public Job(String id) {
+      this.id = id;
+    }
+
+    public boolean isMissing(String otherId) {
+      return Tenure.findContext(Job.class, otherId).isEmpty();
+    }
+
+    public void scheduleLoop(String otherId) {
+      Tenure.scheduleEvent(Duration.ofSeconds(1), Tenure.getRef(this), Job::runLoop, otherId);
+    }
+
+    /** Exceeds the steps of a first try, and terminates only if {@code otherId} exists. */
+    public void runLoop(String otherId) {
+      int stepCount = 0;
+      while (stepCount < 1_100_000) {
+        stepCount++;
+      }
+      boolean isMissing = isMissing(otherId);
+      while (isMissing) {
+        stepCount++;
+      }
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final TenureClient client;
+
+  StaleTimeLimitTest(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.getClient();
+  }
+
+  @Test
+  @ExpectedFailure(message = "ran until its deadline")
+  void timeLimitOnAStaleCacheCausesNoDeadLetter() {
+    assertNoDeadLetter(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void staleRunWithinTheTimeLimitIsRepeated() {
+    assertNoDeadLetter(Duration.ofSeconds(1));
+  }
+
+  private void assertNoDeadLetter(Duration staleRunDuration) {
+    SimulatedNode node = cluster.awaitLeader(0);
+    Ref<Job> job = client.create(Job::new, findId(shard -> shard == 0));
+    String remoteId = findId(shard -> !cluster.awaitLeader(shard).equals(node));
+    assertThat(client.call(job, Job::isMissing, remoteId)).isTrue();
+    client.create(Job::new, remoteId);
+    client.call(job, Job::scheduleLoop, remoteId);
+
+    startWorkerRun(node, Duration.ofSeconds(1));
+    startWorkerRun(node, staleRunDuration);
+    node.setWorkerDuration(Duration.ofMillis(1));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+  }
+
+  private void startWorkerRun(SimulatedNode node, Duration duration) {
+    long initialCount = getWorkerRunCount();
+    node.setWorkerDuration(duration);
+    cluster.runUntil(() -> getWorkerRunCount() > initialCount, "a worker run has started");
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private String findId(IntPredicate shardFilter) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> "job" + index)
+        .filter(id -> shardFilter.test(client.getHashShard(Ref.of(Job.class, id))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long getWorkerRunCount() {
+    return cluster.getCounters().getOrDefault("event.worker_runs", 0L);
+  }
+}
