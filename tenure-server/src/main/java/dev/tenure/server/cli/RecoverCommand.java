@@ -10,6 +10,7 @@ import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.topology.RecoveryPlan;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = "Restarts a shard whose replicas cannot prove that they hold all of its data.")
 final class RecoverCommand implements Callable<Integer> {
+  private static final Duration SILENT_HOST_TIMEOUT = Duration.ofSeconds(30);
+
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
 
@@ -71,7 +74,7 @@ final class RecoverCommand implements Callable<Integer> {
         declareDisksIntact(operator, status);
       } else if (shard != null
           && (status.findLeader(shard) == null || !status.hasUnfinishedRecovery())) {
-        recoverFromOneReplica(operator, status, shard);
+        recoverFromOneReplica(operator, awaitSilentHosts(operator, status, shard), shard);
       } else if (!status.hasUnfinishedRecovery()) {
         throw new IllegalArgumentException(
             "no recovery is unfinished; pass --shard or --disks-intact");
@@ -172,6 +175,19 @@ final class RecoverCommand implements Callable<Integer> {
         .filter(id -> status.findLeader(id) == null)
         .boxed()
         .toList();
+  }
+
+  /** Waits only if the command will discard replicas and {@code --survivor} is absent. */
+  private ClusterStatus awaitSilentHosts(ClusterOperator operator, ClusterStatus status, int id)
+      throws IOException {
+    List<Address> silentHosts = RecoveryPlan.of(status, id).lostNodes();
+    if (!isDataLossAccepted || expectedSurvivor != null || silentHosts.isEmpty()) {
+      return status;
+    }
+    System.err.printf(
+        "Waiting up to %d s for %s to answer. --survivor skips this wait.%n",
+        SILENT_HOST_TIMEOUT.toSeconds(), silentHosts);
+    return RecoveryPlan.awaitSilentHosts(status, id, operator::fetchStatus, SILENT_HOST_TIMEOUT);
   }
 
   private void recoverFromOneReplica(ClusterOperator operator, ClusterStatus status, int id)

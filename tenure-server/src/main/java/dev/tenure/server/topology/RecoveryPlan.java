@@ -2,9 +2,12 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.ReplicaReport;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryPlan(
     ReplicaReport survivor, List<Address> resetNodes, List<Address> lostNodes) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Comparator<ReplicaReport> RECENCY =
+      Comparator.comparingLong(ReplicaReport::lastTerm).thenComparingLong(ReplicaReport::lastIndex);
+
+  /** Queries the nodes of a cluster. */
+  @FunctionalInterface
+  public interface StatusSource {
+    ClusterStatus fetchStatus() throws IOException;
+  }
+
   /**
    * Returns the plan, or throws {@link IllegalArgumentException} if there is nothing to recover.
    */
@@ -39,15 +52,38 @@ public record RecoveryPlan(
           "shard %s has not lost its majority: %d of its %d replicas answer and vote"
               .formatted(name, status.countCurrentVoters(shard), hosts.size()));
     }
-    Comparator<ReplicaReport> recency =
-        Comparator.comparingLong(ReplicaReport::lastTerm)
-            .thenComparingLong(ReplicaReport::lastIndex);
-    ReplicaReport survivor = Collections.max(replicas, recency);
+    ReplicaReport survivor = Collections.max(replicas, RECENCY);
     List<Address> reachableNodes = replicas.stream().map(ReplicaReport::node).toList();
     return new RecoveryPlan(
         survivor,
         reachableNodes.stream().filter(node -> !node.equals(survivor.node())).toList(),
         hosts.stream().filter(node -> !reachableNodes.contains(node)).toList());
+  }
+
+  /**
+   * Polls {@code source} until every host of {@code shard} answers or {@code timeout} has passed,
+   * since a silent host may be paused and have the most recent log. Returns the last status.
+   *
+   * @throws IllegalArgumentException if the shard no longer needs a recovery, or if the most recent
+   *     replica stops answering
+   */
+  public static ClusterStatus awaitSilentHosts(
+      ClusterStatus status, int shard, StatusSource source, Duration timeout) throws IOException {
+    long startNs = System.nanoTime();
+    ClusterStatus currentStatus = status;
+    RecoveryPlan plan = of(status, shard);
+    while (!plan.lostNodes.isEmpty() && System.nanoTime() - startNs < timeout.toNanos()) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      currentStatus = source.fetchStatus();
+      ReplicaReport mostRecent = plan.survivor;
+      plan = of(currentStatus, shard);
+      if (RECENCY.compare(plan.survivor, mostRecent) < 0) {
+        throw new IllegalArgumentException(
+            "nothing was changed: the most recent replica, on %s, has stopped answering"
+                .formatted(mostRecent.node()));
+      }
+    }
+    return currentStatus;
   }
 
   /**

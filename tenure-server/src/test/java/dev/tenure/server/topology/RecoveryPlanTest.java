@@ -10,6 +10,9 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ReplicaReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,6 +69,26 @@ class RecoveryPlanTest {
     new RecoveryPlan(empty, createAddresses(2, 3), List.of()).requireSurvivor(null);
   }
 
+  @Test
+  void pausedHostWithALongerLogBecomesTheSurvivor() throws IOException {
+    ClusterStatus status =
+        RecoveryPlan.awaitSilentHosts(
+            createStatus(1), 0, () -> createStatus(1, 4), Duration.ofSeconds(1));
+
+    assertThat(RecoveryPlan.of(status, 0).survivor().node())
+        .isEqualTo(createAddresses(4).getFirst());
+  }
+
+  @Test
+  void survivorThatPausesDuringTheWaitIsNotReplaced() {
+    Iterator<ClusterStatus> statuses = List.of(createStatus(1, 4), createStatus(1)).iterator();
+
+    assertThatThrownBy(() ->
+            RecoveryPlan.awaitSilentHosts(
+                createStatus(1), 0, statuses::next, Duration.ofMinutes(1)))
+        .hasMessageContaining("has stopped answering");
+  }
+
   private static ClusterStatus createStatus(Integer... reachablePorts) {
     Assignment assignment =
         new Assignment(createAddresses(1, 2, 3), createAddresses(4, 5), 2, 2, 0);
@@ -77,10 +100,23 @@ class RecoveryPlanTest {
         Map.of());
   }
 
+  /** The replica's last index is the port of {@code node}. */
   private static NodeStatus createNodeStatus(Address node) {
     ReplicaReport replica =
         new ReplicaReport(
-            node, 0, ReplicaReport.Role.LEADERLESS, 1, 1, 1, 1, 2, false, 0, 0, 0, new TreeMap<>());
+            node,
+            0,
+            ReplicaReport.Role.LEADERLESS,
+            1,
+            1,
+            node.port(),
+            1,
+            2,
+            false,
+            0,
+            0,
+            0,
+            new TreeMap<>());
     return new NodeStatus(
         node,
         "",
