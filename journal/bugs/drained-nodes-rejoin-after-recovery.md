@@ -11,4 +11,4 @@ so it cannot be told from one that the recovered map never had.
 
 **Cost.** A lost node that the recovered map never had must be added again.
 
-**Test.** `MetadataRecoveryTest.lostNodesThatWereDrainedLeaveAgainWhenTheyReturn`.
+**Test.** `MetadataRecoveryTest.lostNodesThatWereDrainedLeaveAgainWhenTheyReturn`. `DrainedNodeRejoinTest` shows the limit, and is expected to fail.

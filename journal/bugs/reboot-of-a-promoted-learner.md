@@ -8,4 +8,4 @@ It is a case of [a restart beside a dead node](clean-restart-beside-a-dead-node.
 **Fixed in part.** The wait remains, but an unverified replica now names the node that it awaits if it is a voter in the most recent log that it has heard of.
 The simulated operator declares the disks intact, as in the other cases, after which the seed passes. It had counted only the committed voters.
 
-**Tests.** `MissingMemberTest.rebootedLearnerWhosePromotionIsUncommittedNamesTheNodeThatItAwaits`. `RebootBesideDeadNodeTest` has the case without a move.
+**Tests.** `MissingMemberTest.rebootedLearnerWhosePromotionIsUncommittedNamesTheNodeThatItAwaits`. `RebootBesideDeadNodeTest` has the cases with and without a move, both expected to fail.

@@ -1,6 +1,9 @@
 package dev.tenure.system.issues;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.Ref;
+import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.system.Vertex;
 import dev.tenure.testkit.SimulatedCluster;
@@ -24,6 +27,39 @@ class RebootBesideDeadNodeTest {
     node.losePower();
     node.restart();
     cluster.runFor(Duration.ofSeconds(30));
+
+    cluster.awaitOutcome(cluster.getClient().submit(vertex, Vertex::getValue)).getOrThrow();
+  }
+
+  /** The uncommitted membership has four voters, of which two are verified. */
+  @Test
+  @ExpectedFailure(message = "no majority")
+  void shardServesAfterTheDestinationOfAMoveRebootsBesideItsDeadSource() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Vertex.class))
+            .configureNodes(config -> config.setShardCount(1).setBalancerEnabled(false))
+            .start();
+    Ref<Vertex> vertex = cluster.getClient().create(Vertex::new, "v");
+    SimulatedNode destination = cluster.addNode();
+    cluster.runFor(Duration.ofSeconds(5));
+    SimulatedNode leader = cluster.awaitLeader(0);
+    SimulatedNode source =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    MapEditCommands.commitEdit(
+        cluster, new MapEditRequest.MoveReplica(0, source.getAddress(), destination.getAddress()));
+    cluster.runUntil(
+        () -> !leader.getReplicaStatus(0).learners().isEmpty(), "the learner is added");
+    long lastIndex = leader.getReplicaStatus(0).lastIndex();
+    cluster.runUntil(
+        () -> leader.getReplicaStatus(0).lastIndex() > lastIndex, "the promotion is appended");
+
+    source.crash();
+    destination.losePower();
+    cluster.runFor(Duration.ofSeconds(3));
+    destination.restart();
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(destination.getReplicaStatus(0).problem())
+        .contains("unverified until [" + source.getAddress() + "]");
 
     cluster.awaitOutcome(cluster.getClient().submit(vertex, Vertex::getValue)).getOrThrow();
   }
