@@ -14,7 +14,16 @@ A reviewer who had written none of them compared each changed test with its earl
 | The history of `replay --retries` | Suspected of hiding a refused attempt that took effect, if its retry is rejected. A test of that history, added later, shows that the checker reports it |
 | `ClientProtocolTest`, `UnitStoreTest` | The first no longer checks an unsent request's raw id, and the second allows 1,100 bytes instead of 1,050 |
 
-The rate of `FaultIT` and the client's heap in `benchmark overload` have not been restored.
+A second reviewer read four later changes, and had written none of them.
+
+| change | verdict |
+| --- | --- |
+| `SimulatedDeploymentTest` queries the version under load for 4 s instead of 2 | As strict. The load still has to cause refusals, and twice as many queries must all commit. Refusals within 2 s were its precondition, not a promise |
+| `SimulatedProcess` flushes an interrupted iteration after a pause | Correct: a real process continues where it stopped. It affects only processes with a message cost. The first two cases of `StarvedNodesTest` pass because of it, so they are no evidence for a fix. The heavier cases that came with it are |
+| `RandomOperator.needsLostNode` | Stricter than declaring every leaderless shard intact. Its clause for a promoted learner excuses [an open bug](bugs/reboot-of-a-promoted-learner.md), which now has an expected failure. That clause accepts any uncommitted entry beside an unverified learner, not only a promotion, so it could hide a failed election in that state |
+| `OverloadTest` | As strict as before, and the wait is stricter. The original 128 runs and 128 shards are recorded as failures, not met. Those failures match on the text `32L` or a label, and the assertions after them run only on 64 shards |
+
+The rate of `FaultIT` and `ChaosCommandIT` is 100 requests/s again. The client's heap in `benchmark overload` has not been restored.
 
 The tests that are expected to fail gave the same messages with other heaps, core counts and compilers. By reading, a spontaneous election can fail `ChainIT` and `AdmissionIT`,
 and a refusal just after a restart `RestoredVersionIT` and `LocalClusterIT`. Neither has been seen.
