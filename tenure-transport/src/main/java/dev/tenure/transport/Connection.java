@@ -26,15 +26,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * One TCP connection: the handshake, and then messages in both directions.
  *
- * <p>A frame's type is a {@link Channel} ordinal, {@link #FRAGMENT_FRAME}, {@link
- * #ACKNOWLEDGMENT_FRAME}, {@link #HANDSHAKE_FRAME} or {@link #ERROR_FRAME}. No message is delivered
- * before the handshake is complete, or on a channel that the sender's role excludes. Any violation
- * is answered with an error frame and closes this connection alone.
+ * <p>A frame's type is a {@link Channel} ordinal, {@link #RELAY_FRAGMENT_FRAME}, {@link
+ * #FRAGMENT_FRAME}, {@link #ACKNOWLEDGMENT_FRAME}, {@link #HANDSHAKE_FRAME} or {@link
+ * #ERROR_FRAME}. No message is delivered before the handshake is complete, or on a channel that the
+ * sender's role excludes. Any violation is answered with an error frame and closes this connection
+ * alone.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every socket failure ends in handleClose.
 final class Connection extends ChannelInboundHandlerAdapter
     implements FrameDecoder.Listener, SilenceDetector.Listener {
   static final int FRAGMENT_FRAME = 0xFC;
+
+  /** A {@link #FRAGMENT_FRAME} of a message on {@link Channel#CLIENT_RELAY}. */
+  static final int RELAY_FRAGMENT_FRAME = 0xFB;
+
   static final int ACKNOWLEDGMENT_FRAME = 0xFD;
   static final int HANDSHAKE_FRAME = 0xFE;
   static final int ERROR_FRAME = 0xFF;
@@ -212,7 +217,8 @@ final class Connection extends ChannelInboundHandlerAdapter
     silenceDetector.recordInput(/* isMessage= */ type < CHANNELS.length);
     switch (type) {
       case ACKNOWLEDGMENT_FRAME -> {}
-      case FRAGMENT_FRAME -> handleFragmentFrame(payload);
+      case FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT, payload);
+      case RELAY_FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT_RELAY, payload);
       case HANDSHAKE_FRAME -> handleHandshakeFrame(payload);
       case ERROR_FRAME -> handleErrorFrame(payload);
       default -> handleMessageFrame(type, payload);
@@ -252,14 +258,14 @@ final class Connection extends ChannelInboundHandlerAdapter
     network.deliverMessage(peer.getAddress(), CHANNELS[type], payload);
   }
 
-  private void handleFragmentFrame(ByteReader fragment) {
+  private void handleFragmentFrame(Channel channel, ByteReader fragment) {
     if (state != State.OPEN || !TcpNetwork.isClientAddress(network.getLocalAddress())) {
       throw new MalformedDataException("only a connected client accepts a fragment frame");
     }
     ByteReader reply = assembler.addFragment(fragment);
     if (reply != null) {
       silenceDetector.recordInput(/* isMessage= */ true);
-      handleMessageFrame(Channel.CLIENT.ordinal(), reply);
+      handleMessageFrame(channel.ordinal(), reply);
     }
   }
 

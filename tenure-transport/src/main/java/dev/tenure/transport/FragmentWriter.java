@@ -2,6 +2,7 @@ package dev.tenure.transport;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Channel;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -27,7 +28,8 @@ final class FragmentWriter {
    */
   private static final long FRAGMENT_INTERVAL_NS = 1_000_000;
 
-  private record LargeReply(long number, int length, long endByteCount, ByteReader unwritten) {}
+  private record LargeReply(
+      int frameType, long number, int length, long endByteCount, ByteReader unwritten) {}
 
   private final TcpNetwork network;
   private final Peer peer;
@@ -53,10 +55,13 @@ final class FragmentWriter {
   }
 
   /** Takes ownership of {@code payload}, which is in the peer's backlog until it is written. */
-  void addReply(ByteReader payload) {
+  void addReply(Channel channel, ByteReader payload) {
+    int frameType =
+        channel == Channel.CLIENT ? Connection.FRAGMENT_FRAME : Connection.RELAY_FRAGMENT_FRAME;
     int length = payload.getRemaining();
     peer.addBacklog(length);
-    replies.add(new LargeReply(replyCount++, length, writtenByteCount + length, payload));
+    replies.add(
+        new LargeReply(frameType, replyCount++, length, writtenByteCount + length, payload));
     scheduleWrite();
   }
 
@@ -97,7 +102,7 @@ final class FragmentWriter {
     frame.truncate(0);
     frame
         .writeInt(0)
-        .writeByte(Connection.FRAGMENT_FRAME)
+        .writeByte(reply.frameType)
         .writeVarLong(reply.number)
         .writeVarInt(reply.length)
         .writeRaw(unwritten.getBuffer(), unwritten.skipBytes(byteCount), byteCount)

@@ -178,11 +178,11 @@ final class Peer {
         return false;
       }
       if (payloadBytes > FragmentWriter.FRAGMENT_BYTES
-          && channel == Channel.CLIENT
+          && (channel == Channel.CLIENT || channel == Channel.CLIENT_RELAY)
           && fragmentWriter != null) {
         byte[] bytes = buffer.detachBytes(frameStart);
         fragmentWriter.addReply(
-            new ByteReader(bytes, frameStart + FrameDecoder.HEADER_BYTES, payloadBytes));
+            channel, new ByteReader(bytes, frameStart + FrameDecoder.HEADER_BYTES, payloadBytes));
         return true;
       }
       writer.setInt(frameStart, payloadBytes);

@@ -45,6 +45,17 @@ class LargeReplyTest {
   }
 
   @Test
+  void shorterRelayedReplyOvertakesLargeOne() throws InterruptedException {
+    String large = createText(200_000);
+    node.sendTexts(clientAddress, Channel.CLIENT_RELAY, Urgency.IMMEDIATE, List.of(large, "small"));
+    for (String expected : List.of("small", large)) {
+      TestEndpoint.Delivery delivery = takeNext(client.deliveries);
+      assertThat(delivery.channel()).isEqualTo(Channel.CLIENT_RELAY);
+      assertThat(delivery.text()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void repliesPassBetweenFragmentsOfStartedReply() throws InterruptedException {
     String large = createText(4_000_000);
     String medium = createText(200_000);

@@ -55,7 +55,8 @@ public final class Node {
 
   public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
     RelayNetwork relays = new RelayNetwork(directEnvironment);
-    ClientRelayService clientRelays = new ClientRelayService(relays, directEnvironment.counters());
+    ClientRelayService clientRelays =
+        new ClientRelayService(directEnvironment.scheduler(), relays, directEnvironment.counters());
     environment = directEnvironment.withNetwork(clientRelays);
     this.disk = disk;
     this.config = config;

@@ -23,7 +23,9 @@ record ClientRelayMessage(Kind kind, long clusterId, boolean isReply, Address pe
     /** The node returns it by the path on which it arrived. */
     PROBE,
     ROUTING,
-    CLIENT;
+    CLIENT,
+    /** A relay tells the sender of a reply that the client has a large backlog. */
+    CONGESTION;
 
     /** Returns null if the messages of {@code channel} are not relayed. */
     static @Nullable Kind findKind(Channel channel) {

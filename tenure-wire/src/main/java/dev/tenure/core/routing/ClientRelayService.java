@@ -8,10 +8,12 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.ForwardingNetwork;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.routing.ClientRelayMessage.Kind;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's part in {@link ClientRelayNetwork}: it forwards between its clients and other members,
  * and gives its own handlers a synthetic address for each client that comes through a relay. That
- * address names the relay, so there is no state for a client. Event loop only.
+ * address names the relay, so only a congested client has state. Event loop only.
  */
 public final class ClientRelayService extends ForwardingNetwork {
   /** No host name has a space. */
@@ -31,15 +33,32 @@ public final class ClientRelayService extends ForwardingNetwork {
   /** From this backlog on, a relayed client counts as not reading, and gets no large result. */
   private static final long CONGESTED_BACKLOG_BYTES = 1 << 20;
 
+  /** From this backlog for a client on, its relay drops large replies, and the client resends. */
+  private static final long MAX_CLIENT_BACKLOG_BYTES = 16 << 20;
+
+  /** A relay reports congestion from this backlog on, which leaves room for replies in transit. */
+  private static final long CONGESTED_CLIENT_BACKLOG_BYTES = MAX_CLIENT_BACKLOG_BYTES / 2;
+
+  /** Exceeds the reply for any result that a leader admits regardless of the backlog. */
+  private static final int SMALL_REPLY_BYTES = 4 << 10;
+
+  private static final long CONGESTION_TIMEOUT_NS = 250_000_000;
+
+  private final Scheduler scheduler;
   private final Counters counters;
+
+  /** The expiry timer of the last congestion report, by the client's synthetic address. */
+  private final Map<Address, Scheduler.Cancellable> congestionTimers = new HashMap<>();
+
   private final Map<Kind, Handler> handlers = new EnumMap<>(Kind.class);
   private @Nullable ClusterMap map;
 
   /**
    * Registers the handler of {@link Channel#CLIENT_RELAY}, which is silent until there is a map.
    */
-  public ClientRelayService(Network delegate, Counters counters) {
+  public ClientRelayService(Scheduler scheduler, Network delegate, Counters counters) {
     super(delegate);
+    this.scheduler = scheduler;
     this.counters = counters;
     delegate.registerHandler(Channel.CLIENT_RELAY, this::handleMessage);
   }
@@ -79,7 +98,14 @@ public final class ClientRelayService extends ForwardingNetwork {
   public long getBacklogBytes(Address destination) {
     Address relay = findRelay(destination);
     long byteCount = delegate.getBacklogBytes(relay == null ? destination : relay);
-    return relay != null && byteCount >= CONGESTED_BACKLOG_BYTES ? Long.MAX_VALUE : byteCount;
+    return relay != null
+            && (byteCount >= CONGESTED_BACKLOG_BYTES || congestionTimers.containsKey(destination))
+        ? Long.MAX_VALUE
+        : byteCount;
+  }
+
+  private static Address createRelayedAddress(Address client, Address relay) {
+    return new Address(client + SEPARATOR + relay, 0);
   }
 
   private static @Nullable Address findRelay(Address address) {
@@ -106,17 +132,44 @@ public final class ClientRelayService extends ForwardingNetwork {
   private void handleMemberMessage(Address member, ClientRelayMessage message) {
     Handler handler = handlers.get(message.kind());
     if (message.isReply()) {
-      delegate.send(message.peer(), Channel.CLIENT_RELAY, message.withPeer(member));
+      forwardReply(member, message);
+    } else if (message.kind() == Kind.CONGESTION) {
+      recordCongestion(createRelayedAddress(message.peer(), member));
     } else if (message.kind() == Kind.PROBE) {
       sendToMember(member, message.createProbeReply());
     } else if (handler != null) {
       try {
         handler.handleMessage(
-            new Address(message.peer() + SEPARATOR + member, 0), new ByteReader(message.payload()));
+            createRelayedAddress(message.peer(), member), new ByteReader(message.payload()));
       } catch (MalformedDataException _) {
         // The payload is the client's, so the connection to its relay must stay open.
         counters.increment("network.dropped_messages");
       }
+    }
+  }
+
+  private void forwardReply(Address member, ClientRelayMessage reply) {
+    Address client = reply.peer();
+    long backlogBytes = delegate.getBacklogBytes(client);
+    if (reply.kind() == Kind.CLIENT && backlogBytes >= CONGESTED_CLIENT_BACKLOG_BYTES) {
+      sendToMember(
+          member,
+          new ClientRelayMessage(Kind.CONGESTION, reply.clusterId(), false, client, new byte[0]));
+      if (backlogBytes >= MAX_CLIENT_BACKLOG_BYTES && reply.payload().length > SMALL_REPLY_BYTES) {
+        counters.increment("network.dropped_messages");
+        return;
+      }
+    }
+    delegate.send(client, Channel.CLIENT_RELAY, reply.withPeer(member));
+  }
+
+  private void recordCongestion(Address client) {
+    Scheduler.Cancellable previousTimer =
+        congestionTimers.put(
+            client,
+            scheduler.schedule(CONGESTION_TIMEOUT_NS, () -> congestionTimers.remove(client)));
+    if (previousTimer != null) {
+      previousTimer.cancel();
     }
   }
 
@@ -125,7 +178,7 @@ public final class ClientRelayService extends ForwardingNetwork {
       counters.increment("network.dropped_messages");
       return;
     }
-    if (message.kind() != Kind.PROBE) {
+    if (message.kind() != Kind.PROBE && message.kind() != Kind.CONGESTION) {
       counters.increment("network.relayed_messages");
     }
     delegate.send(member, Channel.CLIENT_RELAY, message);

@@ -1,0 +1,13 @@
+# A relayed client had no limit on unread replies
+
+**Found by** an independent tester of the [relay for clients](endpoint-at-cut-link.md). A client that reached one of three nodes, at 50 Mbit/s, submitted 1,000 reads of 300 KB.
+Its small writes ended `unknown`, and another client had up to 183 requests refused over 14 s.
+
+**Cause.** A leader measured only its link to the relay, which drains at once, so one client filled the relay's memory for replies. Relayed replies were not fragmented, so probes waited behind all of them.
+
+**Fix.** From a backlog of 8 MiB, the relay answers each reply with a congestion report, and the leader refuses that client's large results for 250 ms.
+From 16 MiB, the relay drops replies over 4 KiB. Relayed replies are fragmented like direct ones.
+
+**Cost.** A new frame type, which only a client that uses a relay receives. A dropped reply needs a resend. The two limits do not shrink with a heap below 256 MiB, as that of a direct client does.
+
+**Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

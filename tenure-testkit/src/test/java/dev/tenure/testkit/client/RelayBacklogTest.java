@@ -1,0 +1,109 @@
+package dev.tenure.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.ForwardingNetwork;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Member;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.routing.ClientRelayService;
+import dev.tenure.testkit.simulation.SimulatedNetwork;
+import dev.tenure.testkit.simulation.SimulatedProcess;
+import dev.tenure.testkit.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A leader replies through a relay to a client that reads nothing. */
+class RelayBacklogTest {
+  private static final Address LEADER = new Address("leader", 1);
+  private static final Address RELAY = new Address("relay", 1);
+  private static final Address CLIENT = new Address("client", 0);
+  private static final Address RELAYED_CLIENT = new Address(CLIENT + " via " + RELAY, 0);
+  private static final int LIMIT_BYTES = 16 << 20;
+  private static final int REPLY_BYTES = 300_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(simulation);
+  private final Network leader = startService(LEADER);
+  private final Network relay = startService(RELAY);
+
+  /** Retains the size of every message for {@link #CLIENT} as backlog. */
+  private static final class PausedClientNetwork extends ForwardingNetwork {
+    private long backlogBytes;
+
+    PausedClientNetwork(Network delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public void registerHandler(Channel channel, Handler handler) {
+      delegate.registerHandler(channel, handler);
+    }
+
+    @Override
+    public void send(Address destination, Channel channel, Message message, Urgency urgency) {
+      if (destination.equals(CLIENT)) {
+        backlogBytes += message.encode().length;
+      } else {
+        delegate.send(destination, channel, message, urgency);
+      }
+    }
+
+    @Override
+    public long getBacklogBytes(Address destination) {
+      return destination.equals(CLIENT) ? backlogBytes : 0;
+    }
+  }
+
+  @Test
+  void leaderCountsOnlyThePausedClientAsFullUntilReportsStop() {
+    sendReplies(40, REPLY_BYTES);
+
+    assertThat(relay.getBacklogBytes(CLIENT)).isBetween(40L * REPLY_BYTES, (long) LIMIT_BYTES);
+    assertThat(leader.getBacklogBytes(RELAYED_CLIENT)).isGreaterThanOrEqualTo(LIMIT_BYTES);
+    assertThat(leader.getBacklogBytes(new Address("other:0 via " + RELAY, 0))).isZero();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(leader.getBacklogBytes(RELAYED_CLIENT)).isZero();
+  }
+
+  @Test
+  void relayDropsOnlyLargeRepliesAtTheLimit() {
+    sendReplies(100, REPLY_BYTES);
+    long backlogBytes = relay.getBacklogBytes(CLIENT);
+    assertThat(backlogBytes).isLessThan(LIMIT_BYTES + REPLY_BYTES);
+
+    sendReplies(1, 100);
+    assertThat(relay.getBacklogBytes(CLIENT)).isGreaterThan(backlogBytes);
+  }
+
+  private void sendReplies(int replyCount, int byteCount) {
+    for (int index = 0; index < replyCount; index++) {
+      leader.send(RELAYED_CLIENT, Channel.CLIENT, writer -> writer.writeBytes(new byte[byteCount]));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private Network startService(Address address) {
+    Environment environment = network.attachProcess(new SimulatedProcess(simulation), address);
+    ClientRelayService service =
+        new ClientRelayService(
+            environment.scheduler(),
+            new PausedClientNetwork(environment.network()),
+            environment.counters());
+    List<Member> members =
+        Stream.of(LEADER, RELAY)
+            .map(member -> new Member(member, "", "", "", Member.State.ACTIVE))
+            .toList();
+    service.updateMap(new ClusterMap(1, 1, PlacementPolicy.OWNERSHIP, 1, members, List.of()));
+    return service;
+  }
+}
