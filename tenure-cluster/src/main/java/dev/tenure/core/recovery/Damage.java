@@ -17,14 +17,16 @@ public enum Damage {
   PARTIAL_EVENT("Shard %d lost its part of an event that wrote %s."),
   /** The partial events of one pair of shards whose contexts are no longer recorded. */
   EARLIER_PARTIAL_EVENTS(
-      "Shard %d lost its part of %d earlier events, whose contexts are no longer recorded.");
+      "Shard %d lost its part of %d earlier events, whose contexts are no longer recorded."),
+  /** Like {@link #PARTIAL_EVENT}, but the shard may have applied it and overwritten its record. */
+  UNCONFIRMED_EVENT("Shard %d may or may not have its part of an event that wrote %s.");
 
   /** Receives damage before it is repaired, so a repeated attempt may report it again. */
   @FunctionalInterface
   public interface Listener {
     /**
-     * {@code omittedCount} is the number of further contexts of a {@link Damage#PARTIAL_EVENT}, or
-     * the number of {@link Damage#EARLIER_PARTIAL_EVENTS}, and otherwise 0.
+     * {@code omittedCount} is the number of further contexts of one event, or the number of {@link
+     * Damage#EARLIER_PARTIAL_EVENTS}, and otherwise 0.
      */
     void reportDamage(Damage damage, List<ContextKey> contexts, int shard, long omittedCount)
         throws IOException;
@@ -46,7 +48,7 @@ public enum Damage {
               .gather(Gatherers.windowFixed(2))
               .map(names -> template.formatted(names.getFirst(), names.getLast()))
               .toList();
-      case PARTIAL_EVENT ->
+      case PARTIAL_EVENT, UNCONFIRMED_EVENT ->
           List.of(template.formatted(shard, joinNames(contextNames, omittedCount)));
       case EARLIER_PARTIAL_EVENTS -> List.of(template.formatted(shard, omittedCount));
     };

@@ -12,6 +12,8 @@ import dev.tenure.core.unit.Unit;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,20 @@ import java.util.TreeSet;
  *
  * <p>The events of one instance are a subset of the other's, even if both shards were recovered,
  * because a participant's grant precedes the decision, which precedes its effects. So the
- * difference of their counts is the number of partial events.
+ * difference of their counts is the number of events that one of them has lost. If that is a
+ * coordinator that the event did not write, the rings of the written shards determine whether the
+ * event is partial.
  */
 final class PartialEventAudit {
   /** A restored cluster reuses attempt ids, so the summary is part of the identity. */
   private record Event(AttemptId attempt, WriteSummary summary) {}
 
   private record ShardPair(int coordinator, int participant) {}
+
+  private record MissingEvent(Event event, int shard) {}
+
+  /** The events in a participant's ring. {@code isComplete} means that none was overwritten. */
+  private record AppliedEvents(Set<Event> events, boolean isComplete) {}
 
   private record Ring(int shard, List<Unit> slots) {
     long countEvents() {
@@ -55,6 +64,8 @@ final class PartialEventAudit {
 
   private final RecoverySession session;
   private final Damage.Listener listener;
+  private final Set<MissingEvent> auditedEvents = new HashSet<>();
+  private final Map<ShardPair, AppliedEvents> appliedEventsByPair = new HashMap<>();
 
   PartialEventAudit(RecoverySession session, Damage.Listener listener) {
     this.session = session;
@@ -118,10 +129,44 @@ final class PartialEventAudit {
           missingCount - missingEvents.size());
     }
     for (Event event : missingEvents.reversed()) {
-      WriteSummary summary = event.summary();
-      listener.reportDamage(
-          Damage.PARTIAL_EVENT, summary.contexts(), shorter.shard(), summary.omittedCount());
+      // A coordinator records an event once for each written participant.
+      if (!auditedEvents.add(new MissingEvent(event, shorter.shard()))) {
+        continue;
+      }
+      if (event.summary().shards().contains(shorter.shard())) {
+        reportEvent(Damage.PARTIAL_EVENT, event, shorter.shard());
+      } else {
+        reportUnappliedParts(event);
+      }
     }
+  }
+
+  /** A participant aborts {@code event} if the decision was lost before it applied it. */
+  private void reportUnappliedParts(Event event) throws IOException {
+    for (int shard : event.summary().shards()) {
+      AppliedEvents applied = readAppliedEvents(new ShardPair(event.attempt().shard(), shard));
+      if (!applied.events().contains(event)) {
+        reportEvent(
+            applied.isComplete() ? Damage.PARTIAL_EVENT : Damage.UNCONFIRMED_EVENT, event, shard);
+      }
+    }
+  }
+
+  private AppliedEvents readAppliedEvents(ShardPair pair) throws IOException {
+    AppliedEvents applied = appliedEventsByPair.get(pair);
+    if (applied == null) {
+      Ring ring = readRing(pair.participant(), pair);
+      applied =
+          new AppliedEvents(
+              Set.copyOf(ring.listEventsNewestFirst()), ring.countEvents() == ring.slots().size());
+      appliedEventsByPair.put(pair, applied);
+    }
+    return applied;
+  }
+
+  private void reportEvent(Damage damage, Event event, int shard) throws IOException {
+    WriteSummary summary = event.summary();
+    listener.reportDamage(damage, summary.contexts(), shard, summary.omittedCount());
   }
 
   private void copyRing(Ring source, Ring destination) throws IOException {

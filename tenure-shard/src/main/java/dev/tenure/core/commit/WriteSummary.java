@@ -19,19 +19,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param omittedCount the number of written contexts that are not in {@code contexts}
  */
-public record WriteSummary(List<ContextKey> contexts, int omittedCount) {
+public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int omittedCount) {
   private static final int MAX_KEY_BYTES = 512;
 
   public static WriteSummary decode(byte[] summary) {
     ByteReader reader = new ByteReader(summary);
-    reader.readList(ByteReader::readVarInt);
+    List<Integer> shards = reader.readList(ByteReader::readVarInt);
     int contextCount = reader.readVarInt();
     List<ContextKey> contexts = new ArrayList<>();
     while (reader.hasRemaining()) {
       contexts.add(ContextKey.readFrom(reader));
     }
     // A deletion writes one context on its home shard and on its hash shard.
-    return new WriteSummary(contexts.stream().distinct().toList(), contextCount - contexts.size());
+    return new WriteSummary(
+        shards, contexts.stream().distinct().toList(), contextCount - contexts.size());
   }
 
   /** Returns the summary of the plan of {@code parts}, or null if it writes at most one shard. */

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,9 +49,24 @@ class PartialEventTest {
       member = new Purse(memberId);
     }
 
+    public void createIndirectMember(String memberId) {
+      member.createMember(memberId);
+    }
+
     public void transferToMember() {
       balance--;
       member.incrementBalance();
+    }
+
+    public void transferBetweenDescendants() {
+      member.transferToMember();
+    }
+
+    public void transferToLastDescendant() {
+      balance -= 2;
+      member.incrementBalance();
+      member.incrementBalance();
+      member.transferToMember();
     }
 
     public long sumBalances() {
@@ -78,6 +94,35 @@ class PartialEventTest {
         .containsOnly(
             Map.entry(createKey(findId("owner", 0)), Damage.PARTIAL_EVENT),
             Map.entry(createKey(findId("member", 1)), Damage.PARTIAL_EVENT));
+  }
+
+  @Test
+  void intactEventIsNotReportedIfItsCoordinatorLosesOnlyTheDecision() {
+    SimulatedCluster cluster = createBuilder(3).setNodeCount(9).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createChain(client);
+
+    Map<ContextKey, Damage> damages =
+        ForcedRecoveries.recoverWithout(
+            cluster, 0, false, () -> client.call(owner, Purse::transferBetweenDescendants));
+
+    assertThat(client.call(owner, Purse::sumBalances)).isZero();
+    assertThat(damages).isEmpty();
+  }
+
+  @Test
+  void eventWithTwoParticipantsIsReportedOnce() {
+    SimulatedCluster cluster = createBuilder(3).setNodeCount(9).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createChain(client);
+
+    ForcedRecoveries.rollBackShard(
+        cluster, 0, false, () -> client.call(owner, Purse::transferToLastDescendant));
+
+    assertThat(reconcileShards(cluster))
+        .singleElement()
+        .asString()
+        .startsWith("Shard 0 lost its part");
   }
 
   @Test
@@ -178,6 +223,11 @@ class PartialEventTest {
             cluster.getClient().call(owner, Purse::transferToMember);
           }
         });
+    return reconcileShards(cluster);
+  }
+
+  /** Returns the lines that report the damage. */
+  private static List<String> reconcileShards(SimulatedCluster cluster) {
     List<String> lines = new ArrayList<>();
     new AdminConnection(cluster)
         .reconcileShards((damage, contexts, shard, omittedCount) ->
@@ -201,6 +251,21 @@ class PartialEventTest {
     Ref<Purse> owner = client.create(Purse::new, ownerId);
     client.call(owner, Purse::createMember, memberId);
     return owner;
+  }
+
+  /** Returns an owner on shard 0 of 3, whose member on shard 1 has a member on shard 2. */
+  private static Ref<Purse> createChain(TenureClient client) {
+    Ref<Purse> owner = createPurses(client, findChainId(0), findChainId(1));
+    client.call(owner, Purse::createIndirectMember, findChainId(2));
+    return owner;
+  }
+
+  private static String findChainId(int hashShard) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "purse" + index)
+        .filter(id -> createKey(id).getHashShard(3) == hashShard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static String findId(String prefix, int hashShard) {
