@@ -67,8 +67,13 @@ final class LibraryConstants {
 
   /** Returns the first constant that equals {@code key}, or else {@code key}. */
   Object resolveKey(Object key) {
-    List<Constant> candidates = listEqualConstants(key);
-    return candidates.isEmpty() ? key : candidates.getFirst().value();
+    for (Constant constant : listEqualConstants(key)) {
+      // Ref.equals ignores getType(), which decides whether the context is found.
+      if (!(key instanceof Ref<?> ref) || ref.getType() == ((Ref<?>) constant.value()).getType()) {
+        return constant.value();
+      }
+    }
+    return key;
   }
 
   /** Returns the built-in constant that equals {@code copy}, or else {@code copy}. */
