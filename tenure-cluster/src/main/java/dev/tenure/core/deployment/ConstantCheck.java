@@ -34,10 +34,11 @@ final class ConstantCheck {
       long equalCount = nextCounts.getOrDefault(new Content(constant), 0L);
       boolean isFoundByContent =
           equalCount == 1 && previousCounts.getOrDefault(new Content(constant), 0L) == 1;
-      if (isFoundByContent || nextConstants.contains(constant)) {
+      boolean isRemoved = !nextPaths.contains(constant.path());
+      boolean isMoved = isFoundByContent && (isRemoved || constant.hasIndexedPath());
+      if (isMoved || nextConstants.contains(constant)) {
         continue;
       }
-      boolean isRemoved = !nextPaths.contains(constant.path());
       if (equalCount > 0) {
         reportConstant(
             constant,

@@ -62,6 +62,35 @@ class ChangedConstantsTest {
         .doesNotContain("--drop Account.OPEN");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"new State(0)", "new State(2)"})
+  void renumberedConstantNeedsConfirmation(String initializer) {
+    String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
+    String renumbered =
+        ACCOUNT
+            .replace("OPEN = new State(0)", "OPEN = new State(1)")
+            .replace("CLOSED = new State(0)", "CLOSED = " + initializer);
+
+    assertThat(compileVersion(renumbered).tryDeploy(compileVersion(members).startCluster(1)))
+        .contains("--drop Account.CLOSED");
+  }
+
+  @Test
+  void elementOfAConstantListSurvivesAnInsertion() {
+    String members =
+        """
+        static final class State { final int code; State(int code) { this.code = code; } }
+        static final List<State> STATES = List.of(new State(1));
+        State state = STATES.getLast();
+        public String getState() { return state == STATES.getLast() ? "last" : "other"; }
+        """;
+    CompiledVersion first = compileVersion(members);
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.replace("List.of(", "List.of(new State(0), ")).deploy(cluster);
+
+    assertThat(first.call(cluster, "getState")).isEqualTo("last");
+  }
+
   @Test
   void addedFieldThatChangesAConstantNeedsConfirmation() {
     String labeled =

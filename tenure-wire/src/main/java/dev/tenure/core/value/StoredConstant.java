@@ -68,6 +68,11 @@ public record StoredConstant(String className, String path, long contentHash) {
     writer.writeString(className).writeString(path).writeLong(contentHash);
   }
 
+  /** Returns whether {@code path} ends in an index, which an insertion can shift. */
+  public boolean hasIndexedPath() {
+    return path.matches(".*[.][0-9]+");
+  }
+
   /** Returns the name of the static field in messages, such as {@code State.CLOSED}. */
   public String getDisplayName() {
     return path.replaceFirst("([.][0-9]+)+$", "").replaceFirst("^.*[.$](?=[^.$]+[.][^.]+$)", "");
