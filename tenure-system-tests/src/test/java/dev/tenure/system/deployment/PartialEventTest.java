@@ -69,6 +69,10 @@ class PartialEventTest {
       member.transferToMember();
     }
 
+    public long getBalance() {
+      return balance;
+    }
+
     public long sumBalances() {
       return balance + (member == null ? 0 : member.sumBalances());
     }
@@ -145,29 +149,43 @@ class PartialEventTest {
 
   /**
    * Each shard continues from another instant, with staged plans, grants and decisions in flight.
+   * Unless {@code isTargetWritten}, an event writes only descendants of its target.
    */
-  @Test
-  void exactlyThePartialOnesOfConcurrentEventsAreReported() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void exactlyThePartialOnesOfConcurrentEventsAreReported(boolean isTargetWritten) {
     int partialCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedCluster cluster = createBuilder(4).setSeed(seed).start();
       TenureClient client = cluster.getClient();
       Map<ContextKey, Ref<Purse>> owners = new TreeMap<>();
       for (int index = 0; index < 60; index++) {
-        owners.put(
-            createKey("owner" + index), createPurses(client, "owner" + index, "member" + index));
+        Ref<Purse> owner = createPurses(client, "owner" + index, "member" + index);
+        owners.put(createKey((isTargetWritten ? "owner" : "member") + index), owner);
+        if (!isTargetWritten) {
+          client.call(owner, Purse::createIndirectMember, "leaf" + index);
+        }
       }
       cluster.runUntilSettled();
       rollBackToDifferentInstants(
-          cluster, List.copyOf(owners.values()), new SplittableRandom(seed));
+          cluster, List.copyOf(owners.values()), isTargetWritten, new SplittableRandom(seed));
 
-      Map<ContextKey, Damage> damages = new AdminConnection(cluster).reconcileShards();
+      Map<ContextKey, Integer> reportCounts = new HashMap<>();
+      new AdminConnection(cluster)
+          .reconcileShards((_, contexts, _, _) ->
+              contexts.forEach(context -> reportCounts.merge(context, 1, Integer::sum)));
 
       for (Map.Entry<ContextKey, Ref<Purse>> owner : owners.entrySet()) {
         boolean isPartial = client.call(owner.getValue(), Purse::sumBalances) != 0;
-        assertThat(damages.containsKey(owner.getKey()))
+        // An event that only its unwritten coordinator has kept is reported for both written
+        // shards.
+        boolean isLost =
+            !isPartial
+                && !isTargetWritten
+                && client.call(Ref.of(Purse.class, owner.getKey().getId()), Purse::getBalance) == 0;
+        assertThat(reportCounts.getOrDefault(owner.getKey(), 0))
             .as("seed %d, %s", seed, owner.getKey())
-            .isEqualTo(isPartial);
+            .isIn(isLost ? List.of(0, 2) : List.of(isPartial ? 1 : 0));
         partialCount += isPartial ? 1 : 0;
       }
     }
@@ -176,7 +194,10 @@ class PartialEventTest {
 
   /** Copies each disk during one transfer of each owner, and recovers every group from a copy. */
   private static void rollBackToDifferentInstants(
-      SimulatedCluster cluster, List<Ref<Purse>> owners, SplittableRandom random) {
+      SimulatedCluster cluster,
+      List<Ref<Purse>> owners,
+      boolean isTargetWritten,
+      SplittableRandom random) {
     List<SimulatedNode> nodes = cluster.getNodes();
     Map<SimulatedNode, SimulatedDisk.Image> images = new HashMap<>();
     Duration interval = Duration.ofMillis(random.nextInt(1, 5));
@@ -188,7 +209,10 @@ class PartialEventTest {
               () -> images.put(node, node.getDisk().copyImage()));
     }
     for (Ref<Purse> owner : owners) {
-      var _ = cluster.getClient().submit(owner, Purse::transferToMember);
+      var _ =
+          isTargetWritten
+              ? cluster.getClient().submit(owner, Purse::transferToMember)
+              : cluster.getClient().submit(owner, Purse::transferBetweenDescendants);
       cluster.runFor(interval);
     }
     cluster.runUntilSettled();

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.Deployer;
+import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,9 +88,22 @@ class RecoveredDropTest {
 
   @Test
   void memberOfADroppedFieldCanBeDeleted() {
+    assertMemberOfADroppedFieldCanBeDeleted(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "records the references")
+  void memberOfADroppedFieldOnAnotherShardCanBeDeleted() {
+    assertMemberOfADroppedFieldCanBeDeleted(0);
+  }
+
+  private void assertMemberOfADroppedFieldCanBeDeleted(int ownerShard) {
     String cardId = ForcedRecoveries.findId("app.Card", "c", 1);
     CompiledVersion last = compile("", CARD.formatted("long"));
-    startCluster(compile(CARD_FIELDS.formatted(cardId), CARD.formatted("long")), 1);
+    startCluster(
+        compile(CARD_FIELDS.formatted(cardId), CARD.formatted("long")),
+        ownerShard,
+        builder -> builder.configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER)));
 
     recoverWithout(1, () -> last.deploy(cluster, "Account.first", "Account.second"));
 
@@ -115,7 +131,14 @@ class RecoveredDropTest {
   }
 
   private void startCluster(CompiledVersion version, int accountShard) {
-    cluster = ForcedRecoveries.createBuilder(version.getBundle()).start();
+    startCluster(version, accountShard, UnaryOperator.identity());
+  }
+
+  private void startCluster(
+      CompiledVersion version,
+      int accountShard,
+      UnaryOperator<SimulatedCluster.Builder> configurer) {
+    cluster = configurer.apply(ForcedRecoveries.createBuilder(version.getBundle())).start();
     accountId = ForcedRecoveries.findId("app.Account", "a", accountShard);
     version.evaluate(cluster, "client.create(Account::new, \"%s\")".formatted(accountId));
     callAccount(version, "fill");

@@ -1,0 +1,18 @@
+# `recover` lists intact events as partial
+
+**Found by** an independent tester: of 210 events listed as partial, 62 had all their writes. An operator who corrected them would apply half of a transfer twice.
+
+**Cause.** A coordinator also records an event that writes only other shards, and `PartialEventAudit` took each lost record for a lost part. It also listed an event once for each participant.
+
+**Fix.** If the shard lost only the decision, the audit looks for the event in the ring of each written shard, and reports those that lack it. If that ring has overwritten records, the line says "may or may not have its part".
+Each event is listed once for each shard that lacks it.
+
+**Rejected.** Omitting all such events: a participant aborts one whose decision was lost before it arrived.
+
+**Limits.** The count of events that are too old to be named can still include intact events, and one event several times.
+An event that only its unwritten coordinator has kept is listed for every written shard, although it is lost whole. The first version of the concurrent test wrongly expected no line for it.
+
+**Cost.** `recover` reads each affected participant's ring once more.
+
+**Tests.** In `PartialEventTest`, `intactEventIsNotReportedIfItsCoordinatorLosesOnlyTheDecision` and `eventWithTwoParticipantsIsReportedOnce` fail without the fix.
+`exactlyThePartialOnesOfConcurrentEventsAreReported` checks that no partial event is omitted. No test produces the "may or may not" line.
