@@ -17,7 +17,7 @@ and the number of those that the ring has overwritten. It then copies the ring t
 - Counting a new directory entry as a write reported a move that the reconciliation had repaired. `ReconciliationTest` showed it.
 
 **Limits.** No event is repaired. Events beyond the [ring](../../docs/placement.md#forced-recovery) are counted but not named, and events of format 1 are neither.
-An event is also listed if the shard that lost it had only coordinated it, since its other participants may then have aborted it.
+At first, [intact events were listed too](intact-events-listed-as-partial.md).
 
 **Cost.** Two more small writes for each written participant, and at most 8,192 records in each shard. The effect on speed was not measured.
 
