@@ -3,6 +3,7 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,23 @@ class ClientCopiesTest {
     compileVersion(AMOUNT.formatted(100, "")).deploy(cluster);
 
     assertThat(first.call(cluster, "getCents, new Account.Amount(50)")).isEqualTo(0L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "cents after one deduction")
+  void recordConstructorThatGainedAValidationIsAppliedOnce() {
+    String members = AMOUNT.formatted(100, "");
+    CompiledVersion first = compileVersion(members);
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(
+            members.replace(
+                "public Amount {",
+                "public Amount { if (cents < 0) throw new IllegalArgumentException();"))
+        .deploy(cluster);
+
+    assertThat(first.call(cluster, "getCents, new Account.Amount(150)"))
+        .as("cents after one deduction")
+        .isEqualTo(50L);
   }
 
   @Test
