@@ -1,0 +1,10 @@
+# A client refuses requests after its round trip rises above 500 ms (open)
+
+**Found by** an independent tester. At 1,500 requests/s on three healthy nodes, a proxy raised the client's round trip from 20 to 620 ms. The client refused 1,342 of the next 7,500 requests as `overloaded`.
+It is a regression: the client refused none before it had a [request window](starved-nodes-depose-leaders.md). A constant 600 ms passes.
+
+**Cause,** from reading the source. `ClusterRouter.minRoundTripNs` never rises, so the added delay counts as lag permanently. `RequestWindow` counts only 250 to 500 ms of acknowledgments, which is less than one round trip.
+
+**No fix has been tried.** Delaying only `Channel.CLIENT` does not reproduce it, because leader queries measure the lag.
+
+**Test.** `IncreasedRoundTripTest`, expected to fail at 700 ms. It passes at 200 ms.
