@@ -99,50 +99,87 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 
 - [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
 - [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
+- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
+- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
+- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
+- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
+- [`cluster start` kills the nodes that `recover` needs](bugs/cluster-start-kills-nodes-before-recovery.md)
+- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
+- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
+- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
+- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
+- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
+- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
+- [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
+- [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
+- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
+- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
+- [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md)
+- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
+- [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
+- [A benchmark's check passed without the events, and refusals lowered its latency](bugs/benchmark-check-misses-lost-events.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
+- [A client refuses requests after its round trip rises above 500 ms (open)](bugs/increased-round-trip-causes-refusals.md)
 - [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
 - [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
 - [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
 - [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
-- [A committed keyed HTTP request is repeated as 404 or 400 after a deployment (open)](bugs/repeated-key-gets-404.md)
+- [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
 - [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md)
+- [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
+- [A deployment that narrowed a sorted type merged tied contexts](bugs/narrowed-wrapper-loses-elements.md)
 - [A deposit committed to a context whose constructor had thrown](bugs/failed-constructor-keeps-id.md)
 - [A directory of an unreleased build fails with a decoding error](bugs/unreleased-map-layout.md)
+- [A directory that was replaced during its check went unnoticed](bugs/replaced-directory-goes-unnoticed.md)
 - [A dominator refresh that walked every path](bugs/dominator-walk-of-every-path.md)
 - [A dropped field returns when a final field reuses its name](bugs/dropped-final-field-returns.md)
 - [A dropped subtype left its ownership edges](bugs/dropped-subtype-keeps-its-edges.md)
 - [A failed `stat` passed for an absent file](bugs/failed-stat-passes-for-absent-file.md)
 - [A file is synced through another descriptor than the one that wrote it](bugs/sync-through-another-descriptor.md)
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
+- [A follow-up that reaches its time limit on a stale cache is a dead letter](bugs/time-limit-on-a-stale-cache.md)
 - [A follow-up was handed away from its target, and failed there](bugs/follow-up-handed-away-from-its-target.md)
 - [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md)
+- [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md)
+- [A forced recovery replaces the restored application](bugs/recovery-replaces-restored-application.md)
+- [A forced recovery revives dropped state under a new type](bugs/recovery-revives-dropped-state.md)
+- [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
+- [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
+- [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
 - [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
 - [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
+- [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
+- [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
 - [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
 - [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
 - [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
 - [A look-up returns the outcome of a later call with its expired key](bugs/look-up-gets-outcome-of-later-call.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
+- [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
 - [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
+- [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
 - [A pause that made follow-ups dead letters](bugs/pause-makes-follow-ups-dead-letters.md)
 - [A range hid its size, and a sublist stayed valid](bugs/range-size-and-stale-sublist.md)
 - [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
+- [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
 - [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
+- [A refused start of an old copy makes the current directory look old](bugs/old-copy-discredits-current-directory.md)
+- [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
 - [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
 - [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
@@ -152,54 +189,61 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
 - [A sorted set of contexts loses elements on its way to a Java client](bugs/sorted-contexts-in-result-lose-elements.md)
+- [A static constant of a JDK value class lost its identity](bugs/library-constant-loses-identity.md)
 - [A static constant was null](bugs/static-constant-is-null.md)
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
+- [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
 - [A stored array lost its class](bugs/array-loses-its-class.md)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
+- [A suspected leak for each fault or deployment was not reproduced](bugs/heap-growth-under-faults.md)
 - [A test harness gave a node only 10 s to start](bugs/test-harness-times-a-start.md)
+- [A test took a client's periodic probes for a wait](bugs/gateway-test-counts-periodic-probes.md)
+- [A timer for an unused id vanishes if it was scheduled during an outage](bugs/timer-for-an-unused-id-vanishes.md)
+- [A timer waited for an unrelated shard](bugs/timer-on-an-unrelated-shard.md)
+- [A torn first frame made a log segment foreign for good](bugs/torn-header-makes-a-segment-foreign.md)
 - [A torn frame blocks every start](bugs/torn-frame-blocks-start.md)
 - [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
 - [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
+- [A valid follow-up became a dead letter](bugs/late-overrun-makes-a-dead-letter.md)
+- [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
+- [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
+- [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
 - [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
+- [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
 - [An element was lost from a list that had just been assigned](bugs/add-to-assigned-list-lost.md)
-- [An event across shards survives `recover` in part](bugs/partial-events-after-recovery.md)
+- [An event across shards survives `recover` in part, and nothing lists it](bugs/partial-events-after-recovery.md)
 - [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
 - [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
 - [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
 - [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
 - [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
+- [An import into a full cluster neither ended nor reported anything](bugs/import-into-a-full-cluster.md)
 - [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
+- [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
 - [Backup and restore fail on a slow link](bugs/commands-on-slow-link.md)
 - [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
 - [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md)
-- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
-- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
-- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
-- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
 - [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
-- [Contexts that become equal make a stored hash set unreadable (open)](bugs/equal-contexts-make-a-hash-set-unreadable.md)
+- [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)
 - [Corrections and fetches above the size of a message](bugs/oversized-corrections-and-fetches.md)
 - [Ctrl-C did not end `cluster restart`](bugs/interrupted-restart-continues.md)
-- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
-- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
+- [Delayed heartbeats set a restarted node's time back](bugs/first-clock-reading-at-any-delay.md)
 - [Deletions that scanned past the limit of an event](bugs/deletions-that-scanned-past-the-limit.md)
-- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
-- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
-- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
+- [Disks smaller than the log limit stop a cluster that stores 100 KB](bugs/small-disk-stops-the-cluster.md)
+- [Drained nodes become active after a recovery of the metadata group](bugs/drained-nodes-rejoin-after-recovery.md)
 - [Empty replicas revive an old membership](bugs/empty-replicas-revive-old-membership.md)
 - [Equal values had different hash codes](bugs/unstable-hash-codes.md)
 - [Events read an outdated copy after `recover`](bugs/stale-copies-after-recovery.md)
 - [Events that waited for a shard that they did not need](bugs/events-that-waited-for-unneeded-shards.md)
 - [Exclusive events at a stale or unavailable dominator](bugs/exclusive-events-at-a-stale-dominator.md)
-- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
 - [Follow-ups that never ended far from their targets](bugs/follow-ups-far-from-their-targets.md)
 - [General-purpose libraries do not load (open)](bugs/bundled-libraries-are-refused.md)
 - [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
@@ -207,9 +251,12 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [HTTP results are ambiguous, or are refused as arguments](bugs/http-result-names-ambiguous.md)
 - [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
 - [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
+- [Keyed HTTP requests are `unknown` while a deployment removes their method](bugs/removed-method-makes-keyed-requests-unknown.md)
+- [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
 - [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
 - [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
 - [One cut link refuses half of the events](bugs/cut-link-refuses-events.md)
+- [One field that could not be returned zeroed every field of an exception](bugs/one-field-zeroes-an-exception.md)
 - [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
 - [One stack overflow made later events fail](bugs/stack-overflow-poisons-later-events.md)
 - [Pipelined HTTPS requests get no answer](bugs/pipelined-https-requests-get-no-answer.md)
@@ -217,30 +264,35 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Reading a sorted set dropped a member](bugs/read-drops-sorted-member.md)
 - [Reads that exhausted the heap](bugs/uncounted-reads.md)
 - [Records that hold plain objects all collided](bugs/records-of-plain-objects-collide.md)
-- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
-- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
 - [Recovering the metadata group deletes a healthy shard](bugs/metadata-recovery-deletes-shard.md)
 - [Removing a field broke a stored view of it](bugs/removed-field-breaks-its-view.md)
+- [Renaming a static constant made its stored values another constant](bugs/renamed-constant-becomes-another.md)
+- [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
 - [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
 - [Snapshots outgrow the data](bugs/snapshots-follow-a-queue.md)
 - [Some keys that 0.1.0 stored could not be read](bugs/released-keys-are-unreadable.md)
+- [Some null tests miss an unassigned collection field (open)](bugs/null-tests-miss-unassigned-collection.md)
 - [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
-- [Starved nodes depose leaders and leave outcomes unknown (open)](bugs/starved-nodes-depose-leaders.md)
+- [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
-- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
+- [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
 - [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
+- [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
 - [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
+- [The load generator's dry run sent no event](bugs/dry-run-sends-no-event.md)
 - [The look-up of an unsent keyed request stays unknown](bugs/unsent-keyed-request-stays-unknown.md)
+- [The manual did not say that assigning an unassigned collection stores null](bugs/copied-unassigned-collection-is-null.md)
 - [The runtime called methods of a `HashMap` subclass](bugs/runtime-calls-hash-map-subclass.md)
 - [The status page stays green while its node is paused](bugs/status-page-stays-green.md)
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
+- [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)

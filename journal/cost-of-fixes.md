@@ -16,4 +16,17 @@ three times each. Every history passed the checker, and nothing was refused or u
 The fixes between the two cost about 3% of CPU and 0.4 s of the import, and double the p99 of the first second after an idle period. That last cost was not traced; standing
 copies now expire, and the first requests also read the university's import flag. The worst second is within the earlier range.
 
-No fix was timed by itself. Neither the highest sustained rate nor the fixes after 36bb36f were measured.
+The same comparison was repeated with the later fixes, on a host that other tenants disturbed. Again every history passed, and nothing was refused or unknown.
+
+| | 99bb62c | 319b009 |
+| --- | --- | --- |
+| p99 in the worst second, ms | 42, 26, 45 | 46, 27, 16 |
+| p99, ms | 24.6, 20.2, 12.6 | 30.9, 22.9, 12.2 |
+| p50, ms | 8.6, 9.1, 4.8 | 14.0, 11.5, 6.0 |
+| nodes' CPU for a request, µs | 830, 785, 974 | 791, 845, 1,044 |
+| snapshots | 18, 20, 20 | 56, 34, 30 |
+| mean sync, ms | 1.24, 1.37, 0.95 | 1.80, 1.56, 0.98 |
+| steal, cores | 1.2, 1.7, 0.2 | 2.9, 1.2, 0.2 |
+
+The median is higher in each pair: by 1.2 ms in the quiet one, with 7% more CPU. The records that let `recover` list partial events add writes to every event across shards,
+and are the first suspect. No fix was timed by itself, and the highest sustained rate was not measured.
