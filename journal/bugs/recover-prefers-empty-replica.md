@@ -5,13 +5,12 @@ with `--accept-data-loss`. The shard continued from an empty replica, and the on
 
 **Cause.** The second command planned again, and took a node that missed one query for lost. Nothing bound the confirmation to the plan that was shown.
 
-**Fix.** The plan prints `--survivor HOST:PORT`, with which the command fails if it would keep another replica. An empty replica is never kept without that option while a host does not answer.
+**Fix.** The plan prints `--survivor HOST:PORT`, and the command fails unless that replica answers and is a most recent one. Without the option, it refuses to discard a replica that does not answer.
 
-**A second form.** The option is otherwise not required, so that the released command keeps working. Without it, a lagging replica was kept while a better one paused:
-on real processes, a pause of about 17 s lost 100 of 100 rows. The command now polls the silent hosts for 30 s, and fails if the shard regains its majority or the most recent replica stops answering. The same script then lost none.
+**Failed attempts.** Two tried to keep the released command working without the option.
+- Refusing only an empty survivor kept a lagging one: on real processes, a pause of about 17 s lost 100 of 100 rows.
+- Polling the silent hosts for 30 s only needed a longer pause. No timeout tells a paused host from a lost one, and a refused connection can be a node that restarts.
 
-**Limit.** Without the option, a host that is silent for all of those 30 s counts as lost. No timeout can tell it from one that is.
+**Cost.** A script that recovers a shard while one of its hosts is down must pass the option. `ElasticityIT` and `DiskRecoveryIT` now do.
 
-**Cost.** A script that recovers a shard empty while a host is down needs the option. Any other script without it takes 30 s longer for each shard with a silent host.
-
-**Tests.** `RecoveryPlanTest.planWithAnotherSurvivorIsRefused`, `emptySurvivorMustBeNamedWhileAHostIsSilent`, `pausedHostWithALongerLogBecomesTheSurvivor` and `survivorThatPausesDuringTheWaitIsNotReplaced`.
+**Tests.** `ElasticityIT.recoversShardsThatHaveLostTheirMajority`, and in `RecoveryPlanTest`, `requestedSurvivorMustAnswerAndBeMostRecent` and `unconfirmedPlanDiscardsNoUnreachableReplica`.

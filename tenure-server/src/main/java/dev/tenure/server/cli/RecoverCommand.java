@@ -10,7 +10,6 @@ import dev.tenure.server.topology.Deployments;
 import dev.tenure.server.topology.RecoveryPlan;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,8 +25,6 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = "Restarts a shard whose replicas cannot prove that they hold all of its data.")
 final class RecoverCommand implements Callable<Integer> {
-  private static final Duration SILENT_HOST_TIMEOUT = Duration.ofSeconds(30);
-
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
 
@@ -56,8 +53,8 @@ final class RecoverCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       converter = MoveCommand.LoopConverter.class,
       description =
-          "The replica that the plan named. The command fails if it would now keep another.")
-  @Nullable Address expectedSurvivor;
+          "The replica to keep, which must be a most recent one. Required while a replica of the shard does not answer.")
+  @Nullable Address requestedSurvivor;
 
   @Override
   public Integer call() throws IOException {
@@ -74,7 +71,7 @@ final class RecoverCommand implements Callable<Integer> {
         declareDisksIntact(operator, status);
       } else if (shard != null
           && (status.findLeader(shard) == null || !status.hasUnfinishedRecovery())) {
-        recoverFromOneReplica(operator, awaitSilentHosts(operator, status, shard), shard);
+        recoverFromOneReplica(operator, status, shard);
       } else if (!status.hasUnfinishedRecovery()) {
         throw new IllegalArgumentException(
             "no recovery is unfinished; pass --shard or --disks-intact");
@@ -177,29 +174,18 @@ final class RecoverCommand implements Callable<Integer> {
         .toList();
   }
 
-  /** Waits only if the command will discard replicas and {@code --survivor} is absent. */
-  private ClusterStatus awaitSilentHosts(ClusterOperator operator, ClusterStatus status, int id)
-      throws IOException {
-    List<Address> silentHosts = RecoveryPlan.of(status, id).lostNodes();
-    if (!isDataLossAccepted || expectedSurvivor != null || silentHosts.isEmpty()) {
-      return status;
-    }
-    System.err.printf(
-        "Waiting up to %d s for %s to answer. --survivor skips this wait.%n",
-        SILENT_HOST_TIMEOUT.toSeconds(), silentHosts);
-    return RecoveryPlan.awaitSilentHosts(status, id, operator::fetchStatus, SILENT_HOST_TIMEOUT);
-  }
-
   private void recoverFromOneReplica(ClusterOperator operator, ClusterStatus status, int id)
       throws IOException {
-    RecoveryPlan plan = RecoveryPlan.of(status, id);
+    RecoveryPlan plan = RecoveryPlan.of(status, id, requestedSurvivor);
     ReplicaReport survivor = plan.survivor();
     System.out.printf(
         "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
         ClusterStatus.getShardName(id), survivor.node(), survivor.lastIndex());
     System.out.println("Acknowledged events that this replica lacks are lost.");
     if (!plan.lostNodes().isEmpty()) {
-      System.out.printf("The replicas on %s are discarded if they return.%n", plan.lostNodes());
+      System.out.printf(
+          "The replicas on %s do not answer and may be more recent. They are discarded if they return.%n",
+          plan.lostNodes());
     }
     if (!isDataLossAccepted) {
       printLeaderlessShards(status, id);
@@ -207,7 +193,9 @@ final class RecoverCommand implements Callable<Integer> {
           "nothing was changed; pass --accept-data-loss --survivor %s to recover, or --disks-intact if a majority of the replicas has only rebooted"
               .formatted(survivor.node()));
     }
-    plan.requireSurvivor(expectedSurvivor);
+    if (requestedSurvivor == null) {
+      plan.requireNoLostNodes();
+    }
     operator.recoverShard(plan, status.map(), waitOption.getTimeout());
     System.out.println(
         "Recovered. Start any lost nodes again, or add nodes and drain the lost ones.");

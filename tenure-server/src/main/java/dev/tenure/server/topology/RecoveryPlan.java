@@ -2,12 +2,9 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.placement.ReplicaReport;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,20 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryPlan(
     ReplicaReport survivor, List<Address> resetNodes, List<Address> lostNodes) {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Comparator<ReplicaReport> RECENCY =
       Comparator.comparingLong(ReplicaReport::lastTerm).thenComparingLong(ReplicaReport::lastIndex);
 
-  /** Queries the nodes of a cluster. */
-  @FunctionalInterface
-  public interface StatusSource {
-    ClusterStatus fetchStatus() throws IOException;
-  }
-
   /**
-   * Returns the plan, or throws {@link IllegalArgumentException} if there is nothing to recover.
+   * Returns the plan that keeps {@code requestedSurvivor}, or any most recent replica if it is
+   * null.
+   *
+   * @throws IllegalArgumentException if there is nothing to recover, or if {@code
+   *     requestedSurvivor} does not answer or lags behind another replica
    */
-  public static RecoveryPlan of(ClusterStatus status, int shard) {
+  public static RecoveryPlan of(
+      ClusterStatus status, int shard, @Nullable Address requestedSurvivor) {
     status.map().requireShard(shard);
     String name = ClusterStatus.getShardName(shard);
     ReplicaReport leader = status.findLeader(shard);
@@ -52,7 +47,7 @@ public record RecoveryPlan(
           "shard %s has not lost its majority: %d of its %d replicas answer and vote"
               .formatted(name, status.countCurrentVoters(shard), hosts.size()));
     }
-    ReplicaReport survivor = Collections.max(replicas, RECENCY);
+    ReplicaReport survivor = selectSurvivor(replicas, requestedSurvivor);
     List<Address> reachableNodes = replicas.stream().map(ReplicaReport::node).toList();
     return new RecoveryPlan(
         survivor,
@@ -61,45 +56,30 @@ public record RecoveryPlan(
   }
 
   /**
-   * Polls {@code source} until every host of {@code shard} answers or {@code timeout} has passed,
-   * since a silent host may be paused and have the most recent log. Returns the last status.
-   *
-   * @throws IllegalArgumentException if the shard no longer needs a recovery, or if the most recent
-   *     replica stops answering
+   * Throws {@link IllegalArgumentException} if this plan discards a replica that does not answer.
+   * No timeout distinguishes a lost host from a paused one that has the most recent log.
    */
-  public static ClusterStatus awaitSilentHosts(
-      ClusterStatus status, int shard, StatusSource source, Duration timeout) throws IOException {
-    long startNs = System.nanoTime();
-    ClusterStatus currentStatus = status;
-    RecoveryPlan plan = of(status, shard);
-    while (!plan.lostNodes.isEmpty() && System.nanoTime() - startNs < timeout.toNanos()) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      currentStatus = source.fetchStatus();
-      ReplicaReport mostRecent = plan.survivor;
-      plan = of(currentStatus, shard);
-      if (RECENCY.compare(plan.survivor, mostRecent) < 0) {
-        throw new IllegalArgumentException(
-            "nothing was changed: the most recent replica, on %s, has stopped answering"
-                .formatted(mostRecent.node()));
-      }
+  public void requireNoLostNodes() {
+    if (!lostNodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "nothing was changed: the replicas on %s do not answer, and may have events that the one on %s lacks; to discard them, pass --survivor %s"
+              .formatted(lostNodes, survivor.node(), survivor.node()));
     }
-    return currentStatus;
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} unless this plan keeps {@code expectedSurvivor}. Null
-   * accepts any plan but one that keeps an empty replica while a host does not answer.
-   */
-  public void requireSurvivor(@Nullable Address expectedSurvivor) {
-    if (expectedSurvivor != null && !expectedSurvivor.equals(survivor.node())) {
-      throw new IllegalArgumentException(
-          "nothing was changed: --survivor is %s, but the most recent replica that answers is on %s"
-              .formatted(expectedSurvivor, survivor.node()));
+  private static ReplicaReport selectSurvivor(
+      List<ReplicaReport> replicas, @Nullable Address requestedSurvivor) {
+    ReplicaReport mostRecent = Collections.max(replicas, RECENCY);
+    if (requestedSurvivor == null) {
+      return mostRecent;
     }
-    if (expectedSurvivor == null && survivor.lastIndex() == 0 && !lostNodes.isEmpty()) {
-      throw new IllegalArgumentException(
-          "nothing was changed: every replica that answers is empty, and those on %s may have data; to discard it, pass --survivor %s"
-              .formatted(lostNodes, survivor.node()));
-    }
+    return replicas.stream()
+        .filter(replica -> replica.node().equals(requestedSurvivor))
+        .filter(replica -> RECENCY.compare(replica, mostRecent) == 0)
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "nothing was changed: --survivor is %s, but the most recent replica that answers is on %s"
+                    .formatted(requestedSurvivor, mostRecent.node())));
   }
 }

@@ -73,7 +73,7 @@ class DiskRecoveryIT {
           new AdminSession(ClusterDescriptor.read(cluster.getDescriptorFile()))) {
         ClusterOperator operator = new ClusterOperator(session);
         ClusterStatus status = awaitReplicas(operator, 2);
-        RecoveryPlan plan = RecoveryPlan.of(status, 0);
+        RecoveryPlan plan = RecoveryPlan.of(status, 0, null);
         int survivorIndex = cluster.addresses.indexOf(plan.survivor().node().getProcess());
         cluster.killNode(survivorIndex);
 
@@ -83,7 +83,8 @@ class DiskRecoveryIT {
 
         cluster.startNode(survivorIndex, Map.of());
         awaitReplicas(operator, 2);
-        cluster.runCommand(0, "recover --shard 0 --accept-data-loss");
+        cluster.runCommand(
+            0, "recover --shard 0 --accept-data-loss --survivor " + plan.survivor().node());
         assertThat(awaitReplicas(operator, 2).getReplicas(0))
             .allMatch(replica -> Generations.getGeneration(replica.term()) > 0);
       }

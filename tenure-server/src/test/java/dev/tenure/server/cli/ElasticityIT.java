@@ -114,9 +114,12 @@ class ElasticityIT {
 
     assertThat(runCommand(1, "recover --shard 0"))
         .contains("nothing was changed", cluster.getNode(2).getAddress().toString());
-    assertThat(runCommand(0, "recover --shard 0 --accept-data-loss"))
+    String survivorOption = "--survivor " + cluster.getNode(2).getAddress();
+    assertThat(runCommand(1, "recover --shard 0 --accept-data-loss"))
+        .contains("nothing was changed", "to discard them, pass " + survivorOption);
+    assertThat(runCommand(0, "recover --shard 0 --accept-data-loss " + survivorOption))
         .contains("Other shards without a leader: metadata, 1.");
-    runCommand(0, "recover --shard 1 --accept-data-loss");
+    runCommand(0, "recover --shard 1 --accept-data-loss " + survivorOption);
 
     assertThat(sumBalances()).isEqualTo(ACCOUNT_COUNT);
   }

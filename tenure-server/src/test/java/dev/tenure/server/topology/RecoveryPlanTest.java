@@ -10,12 +10,10 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ReplicaReport;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,84 +22,70 @@ import org.junit.jupiter.api.Test;
 class RecoveryPlanTest {
   @Test
   void removedReplicasMakeNoMajority() {
-    assertThat(RecoveryPlan.of(createStatus(1, 4, 5), 0).lostNodes())
+    assertThat(RecoveryPlan.of(createStatus(1, 4, 5), 0, null).lostNodes())
         .isEqualTo(createAddresses(2, 3));
   }
 
   @Test
   void shardWithAMajorityIsRefused() {
-    assertThatThrownBy(() -> RecoveryPlan.of(createStatus(1, 2, 4), 0))
+    assertThatThrownBy(() -> RecoveryPlan.of(createStatus(1, 2, 4), 0, null))
         .hasMessageContaining("has not lost its majority");
   }
 
   @Test
-  void planWithAnotherSurvivorIsRefused() {
-    RecoveryPlan plan = RecoveryPlan.of(createStatus(1), 0);
+  void requestedSurvivorMustAnswerAndBeMostRecent() {
+    ClusterStatus status = createStatus(1, 4);
+    Address mostRecent = createAddresses(4).getFirst();
 
-    plan.requireSurvivor(null);
-    plan.requireSurvivor(plan.survivor().node());
-    assertThatThrownBy(() -> plan.requireSurvivor(plan.lostNodes().getFirst()))
-        .hasMessageContaining("nothing was changed");
+    assertThat(RecoveryPlan.of(status, 0, null).survivor().node()).isEqualTo(mostRecent);
+    assertThat(RecoveryPlan.of(status, 0, mostRecent).survivor().node()).isEqualTo(mostRecent);
+    for (Address node : createAddresses(1, 2)) {
+      assertThatThrownBy(() -> RecoveryPlan.of(status, 0, node))
+          .hasMessageContaining("nothing was changed");
+    }
+  }
+
+  /** A replica that holds parts of events reports an empty log, and refuses to be the survivor. */
+  @Test
+  void eachOfEquallyRecentReplicasCanBeRequested() {
+    ClusterStatus status = createStatus(_ -> 0, 1, 4);
+
+    for (Address node : createAddresses(1, 4)) {
+      RecoveryPlan plan = RecoveryPlan.of(status, 0, node);
+      assertThat(plan.survivor().node()).isEqualTo(node);
+      assertThat(plan.resetNodes()).hasSize(1).doesNotContain(node);
+    }
   }
 
   @Test
-  void emptySurvivorMustBeNamedWhileAHostIsSilent() {
-    Address node = createAddresses(1).getFirst();
-    ReplicaReport empty =
-        new ReplicaReport(
-            node,
-            0,
-            ReplicaReport.Role.CATCHING_UP,
-            0,
-            0,
-            0,
-            0,
-            0,
-            false,
-            0,
-            0,
-            0,
-            new TreeMap<>());
-    RecoveryPlan plan = new RecoveryPlan(empty, createAddresses(2), createAddresses(3));
-
-    assertThatThrownBy(() -> plan.requireSurvivor(null)).hasMessageContaining("may have data");
-    plan.requireSurvivor(node);
-    new RecoveryPlan(empty, createAddresses(2, 3), List.of()).requireSurvivor(null);
+  void unconfirmedPlanDiscardsNoUnreachableReplica() {
+    for (ClusterStatus status : List.of(createStatus(1), createStatus(_ -> 0, 1))) {
+      assertThatThrownBy(RecoveryPlan.of(status, 0, null)::requireNoLostNodes)
+          .hasMessageContainingAll("nothing was changed", "pass --survivor localhost:1");
+    }
   }
 
-  @Test
-  void pausedHostWithALongerLogBecomesTheSurvivor() throws IOException {
-    ClusterStatus status =
-        RecoveryPlan.awaitSilentHosts(
-            createStatus(1), 0, () -> createStatus(1, 4), Duration.ofSeconds(1));
-
-    assertThat(RecoveryPlan.of(status, 0).survivor().node())
-        .isEqualTo(createAddresses(4).getFirst());
-  }
-
-  @Test
-  void survivorThatPausesDuringTheWaitIsNotReplaced() {
-    Iterator<ClusterStatus> statuses = List.of(createStatus(1, 4), createStatus(1)).iterator();
-
-    assertThatThrownBy(() ->
-            RecoveryPlan.awaitSilentHosts(
-                createStatus(1), 0, statuses::next, Duration.ofMinutes(1)))
-        .hasMessageContaining("has stopped answering");
-  }
-
+  /** Each replica's last index is the port of its node. */
   private static ClusterStatus createStatus(Integer... reachablePorts) {
+    return createStatus(Address::port, reachablePorts);
+  }
+
+  private static ClusterStatus createStatus(
+      ToLongFunction<Address> lastIndexByNode, Integer... reachablePorts) {
     Assignment assignment =
         new Assignment(createAddresses(1, 2, 3), createAddresses(4, 5), 2, 2, 0);
     return new ClusterStatus(
         new ClusterMap(
             1, 2, PlacementPolicy.OWNERSHIP, 3, List.of(), List.of(assignment, assignment)),
         createAddresses(reachablePorts).stream()
-            .collect(Collectors.toMap(node -> node, RecoveryPlanTest::createNodeStatus)),
+            .collect(
+                Collectors.toMap(
+                    node -> node,
+                    node -> createNodeStatus(node, lastIndexByNode.applyAsLong(node)))),
         Map.of());
   }
 
-  /** The replica's last index is the port of {@code node}. */
-  private static NodeStatus createNodeStatus(Address node) {
+  private static NodeStatus createNodeStatus(Address node, long lastIndex) {
     ReplicaReport replica =
         new ReplicaReport(
             node,
@@ -109,7 +93,7 @@ class RecoveryPlanTest {
             ReplicaReport.Role.LEADERLESS,
             1,
             1,
-            node.port(),
+            lastIndex,
             1,
             2,
             false,
