@@ -115,7 +115,9 @@ final class SocketConnection implements Connection {
     queueRequest(
         submission.payload().length,
         () -> protocol.resultNow().submit(submission, startNs, callback),
-        reason -> callback.accept(protocol.resultNow().createUnsentCompletion(submission, reason)));
+        reason ->
+            callback.accept(
+                protocol.resultNow().createUnsentCompletion(submission, startNs, reason)));
   }
 
   @Override

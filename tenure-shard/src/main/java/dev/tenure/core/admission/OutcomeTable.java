@@ -14,6 +14,7 @@ import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All calls with one idempotency key share an outcome, which may be older than a call's id. So a
  * repeated call renews the outcome, and the absence of an outcome proves less for a keyed id. A
- * renewal writes the unit of the key's session, so the outcome keeps the epoch of its creation.
+ * renewal writes the unit of the key's session, so the outcome keeps the epoch in which its request
+ * was admitted.
  */
 final class OutcomeTable {
   /**
    * A request's epoch may be two old when it is sent, so this keeps its outcome for five epochs.
    */
   private static final int RETAINED_EPOCHS = 7;
+
+  /** A call that waits in its client gets the epoch of up to this long after its submission. */
+  private static final long MAX_DATING_DELAY_NS = 10_000_000_000L;
 
   private static final byte[] EPOCH_KEY = {0};
 
@@ -121,7 +126,10 @@ final class OutcomeTable {
    */
   void renewOutcome(Request request, byte[] key, EventOutcome outcome) {
     RequestId id = request.id();
-    long callEpoch = request.kind() == Request.Kind.LOOK_UP ? Math.min(id.epoch(), epoch) : epoch;
+    long callEpoch =
+        request.kind() == Request.Kind.LOOK_UP
+            ? Math.min(id.epoch(), epoch)
+            : computeRenewalEpoch();
     if (id.isKeyed()
         && id.matchesFingerprint(outcome.fingerprint())
         && Math.max(readUnitEpoch(key, key.length), readRenewalEpoch(key)) < callEpoch) {
@@ -133,8 +141,18 @@ final class OutcomeTable {
     return row.findUnit(key, 0, key.length) ? EventOutcome.readFrom(skipEpoch()) : null;
   }
 
-  void storeOutcome(byte[] keyData, int keyOffset, int keyLength, byte[] outcome) {
-    byte[] value = scratch.writeVarLong(epoch).writeRaw(outcome).getBuffer();
+  /** The key has had no outcome since {@code admissionEpoch}. */
+  void storeOutcome(
+      byte[] keyData, int keyOffset, int keyLength, byte[] outcome, long admissionEpoch) {
+    boolean isKeyed = OutcomeKeys.isKeyed(keyData, keyOffset);
+    if (isKeyed && computeRenewalEpoch() > admissionEpoch) {
+      writeSession(
+          Arrays.copyOfRange(keyData, keyOffset, keyOffset + OutcomeKeys.SESSION_KEY_LENGTH),
+          computeRenewalEpoch(),
+          /* floor= */ 0);
+    }
+    byte[] value =
+        scratch.writeVarLong(isKeyed ? admissionEpoch : epoch).writeRaw(outcome).getBuffer();
     leader
         .getLog()
         .writeUnit(
@@ -167,6 +185,15 @@ final class OutcomeTable {
         leader.scheduleTask(SWEEP_PAUSE_NS, () -> compactSession(request));
       }
     }
+  }
+
+  /** Returns the epoch from which the outcome of a keyed call that arrives now is retained. */
+  private long computeRenewalEpoch() {
+    return getRemainingEpochNs() < MAX_DATING_DELAY_NS ? epoch + 1 : epoch;
+  }
+
+  private long getRemainingEpochNs() {
+    return epochStartNs + leader.getOptions().outcomeEpochNs() - leader.getNowNs();
   }
 
   private void writeSession(byte[] sessionKey, long sessionEpoch, long floor) {
@@ -214,7 +241,7 @@ final class OutcomeTable {
    */
   private void scheduleClockTick() {
     long nowNs = leader.getNowNs();
-    long remainingNs = epochStartNs + leader.getOptions().outcomeEpochNs() - nowNs;
+    long remainingNs = getRemainingEpochNs();
     long intervalNs = Math.max(MIN_CHECKPOINT_INTERVAL_NS, nowNs - termStartNs);
     epochTimer =
         remainingNs <= intervalNs

@@ -30,6 +30,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   EventTrace trace = EventTrace.UNSAMPLED;
   boolean isAnswered;
 
+  /** The outcome epoch in which it became pending. */
+  long admissionEpoch;
+
   /** Whether a timer ends it at the earlier deadline of a copy that joined. */
   boolean hasEarlierDeadline;
 

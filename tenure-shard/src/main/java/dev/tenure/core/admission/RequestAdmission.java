@@ -57,6 +57,7 @@ public final class RequestAdmission {
   private static final int MAX_DECLINES = 4;
 
   private static final long MEMORY_POLL_INTERVAL_NS = 20_000_000;
+  private static final long DECISION_POLL_INTERVAL_NS = 200_000_000;
 
   /** The deadlines of one call's copies differ only by their transit times. */
   private static final long MAX_DEADLINE_EXCESS_NS = 250_000_000;
@@ -163,6 +164,7 @@ public final class RequestAdmission {
       }
       return;
     }
+    pending.admissionEpoch = outcomes.getEpoch();
     pendingRequests.addEntry(
         pending, UnitKeys.hashKey(pending.outcomeKey, 0, pending.outcomeKey.length));
     if (!answerFromTable(pending)) {
@@ -189,12 +191,15 @@ public final class RequestAdmission {
   }
 
   public void storeOutcome(ClaimCursor claim, byte[] outcome, boolean isCoordinatedHere) {
-    outcomes.storeOutcome(claim.getData(), claim.getKeyOffset(), claim.getKeyLength(), outcome);
     PendingRequest pending =
-        isCoordinatedHere
-            ? null
-            : findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
-    if (pending != null) {
+        findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+    outcomes.storeOutcome(
+        claim.getData(),
+        claim.getKeyOffset(),
+        claim.getKeyLength(),
+        outcome,
+        pending == null ? outcomes.getEpoch() : pending.admissionEpoch);
+    if (pending != null && !isCoordinatedHere) {
       // The decision is durable at the coordinator, so the answer need not wait for this shard's
       // log.
       finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
@@ -293,7 +298,7 @@ public final class RequestAdmission {
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
     if (outcomes.mayHaveDeletedKey(request.id())) {
-      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+      expireRequest(pending);
     } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
       reportMissingOutcome(pending);
     } else if (request.id().isKeyed() && isKeyRefused(pending)) {
@@ -495,11 +500,20 @@ public final class RequestAdmission {
       reserveMemory(pending, stored);
       leader.getLog().runAfterCommit(() -> finishRequest(pending, stored, true, -1));
     } else if (outcomes.isExpired(pending.request.id(), pending.outcomeKey)) {
-      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+      expireRequest(pending);
     } else {
       return false;
     }
     return true;
+  }
+
+  /** Leaves {@code pending} unanswered if a prepared attempt may still store its outcome. */
+  private void expireRequest(PendingRequest pending) {
+    if (isOutcomeHeld(pending)) {
+      removeRequest(pending);
+    } else {
+      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
+    }
   }
 
   private void answerSuperseded(PendingRequest pending) {
@@ -537,8 +551,13 @@ public final class RequestAdmission {
     if (pending.wasHandedDown()) {
       handDowns.removeRequest(pending);
     }
+    releaseTicket(pending);
+  }
+
+  private static void releaseTicket(PendingRequest pending) {
     if (pending.ticket != null) {
       pending.ticket.releaseTicket();
+      pending.ticket = null;
     }
   }
 
@@ -606,9 +625,25 @@ public final class RequestAdmission {
     /** The outcome depends on a shard that cannot be reached, so no answer would be true. */
     @Override
     public void onFailed(Attempt.Failure failure, String reason) {
-      if (!pending.isAnswered) {
+      if (pending.request.id().isKeyed() && isOutcomeHeld(pending)) {
+        // A later look-up could not tell an aborted attempt from a deleted outcome.
+        releaseTicket(pending);
+        settleAfterDecision();
+      } else if (!pending.isAnswered) {
         removeRequest(pending);
       }
+    }
+
+    private void settleAfterDecision() {
+      leader.scheduleTask(
+          DECISION_POLL_INTERVAL_NS,
+          () -> {
+            if (!pending.isAnswered && isOutcomeHeld(pending)) {
+              settleAfterDecision();
+            } else {
+              settleRequest(pending, outcome, routingShard);
+            }
+          });
     }
   }
 }

@@ -254,6 +254,24 @@ class ClientProtocolTest {
   }
 
   @Test
+  void retryThatTheSubmissionQueueDeclinesHasTheEpochOfTheFirstCall() {
+    long firstEpoch = cluster.epoch;
+    submitKeyedEvent("key");
+    cluster.runFor(240_000);
+    cluster.epoch += 4;
+    client.probeShards(() -> {});
+    Submission retry = new Submission(CONTEXT, new byte[] {1}, false, "key");
+
+    for (int retryCount = 0; retryCount < 2; retryCount++) {
+      cluster.runFor(1_000);
+      assertThat(
+              client.createUnsentCompletion(retry, cluster.getNowNs(), "overloaded").id().epoch())
+          .isEqualTo(firstEpoch);
+      cluster.runFor(240_000);
+    }
+  }
+
+  @Test
   void requestThatOutlastedAPauseOfItsProcessIsNotSent() {
     submitKeyedEvent("key");
     cluster.replyLogged(0, Reply.Status.COMMITTED);

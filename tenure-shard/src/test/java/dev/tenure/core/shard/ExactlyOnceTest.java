@@ -321,6 +321,60 @@ class ExactlyOnceTest {
     assertThat(cluster.readField(remote, 0)).isZero();
   }
 
+  @Test
+  void keyedRequestThatIsAbortedAfterFourMinutesIsLookedUpAsRefused() {
+    Call call = createKeyedCall();
+    int count = makeRemoteUnitContended();
+    cluster.getLeaderNode(1).stallReplication();
+    call.sendCopy(Request.Kind.RETRY);
+    cluster.clock.runFor(4 * 60_000);
+    assertThat(call.replies).isEmpty();
+    cluster.replaceLeader(1, false);
+    cluster.clock.runFor(10_000);
+    call.replies.clear();
+
+    assertThat(call.sendCopy(Request.Kind.LOOK_UP).awaitReply().status())
+        .isEqualTo(Reply.Status.REFUSED);
+    assertThat(cluster.readField(remote, 0)).isEqualTo(count);
+  }
+
+  @Test
+  void preparedKeyedRequestDoesNotExpireAtANewLeader() {
+    Call call = createKeyedCall();
+    int count = makeRemoteUnitContended();
+    assertLookUpAwaitsDecision(call, 4, count + 1);
+  }
+
+  @Test
+  void preparedRequestDoesNotExpireAtANewLeader() {
+    int count = makeRemoteUnitContended();
+    assertLookUpAwaitsDecision(
+        cluster.createCall(0, run -> run.incrementField(remote, 0)), 9, count + 1);
+  }
+
+  /** First runs until the shard has had time to delete outcomes. */
+  private Call createKeyedCall() {
+    cluster.clock.runFor(630_000);
+    cluster.callEpoch = 11;
+    return cluster.createKeyedCall(0, run -> run.incrementField(remote, 0));
+  }
+
+  private void assertLookUpAwaitsDecision(Call call, int preparedMinutes, int expectedResult) {
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    call.sendCopy(Request.Kind.RETRY);
+    cluster.clock.runFor(10);
+    cluster.replaceLeader(0, false);
+    cluster.clock.runFor(preparedMinutes * 60_000L);
+    call.sendCopy(Request.Kind.LOOK_UP);
+    cluster.clock.runFor(1_000);
+
+    assertThat(call.replies).isEmpty();
+    decision.deliverMessages();
+    cluster.clock.runFor(10_000);
+    assertThat(call.sendCopy(Request.Kind.LOOK_UP).awaitResult())
+        .isEqualTo(String.valueOf(expectedResult));
+  }
+
   private List<Unit> listOutcomeUnits() {
     return cluster.getLeaderNode(0).host.getStore(0).getAllUnits(SystemContexts.OUTCOMES);
   }

@@ -81,8 +81,8 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     private int timeoutMs = 8_000;
     int copyCount;
 
-    private Call(int shard, Script script) {
-      this.id = new RequestId(shard, SESSION, calls.size(), 1);
+    private Call(RequestId id, Script script) {
+      this.id = id;
       this.script = script;
       calls.add(this);
     }
@@ -103,7 +103,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     }
 
     Call sendCopy(Request.Kind kind) {
-      byte[] payload = new ByteWriter().writeVarLong(id.sequence()).toByteArray();
+      byte[] payload = new ByteWriter().writeVarLong(getCallIndex(id)).toByteArray();
       sendMessage(
           CLIENT,
           getLeader(id.shard()),
@@ -135,6 +135,9 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   final VirtualClock clock = new VirtualClock(0);
   final List<Envelope> sentEnvelopes = new ArrayList<>();
+
+  /** The epoch in the ids of new calls. */
+  long callEpoch = 1;
 
   private final ProtocolOptions options;
   private final Counters counters = new Counters();
@@ -169,7 +172,16 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   }
 
   Call createCall(int shard, Script script) {
-    return new Call(shard, script);
+    return new Call(new RequestId(shard, SESSION, calls.size(), callEpoch), script);
+  }
+
+  Call createKeyedCall(int shard, Script script) {
+    return new Call(new RequestId(shard, new UUID(2, calls.size()), 0, callEpoch), script);
+  }
+
+  private static int getCallIndex(RequestId id) {
+    return (int)
+        (id.session().equals(SESSION) ? id.sequence() : id.session().getLeastSignificantBits());
   }
 
   Call submitEvent(int shard, Script script) {
@@ -230,7 +242,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   void sendMessage(Address sender, Address destination, Channel channel, Message message) {
     if (message instanceof Reply reply) {
-      calls.get((int) reply.id().sequence()).replies.add(reply);
+      calls.get(getCallIndex(reply.id())).replies.add(reply);
       return;
     }
     byte[] encoded = message.encode();

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the calls that share an idempotency key, and their look-ups, are told. */
 @TenureTest(Till.class)
@@ -65,6 +66,28 @@ class IdempotencyKeyTest {
     assertThat(cluster.await(client.lookUpOutcome(repeated)))
         .isInstanceOfSatisfying(
             Outcome.Unknown.class, unknown -> assertThat(unknown.isExpired()).isTrue());
+  }
+
+  /** The repetition waits in its client until the next epoch has started. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repetitionInTheLastSecondOfItsKeyIsNotLookedUpAsRefused(boolean isRenewed) {
+    if (isRenewed) {
+      keyed.call(till, Till::deposit, 5L);
+    }
+    long nowNs = cluster.getSimulation().getNowNs();
+    cluster.runFor(Duration.ofSeconds(118).minusNanos(nowNs));
+    keyed.call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofSeconds(299));
+    long reconnectionNs = cluster.getSimulation().getNowNs() + Duration.ofSeconds(5).toNanos();
+    Outcome.Unknown<Long> repeated =
+        submitUnknown(
+            5,
+            packet ->
+                cluster.getSimulation().getNowNs() < reconnectionNs || isEventRequest(packet));
+    cluster.runFor(Duration.ofSeconds(130));
+
+    assertThat(cluster.await(client.lookUpOutcome(repeated)).getOrThrow()).isEqualTo(5);
   }
 
   @Test

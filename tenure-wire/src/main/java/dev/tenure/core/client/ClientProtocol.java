@@ -185,11 +185,15 @@ public final class ClientProtocol {
    * Returns the outcome of a submission that never reaches {@link #submit}. Any thread may call
    * this. A keyed one is unknown, since another call with its key may have committed.
    */
-  public Completion createUnsentCompletion(Submission submission, String reason) {
+  public Completion createUnsentCompletion(Submission submission, long submittedNs, String reason) {
     String key = submission.idempotencyKey();
-    return key == null
-        ? Completion.createRefusal(null, reason)
-        : Completion.createUnknown(createKeyedId(key, submission.payload()), reason);
+    if (key == null) {
+      return Completion.createRefusal(null, reason);
+    }
+    RequestId id = createKeyedId(key, submission.payload());
+    Long firstEpoch = unresolvedKeys.findFirstEpoch(id, submittedNs);
+    unresolvedKeys.addCall(id, submittedNs, /* wasSent= */ false);
+    return Completion.createUnknown(firstEpoch == null ? id : id.withEpoch(firstEpoch), reason);
   }
 
   private RequestId createKeyedId(String key, byte[] payload) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The idempotency keys that this client has sent without learning their outcome, and still repeats.
  * A repetition that never reaches its shard renews nothing there, so the outcome can expire while
- * the caller is retrying.
+ * the caller is retrying. Thread-safe.
  */
 final class UnresolvedKeys {
   private static final int MAX_KEY_COUNT = ClientProtocol.MAX_PENDING_COUNT_PER_SHARD;
@@ -22,7 +22,7 @@ final class UnresolvedKeys {
   private final SequencedMap<UUID, Calls> callsByKey = new LinkedHashMap<>();
 
   /** Returns the epoch of the first unresolved call that the call {@code id} repeats, or null. */
-  @Nullable Long findFirstEpoch(RequestId id, long submittedNs) {
+  synchronized @Nullable Long findFirstEpoch(RequestId id, long submittedNs) {
     Calls calls = callsByKey.get(id.session());
     return calls == null || submittedNs - calls.lastSubmittedNs() > MAX_IDLE_NS
         ? null
@@ -30,7 +30,7 @@ final class UnresolvedKeys {
   }
 
   /** Records a call that ended without its key's outcome. */
-  void addCall(RequestId id, long submittedNs, boolean wasSent) {
+  synchronized void addCall(RequestId id, long submittedNs, boolean wasSent) {
     Long firstEpoch = findFirstEpoch(id, submittedNs);
     if (firstEpoch != null || wasSent) {
       callsByKey.putLast(
@@ -41,7 +41,7 @@ final class UnresolvedKeys {
     }
   }
 
-  void removeKey(RequestId id) {
+  synchronized void removeKey(RequestId id) {
     callsByKey.remove(id.session());
   }
 }
