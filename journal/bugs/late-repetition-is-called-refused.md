@@ -8,6 +8,6 @@
 
 **Cost.** One more small unit for a sixth of the keyed outcomes, which last a minute longer.
 
-**Wrong guess:** that `raiseEpoch` changes the epoch of an expired retry. `recordUnsentRequest` restores that.
+**Wrong guess:** that `raiseEpoch`, since removed, changed the epoch of an expired retry. `recordUnsentRequest` restored that.
 
 **Tests.** `IdempotencyKeyTest.repetitionInTheLastSecondOfItsKeyIsNotLookedUpAsRefused`, `ClientProtocolTest.retryThatTheSubmissionQueueDeclinesHasTheEpochOfTheFirstCall`.

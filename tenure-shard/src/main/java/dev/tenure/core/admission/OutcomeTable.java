@@ -8,6 +8,7 @@ import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.store.RowCursor;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.CounterCodec;
@@ -58,6 +59,7 @@ final class OutcomeTable {
 
   private final LeaderTerm leader;
   private final RowCursor row;
+  private final EpochHistory history;
 
   private final ByteWriter scratch = new ByteWriter();
 
@@ -72,6 +74,7 @@ final class OutcomeTable {
     this.leader = leader;
     this.row = leader.getStore().openCursor(SystemContexts.OUTCOMES);
     this.epoch = readEpoch(leader.getStore());
+    this.history = new EpochHistory(leader.getEnvironment().scheduler(), leader.getTerm(), epoch);
     this.termStartNs = leader.getNowNs();
     this.epochStartNs = termStartNs - CounterCodec.decode(readUnit(ELAPSED_KEY));
     scheduleClockTick();
@@ -94,6 +97,12 @@ final class OutcomeTable {
 
   long getEpoch() {
     return epoch;
+  }
+
+  /** Replaces a {@link SubmissionTime} in the id of {@code request} with an epoch. */
+  Request resolveSubmissionTime(Request request) {
+    SubmissionTime time = SubmissionTime.findInId(request.id());
+    return time == null ? request : request.withEpoch(history.computeMinEpoch(time));
   }
 
   boolean isExpired(RequestId id, byte[] key) {
@@ -265,6 +274,7 @@ final class OutcomeTable {
         .getLog()
         .runAfterCommit(() -> {
           epoch++;
+          history.recordEpochStart(epoch);
           epochStartNs = leader.getNowNs();
           scheduleClockTick();
           sweepExpired(RefusedKeyFilter.KEY_PREFIX);

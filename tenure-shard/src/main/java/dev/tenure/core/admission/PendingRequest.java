@@ -66,12 +66,15 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   /** That of its last message in the {@link HandDownWindow}, or 0 while it waits for room there. */
   long handDownSequence;
 
-  PendingRequest(Address client, Request request, byte[] outcomeKey, long nowNs) {
-
+  /**
+   * The reply has {@code replyId}, which may differ from the id of {@code request} in its epoch.
+   */
+  PendingRequest(
+      Address client, RequestId replyId, Request request, byte[] outcomeKey, long nowNs) {
     this.request = request;
     this.outcomeKey = outcomeKey;
     this.arrivalNs = nowNs;
-    this.copies.add(new Copy(client, request.id(), request.copy()));
+    this.copies.add(new Copy(client, replyId, request.copy()));
     this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
     this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
   }

@@ -118,9 +118,11 @@ public final class RequestAdmission {
     return pendingRequests.getSize();
   }
 
-  public void handleRequest(Address client, Request request) {
+  public void handleRequest(Address client, Request received) {
+    Request request = outcomes.resolveSubmissionTime(received);
     PendingRequest pending =
-        new PendingRequest(client, request, OutcomeKeys.createKey(request.id()), leader.getNowNs());
+        new PendingRequest(
+            client, received.id(), request, OutcomeKeys.createKey(request.id()), leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       sendStatus(pending, Reply.Status.READY);
       return;

@@ -12,6 +12,7 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.Request.Kind;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
@@ -249,7 +250,7 @@ class ClientProtocolTest {
     cluster.runFor(9_500);
     assertThat(cluster.sent).isEmpty();
     assertThat(completions)
-        .extracting(completion -> completion.id().withoutNonce().epoch())
+        .extracting(completion -> SubmissionTime.findInId(completion.id()).epoch())
         .containsExactly(cluster.epoch);
   }
 

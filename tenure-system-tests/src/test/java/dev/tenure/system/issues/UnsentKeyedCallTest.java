@@ -9,12 +9,13 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The id of a keyed call is too old for other clients if its own has been cut off for minutes. */
+/** Another client looks up the keyed call of a client that has been cut off for minutes. */
 @TenureTest(UnsentKeyedCallTest.Counter.class)
 class UnsentKeyedCallTest {
   @Context
@@ -32,8 +33,24 @@ class UnsentKeyedCallTest {
   }
 
   @Test
-  @ExpectedFailure(message = "does not keep outcomes as old as this request")
   void anotherClientResolvesTheCall(SimulatedCluster cluster) {
+    assertAnotherClientResolvesTheCall(cluster, () -> {});
+  }
+
+  @Test
+  @ExpectedFailure(message = "does not keep outcomes as old as this request")
+  void anotherClientResolvesTheCallAfterAChangeOfLeader(SimulatedCluster cluster) {
+    assertAnotherClientResolvesTheCall(
+        cluster,
+        () -> {
+          cluster.getNodes().forEach(SimulatedNode::crash);
+          cluster.getNodes().forEach(SimulatedNode::restart);
+          cluster.runUntilSettled();
+        });
+  }
+
+  private static void assertAnotherClientResolvesTheCall(
+      SimulatedCluster cluster, Runnable beforeLookUp) {
     TenureClient client = cluster.getClient();
     Ref<Counter> counter = client.create(Counter::new, "counter");
     PacketFilter outage =
@@ -42,6 +59,7 @@ class UnsentKeyedCallTest {
     Outcome<Long> outcome =
         cluster.await(client.withIdempotencyKey("key").submit(counter, Counter::incrementCount));
     outage.stopCapture();
+    beforeLookUp.run();
 
     String requestId = ((Outcome.Unknown<Long>) outcome).requestId();
     assertThat(cluster.await(new TenureClient(cluster.addClient()).lookUpOutcome(requestId)))

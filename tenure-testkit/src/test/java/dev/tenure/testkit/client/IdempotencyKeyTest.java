@@ -239,6 +239,38 @@ class IdempotencyKeyTest {
         .isInstanceOf(Outcome.Refused.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 50, false", "0, 185, true", "10, 50, false", "10, 185, true"})
+  void anotherClientResolvesTheCallOfACutOffClientUntilItsKeyMayHaveExpired(
+      int connectedMinutes, int lookUpSeconds, boolean isExpired) {
+    cluster.runFor(Duration.ofMinutes(connectedMinutes));
+    PacketFilter outage =
+        cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.CLIENT);
+    cluster.runFor(Duration.ofMinutes(10));
+    String requestId = submitUnknown(5, _ -> true).requestId();
+    outage.stopCapture();
+    cluster.runFor(Duration.ofSeconds(lookUpSeconds));
+
+    assertThat(cluster.await(new TenureClient(cluster.addClient()).lookUpOutcome(requestId)))
+        .isInstanceOf(isExpired ? Outcome.Unknown.class : Outcome.Refused.class);
+  }
+
+  @Test
+  void timeWithoutALeaderDoesNotDateAnUnsentRepetition() {
+    TenureClient other = new TenureClient(cluster.addClient());
+    cluster.getNetwork().holdPackets(packet -> packet.sender().equals(getClientAddress()));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofMinutes(10));
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.runUntilSettled();
+    other.withIdempotencyKey("order-1").call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofMinutes(4));
+    String requestId = submitUnknown(5, _ -> true).requestId();
+    cluster.runFor(Duration.ofMinutes(5));
+
+    assertExpired(cluster.await(other.lookUpOutcome(requestId)));
+  }
+
   @Test
   void anotherClientResolvesTheUnsentCallOfAClientThatNeverReachedALeader() {
     cluster.runFor(Duration.ofMinutes(10));
@@ -371,7 +403,7 @@ class IdempotencyKeyTest {
         .isLessThan(100_000);
   }
 
-  private static void assertExpired(Outcome<Long> outcome) {
+  private static void assertExpired(Outcome<?> outcome) {
     assertThat(outcome)
         .isInstanceOfSatisfying(
             Outcome.Unknown.class, unknown -> assertThat(unknown.isExpired()).isTrue());

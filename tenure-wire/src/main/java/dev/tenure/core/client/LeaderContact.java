@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.routing.ShardRouter;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,11 @@ final class LeaderContact {
   private boolean isConfirmed;
   private long heardNs;
   private volatile long epoch;
+  private long term;
+
+  /** When {@link #epoch} or {@link #term} last changed. */
+  private long changedNs;
+
   private @Nullable Long epochQueryNs;
   private long nextProbeNs;
   private int unansweredProbeCount;
@@ -78,6 +84,16 @@ final class LeaderContact {
   /** Any thread may call this. */
   long getEpoch() {
     return epoch;
+  }
+
+  SubmissionTime computeSubmissionTime(long submittedNs) {
+    long pauseNs = changedNs - submittedNs - PendingRequest.CLIENT_TIMEOUT_NS;
+    if (pauseNs <= 0) {
+      return SubmissionTime.create(epoch, term, submittedNs - changedNs);
+    }
+    // A pause of this process has outlasted the call, so the epoch and term may be later ones.
+    long minEpoch = epoch - Math.ceilDiv(pauseNs, RequestId.MIN_EPOCH_NS);
+    return SubmissionTime.create(Math.max(0, minEpoch), /* term= */ 0, /* elapsedNs= */ 0);
   }
 
   /** Returns whether earlier requests are still waiting to leave this process. */
@@ -144,19 +160,23 @@ final class LeaderContact {
         isLeaderMissing() ? LEADERLESS_EPOCH_QUERY_INTERVAL_NS : EPOCH_QUERY_INTERVAL_NS;
     if (!isFresh(nowNs) && (epochQueryNs == null || nowNs - epochQueryNs >= intervalNs)) {
       epochQueryNs = nowNs;
-      router.refreshGeneration(shard);
+      router.refreshTerm(shard);
       router.getHosts(shard).forEach(host -> network.send(host, Channel.CLIENT, createProbe()));
     }
   }
 
-  void handleLeaderChange() {
+  void handleLeaderChange(long nowNs) {
+    if (router.getTerm(shard) != term) {
+      term = router.getTerm(shard);
+      changedNs = nowNs;
+    }
     isConfirmed = false;
     denialBackoffNs = MIN_PROBE_INTERVAL_NS;
   }
 
   void handleReply(Address sender, Reply reply, long nowNs) {
     if (reply.epoch() > epoch && !isFresh(nowNs)) {
-      epoch = reply.epoch();
+      setEpoch(reply.epoch(), nowNs);
     }
     if (!sender.equals(router.getLeader(shard))) {
       return;
@@ -168,9 +188,16 @@ final class LeaderContact {
       isConfirmed = true;
       unansweredProbeCount = 0;
       heardNs = nowNs;
-      epoch = reply.epoch();
+      setEpoch(reply.epoch(), nowNs);
       nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
       denialBackoffNs = MIN_PROBE_INTERVAL_NS;
+    }
+  }
+
+  private void setEpoch(long newEpoch, long nowNs) {
+    if (newEpoch != epoch) {
+      epoch = newEpoch;
+      changedNs = nowNs;
     }
   }
 

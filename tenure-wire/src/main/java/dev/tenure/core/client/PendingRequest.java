@@ -113,13 +113,6 @@ final class PendingRequest {
     id = Objects.requireNonNull(id).withEpoch(epoch);
   }
 
-  /** Dates an unsent keyed call by {@code epoch}, unless a pause has outlasted the call. */
-  void raiseEpoch(long epoch, long nowNs) {
-    if (id != null && !isLookUp() && !isPastClientTimeout(nowNs)) {
-      setEpoch(Math.max(id.epoch(), epoch));
-    }
-  }
-
   /** Makes this keyed call one of the retries that {@code keys} tracks. */
   PendingRequest trackKey(UnresolvedKeys keys) {
     unresolvedKeys = keys;

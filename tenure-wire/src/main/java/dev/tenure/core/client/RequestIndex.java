@@ -1,6 +1,7 @@
 package dev.tenure.core.client;
 
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.SubmissionTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,7 +45,7 @@ final class RequestIndex {
       session = new Session(shard, random);
     }
     if (request.isLookUp()) {
-      request.setEpoch(computeMinEpoch(Objects.requireNonNull(request.getId()), epoch, nowNs));
+      request.setEpoch(computeLookUpEpoch(Objects.requireNonNull(request.getId()), epoch, nowNs));
     }
     request.assignId(session, epoch);
     return request.hasExternalId() ? addExternalRequest(request) : null;
@@ -57,11 +58,8 @@ final class RequestIndex {
     return original != null ? original : externalRequests.put(id, request);
   }
 
-  /**
-   * Records that {@code request} ends without a copy, so that its look-up can be dated. An older
-   * call with its key may have had the same epoch, so the id gets a nonce.
-   */
-  void recordUnsentRequest(PendingRequest request) {
+  /** Records that {@code request} ends without a copy, so that its look-up can be dated. */
+  void recordUnsentRequest(PendingRequest request, LeaderContact contact) {
     RequestId id = request.getId();
     if (id == null || request.isLookUp()) {
       return;
@@ -71,21 +69,25 @@ final class RequestIndex {
       request.setEpoch(firstEpoch);
       return;
     }
-    request.setEpoch(id.withNonce(random.nextInt()).epoch());
-    unsentSubmittedNs.put(Objects.requireNonNull(request.getId()), request.getSubmittedNs());
+    request.setEpoch(contact.computeSubmissionTime(request.getSubmittedNs()).encodeAsEpoch());
+    unsentSubmittedNs.putIfAbsent(
+        Objects.requireNonNull(request.getId()), request.getSubmittedNs());
     if (unsentSubmittedNs.size() > MAX_UNSENT_COUNT) {
       unsentSubmittedNs.pollFirstEntry();
     }
   }
 
-  /** Returns a lower bound of the shard's epoch when the request {@code id} was submitted. */
-  private long computeMinEpoch(RequestId id, long currentEpoch, long nowNs) {
-    long knownEpoch = id.withoutNonce().epoch();
+  /**
+   * Returns the epoch for a look-up of {@code id}. Unlike the shard, this client can date its own
+   * unsent calls across a change of leader.
+   */
+  private long computeLookUpEpoch(RequestId id, long currentEpoch, long nowNs) {
+    SubmissionTime time = SubmissionTime.findInId(id);
     Long submittedNs = unsentSubmittedNs.get(id);
-    return submittedNs == null
-        ? knownEpoch
+    return time == null || submittedNs == null
+        ? id.epoch()
         : Math.max(
-            knownEpoch, currentEpoch - Math.ceilDiv(nowNs - submittedNs, RequestId.MIN_EPOCH_NS));
+            time.epoch(), currentEpoch - Math.ceilDiv(nowNs - submittedNs, RequestId.MIN_EPOCH_NS));
   }
 
   @Nullable PendingRequest findRequest(RequestId id) {

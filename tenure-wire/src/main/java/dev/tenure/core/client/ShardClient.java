@@ -115,7 +115,7 @@ final class ShardClient {
 
   /** Events of the previous term may never be answered, so each sent request needs another copy. */
   void handleLeaderChange(long nowNs) {
-    contact.handleLeaderChange();
+    contact.handleLeaderChange(nowNs);
     windowOpenNs = nowNs;
     for (PendingRequest request : sent) {
       request.resetBackoff(nowNs);
@@ -200,7 +200,6 @@ final class ShardClient {
     }
     while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
-      held.getOldest().raiseEpoch(contact.getEpoch(), nowNs);
       abandonUnsentRequest(held.getOldest(), reason.get());
     }
   }
@@ -217,7 +216,7 @@ final class ShardClient {
 
   /** Completes {@code request}, of which no copy was sent. */
   void abandonUnsentRequest(PendingRequest request, String reason) {
-    index.recordUnsentRequest(request);
+    index.recordUnsentRequest(request, contact);
     request.abandon(reason);
   }
 

@@ -67,6 +67,11 @@ public record Request(
         reader.readBytes());
   }
 
+  public Request withEpoch(long epoch) {
+    return new Request(
+        kind, id.withEpoch(epoch), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     id.writeTo(writer.writeEnum(kind));

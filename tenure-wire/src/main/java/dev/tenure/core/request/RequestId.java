@@ -16,7 +16,7 @@ import java.util.UUID;
  * @param sequence increases within a session; 0 for an idempotency key
  * @param epoch the shard's outcome epoch, as the client learned it at most {@link
  *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
- *     does not identify it
+ *     does not identify it. A keyed call that was not sent has a {@link SubmissionTime} here
  * @param fingerprint for an idempotency key, the {@linkplain KeyFingerprints hashes} of the call
  *     that the key is used with; else {@link #NO_FINGERPRINT}
  */
@@ -77,18 +77,6 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
 
   public RequestId withEpoch(long newEpoch) {
     return new RequestId(shard, session, sequence, newEpoch, fingerprint);
-  }
-
-  /**
-   * Returns an id that differs from those of other calls with this key and epoch. It is never sent:
-   * its epoch has the sign bit, a zero, 30 bits of {@code nonce}, and then this id's epoch.
-   */
-  public RequestId withNonce(int nonce) {
-    return withEpoch(Long.MIN_VALUE | ((long) (nonce >>> 2) << Integer.SIZE) | epoch);
-  }
-
-  public RequestId withoutNonce() {
-    return epoch < Long.MIN_VALUE / 2 ? withEpoch(Integer.toUnsignedLong((int) epoch)) : this;
   }
 
   /** Parses the result of {@link #toString}. */

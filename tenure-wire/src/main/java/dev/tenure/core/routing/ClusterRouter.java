@@ -188,6 +188,11 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   @Override
+  public long getTerm(int shard) {
+    return getRoute(shard).term;
+  }
+
+  @Override
   public void setRefreshListener(Runnable listener) {
     refreshListener = listener;
   }
@@ -219,6 +224,19 @@ public final class ClusterRouter implements ShardRouter {
           route.leader,
           Channel.ROUTING,
           new RoutingMessage.GenerationQuery(shard, Generations.getGeneration(route.term)));
+    }
+  }
+
+  @Override
+  public void refreshTerm(int shard) {
+    Route route = getRoute(shard);
+    if (route.term == Generations.getFirstTerm(Generations.getGeneration(route.term))) {
+      network.send(
+          route.leader,
+          Channel.ROUTING,
+          new LeaderQuery(getMap().clusterId(), shard, scheduler.getNowNs()));
+    } else {
+      refreshGeneration(shard);
     }
   }
 

@@ -10,6 +10,13 @@ public interface ShardRouter {
   /** Returns the presumed leader of {@code shard}; initially its preferred replica. */
   Address getLeader(int shard);
 
+  /**
+   * Returns the last term that a leader of {@code shard} has reported, or one that no leader has.
+   */
+  default long getTerm(int shard) {
+    return 0;
+  }
+
   /** Calls {@code listener} whenever a client's router refreshes its map, every few seconds. */
   default void setRefreshListener(Runnable listener) {}
 
@@ -29,6 +36,9 @@ public interface ShardRouter {
    * last contact. A caller that it serves from then on must not return to the lost members.
    */
   default void refreshGeneration(int shard) {}
+
+  /** Like {@link #refreshGeneration}, but also asks for the term if no leader has reported one. */
+  default void refreshTerm(int shard) {}
 
   /**
    * Returns whether the reachable replicas of a suspected {@code shard} have been unable to start
