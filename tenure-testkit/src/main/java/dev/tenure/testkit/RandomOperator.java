@@ -99,22 +99,17 @@ final class RandomOperator {
           GroupStatus status = replicas.get(voter);
           return status != null && !status.isRecovering();
         };
-    // A status has the committed voters, but an uncommitted promotion of a learner counts too.
-    for (GroupStatus status : replicas.values()) {
-      if (status.lastIndex() > status.commitIndex()
-          && status.voters().stream().anyMatch(lostNode::sharesProcessWith)
-          && status.learners().stream().filter(replicas::containsKey).anyMatch(isVerified.negate())
-          && 2 * status.voters().stream().filter(isVerified).count()
-              <= status.voters().size() + 1) {
+    for (Map.Entry<Address, GroupStatus> replica : replicas.entrySet()) {
+      GroupStatus status = replica.getValue();
+      // A status has the committed voters. A learner reports a problem only if a log promotes it.
+      int voterCount = status.voters().size() + (status.voters().contains(replica.getKey()) ? 0 : 1);
+      if (status.isRecovering()
+          && String.valueOf(status.problem()).contains(lostNode.toString())
+          && 2 * status.voters().stream().filter(isVerified).count() <= voterCount) {
         return true;
       }
     }
-    return replicas.values().stream()
-        .anyMatch(status ->
-            status.isRecovering()
-                && String.valueOf(status.problem()).contains(lostNode.toString())
-                && 2 * status.voters().stream().filter(isVerified).count()
-                    <= status.voters().size());
+    return false;
   }
 
   private void declareReplicasIntact(int shard) {
