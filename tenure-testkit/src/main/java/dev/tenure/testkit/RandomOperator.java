@@ -102,7 +102,8 @@ final class RandomOperator {
     for (Map.Entry<Address, GroupStatus> replica : replicas.entrySet()) {
       GroupStatus status = replica.getValue();
       // A status has the committed voters. A learner reports a problem only if a log promotes it.
-      int voterCount = status.voters().size() + (status.voters().contains(replica.getKey()) ? 0 : 1);
+      int voterCount =
+          status.voters().size() + (status.voters().contains(replica.getKey()) ? 0 : 1);
       if (status.isRecovering()
           && String.valueOf(status.problem()).contains(lostNode.toString())
           && 2 * status.voters().stream().filter(isVerified).count() <= voterCount) {

@@ -99,8 +99,10 @@ public final class BackupFile {
   private static void trackRestorePhase(int shard, byte[] batch, Set<Integer> loadingShards) {
     WriteBatch.decode(
         batch,
-        (context, _, value) -> {
-          if (value == null || !context.equals(SystemContexts.RESTORE)) {
+        (context, key, value) -> {
+          if (value == null
+              || !context.equals(SystemContexts.RESTORE)
+              || !Arrays.equals(key, RestoreMarker.KEY)) {
             return;
           }
           if (RestoreMarker.readFrom(new ByteReader(value)).phase()

@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.backup.BackupClient;
+import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
@@ -65,7 +66,7 @@ final class BackupCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** The file gets its name only when it is complete and durable. Only its owner can read it. */
+  /** The file gets its name only when it is durable and verified. Only its owner can read it. */
   private int writeFile(AdminSession session, BackupHeader header, Path directory)
       throws IOException {
     Path partialFile = Files.createTempFile(directory, ".backup-", ".partial");
@@ -81,6 +82,7 @@ final class BackupCommand implements Callable<Integer> {
               maxPauseMs);
       int attemptCount = client.writeBackup();
       file.force(true);
+      BackupFile _ = new BackupFile(() -> Files.newInputStream(partialFile));
       Files.move(partialFile, backupFile);
       directoryEntries.force(true);
       return attemptCount;
