@@ -8,7 +8,7 @@ public interface RunHandler {
    */
   ContextState beginConstruction(ContextObject object);
 
-  /** Returns whether nobody waits for the result any more. A long run polls this. */
+  /** Returns whether the run has to abort. A long run polls this. */
   default boolean isAbandoned() {
     return false;
   }

@@ -48,6 +48,9 @@ public final class FollowUpScheduler {
   private static final long RETRY_DELAY_NS = 1_000_000_000;
   private static final long STALL_CHECK_INTERVAL_NS = 50_000_000;
 
+  /** Endless code that reads frequently written state never has valid reads at its time limit. */
+  private static final int MAX_STALE_OVERRUNS = 16;
+
   /** The wall clock may jump, so it is read at least this often while a timer is pending. */
   private static final long MAX_SLEEP_MS = 500;
 
@@ -64,6 +67,9 @@ public final class FollowUpScheduler {
 
     /** The key of its last follow-up to overrun a short run. */
     byte @Nullable [] longRunKey;
+
+    /** How many long runs of that follow-up have reached the time limit with stale reads. */
+    int staleOverrunCount;
 
     /** Whether its last long run ended while it waited for a silent shard. */
     boolean wasLongRunStalled;
@@ -268,7 +274,6 @@ public final class FollowUpScheduler {
   /**
    * Refuses {@code run} if two consecutive checks find it waiting for a silent shard, and another
    * follow-up can use its slot. Between the two, the event may drop an optional read of the shard.
-   * An overrun awaits its validation, because a refusal would make it a dead letter.
    */
   private void checkLongRunStall(Run run) {
     if (!runs.contains(run)) {
@@ -278,9 +283,7 @@ public final class FollowUpScheduler {
     Stall stall = event.findStall();
     if (stall == null || !stall.isShardSilent()) {
       run.isWaitingForSilentShard = false;
-    } else if (run.isWaitingForSilentShard
-        && longRunSlots.hasUnstalledWaiter()
-        && !event.hasOverrun()) {
+    } else if (run.isWaitingForSilentShard && longRunSlots.hasUnstalledWaiter()) {
       event.refuseEvent(leader.getLinks().describeStall(stall));
     } else {
       run.isWaitingForSilentShard = true;
@@ -350,10 +353,13 @@ public final class FollowUpScheduler {
       return;
     }
     replaceStall(stream, null);
-    if (hasOverrun && run.isLong) {
-      storeDeadLetter(run, "the event's code ran until its deadline");
+    boolean isStaleOverrun = refusal != null && refusal.isStaleOverrunRefusal();
+    if ((hasOverrun && run.isLong)
+        || (isStaleOverrun && ++stream.staleOverrunCount >= MAX_STALE_OVERRUNS)) {
+      storeDeadLetter(run, EventOutcome.OVERRUN_REASON);
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
+      stream.staleOverrunCount = 0;
       readyStreams.add(stream);
     } else if (refusal != null && switchShard(run, refusal)) {
       refusals.reportRefusal(run.key, refusal);

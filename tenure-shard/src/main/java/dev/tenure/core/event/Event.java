@@ -72,6 +72,11 @@ final class Event implements Attempt.Listener, RunningEvent {
   private int rerouteCount;
   private boolean isSuperseded;
 
+  /** Whether {@link #plan} holds only the reads of a run that reached its time limit. */
+  private boolean isValidatingOverrun;
+
+  private boolean isOverrunConfirmed;
+
   /** False if {@link StandingAccess} has found no remote part that only reads and has no copies. */
   private boolean hasUncopiedPart;
 
@@ -142,6 +147,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   @Override
   public boolean hasOverrun() {
     return (run instanceof RunResult.LimitExceeded exceeded && exceeded.isStepLimit())
+        || isOverrunConfirmed
         || planner.hasReachedTimeLimit();
   }
 
@@ -163,10 +169,34 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
+  /**
+   * Ends a follow-up whose run was aborted at its time limit with {@code result}. A stale view may
+   * be the cause, so that is an overrun only if the reads are valid. The event's deadline has
+   * passed, so the attempt that validates them has no effect.
+   */
+  void validateOverrun(RunResult result) {
+    if (result instanceof RunResult.Incomplete) {
+      refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
+      return;
+    }
+    List<ContextClaims> contexts = getFootprint(result).contexts();
+    contexts.replaceAll(ContextClaims::withoutEffects);
+    isValidatingOverrun = true;
+    plan = Plan.of(contexts, planner.getReadTimeUs());
+    replaceExpiredAttempt(plan.isLarge() ? planner.computeRank(false) : Demand.SHARED_RANK);
+    trace.enterPhase(Phase.PREPARING);
+    attempt.preparePlan(plan);
+  }
+
   @Override
   public void onPrepared() {
     Plan validated = Objects.requireNonNull(plan);
-    if (run instanceof RunResult.Planned) {
+    if (isValidatingOverrun) {
+      attempt.confirmPlan(() -> {
+        isOverrunConfirmed = true;
+        refuseEvent(EventOutcome.OVERRUN_REASON);
+      });
+    } else if (run instanceof RunResult.Planned) {
       if (validated.hasEffect()) {
         commitEvent(validated);
       } else {
@@ -222,6 +252,8 @@ final class Event implements Attempt.Listener, RunningEvent {
     stalePlanCount++;
     if (isSuperseded) {
       endEvent(EventEnd.Aborted.SUPERSEDED);
+    } else if (isValidatingOverrun) {
+      refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
     } else if (shardRefusal != null) {
       refuseEvent(shardRefusal);
     } else if (!isExclusive
@@ -357,13 +389,22 @@ final class Event implements Attempt.Listener, RunningEvent {
   private void refuseAfterMeasuringRun(String reason) {
     if (planner.tryDeferRefusal(reason)) {
       // The new attempt prepares nothing. It only reports the end of the term.
-      attempt.abortAttempt();
-      attempt =
-          events.coordinator.startAttempt(
-              Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+      replaceExpiredAttempt(Demand.SHARED_RANK);
     } else {
       refuseEvent(reason);
     }
+  }
+
+  private void replaceExpiredAttempt(long rank) {
+    attempt.abortAttempt();
+    attempt =
+        events.coordinator.startAttempt(rank, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
+  }
+
+  private static Footprint getFootprint(RunResult result) {
+    return result instanceof RunResult.Planned planned
+        ? planned.footprint()
+        : ((RunResult.LimitExceeded) result).footprint();
   }
 
   private String explainRefusal(String reason) {
@@ -416,11 +457,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     run = result;
     outcome = null;
     encodedOutcome = null;
-    plan =
-        buildPlan(
-            result instanceof RunResult.Planned planned
-                ? planned.footprint()
-                : ((RunResult.LimitExceeded) result).footprint());
+    plan = buildPlan(getFootprint(result));
     String refusalReason =
         reserveMemory(
             plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);

@@ -20,6 +20,11 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
 
   static final String INTERNAL_ERROR_PREFIX = "internal error: ";
 
+  public static final String OVERRUN_REASON = "the event's code ran until its deadline";
+
+  static final String STALE_OVERRUN_REASON =
+      "deadline exceeded: " + OVERRUN_REASON + " on stale state";
+
   public EventOutcome(Reply.Status status, int shardCount, byte[] body) {
     this(status, shardCount, body, RequestId.NO_FINGERPRINT);
   }
@@ -52,6 +57,11 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   public boolean isNoMajorityRefusal() {
     return status == Reply.Status.REFUSED
         && new String(body, StandardCharsets.UTF_8).startsWith("no majority");
+  }
+
+  /** Returns whether a follow-up reached its time limit in a run whose reads were not valid. */
+  public boolean isStaleOverrunRefusal() {
+    return new String(body, StandardCharsets.UTF_8).equals(STALE_OVERRUN_REASON);
   }
 
   static boolean isTooLarge(String reason) {

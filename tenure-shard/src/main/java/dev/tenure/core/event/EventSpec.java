@@ -87,6 +87,11 @@ public record EventSpec(
     return origin == EventInput.Origin.FOLLOW_UP;
   }
 
+  /** Returns whether this is a follow-up's try with the full step budget. */
+  boolean isLongFollowUp() {
+    return followUpStepBudget == EventInput.MAX_FOLLOW_UP_STEPS;
+  }
+
   /**
    * Returns the encoded invocation. It is empty for a follow-up, whose payload is an outbox key.
    */

@@ -61,6 +61,9 @@ final class Planner implements Fetcher.Listener {
 
   private static final long WORKER_SAMPLE_INTERVAL_NS = 250_000_000;
 
+  /** A run that is in a library call for this long after its time limit yields no footprint. */
+  private static final long ABORT_TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS;
+
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Event listener;
@@ -115,15 +118,15 @@ final class Planner implements Fetcher.Listener {
       events.leader.incrementCounter("event.worker_runs");
       hasWorkerTask = true;
       workerTimeNs = 0;
-      if (spec.isFollowUp()) {
-        measureWorkerTime(runView);
-      }
       Workers workers = events.leader.getEnvironment().workers();
       Supplier<RunResult> task =
           () -> {
             isOnWorker = true;
             return runOnWorker(input, runView);
           };
+      if (spec.isFollowUp()) {
+        measureWorkerTime(runView, task);
+      }
       Consumer<RunResult> callback = result -> handleResult(result, runView, onResult);
       if (spec.origin() == EventInput.Origin.SYSTEM) {
         workers.submitUrgent(task, callback);
@@ -202,9 +205,14 @@ final class Planner implements Fetcher.Listener {
     randomSeed++;
   }
 
-  /** Returns whether a worker has executed the current run of a follow-up for the time limit. */
+  /**
+   * Returns whether a worker has executed the current run of a follow-up for the time limit. A long
+   * follow-up's run must also have failed to abort, since its reads are validated otherwise.
+   */
   boolean hasReachedTimeLimit() {
-    return isOnWorker && workerTimeNs >= EventSpec.MAX_TIMEOUT_NS;
+    return isOnWorker
+        && workerTimeNs
+            >= EventSpec.MAX_TIMEOUT_NS + (spec.isLongFollowUp() ? ABORT_TIMEOUT_NS : 0);
   }
 
   /**
@@ -274,16 +282,20 @@ final class Planner implements Fetcher.Listener {
   }
 
   /** Sums scheduled intervals, so a pause of this process or a wait for a worker adds none. */
-  private void measureWorkerTime(PlanningView runView) {
+  private void measureWorkerTime(PlanningView runView, Supplier<RunResult> task) {
     events.leader.scheduleTask(
         WORKER_SAMPLE_INTERVAL_NS,
         () -> {
           if (!isFinished && runView.equals(view)) {
             workerTimeNs += isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
+            if (isOnWorker && spec.isLongFollowUp() && workerTimeNs >= EventSpec.MAX_TIMEOUT_NS) {
+              runView.abandonRun();
+              events.leader.getEnvironment().workers().onTaskAbandoned(task);
+            }
             if (deferredRefusalReason != null && hasReachedTimeLimit()) {
               listener.refuseEvent(deferredRefusalReason);
             } else {
-              measureWorkerTime(runView);
+              measureWorkerTime(runView, task);
             }
           }
         });
@@ -347,6 +359,10 @@ final class Planner implements Fetcher.Listener {
     }
     hasWorkerTask = false;
     isOnWorker = false;
+    if (runView.isAbandoned()) {
+      listener.validateOverrun(result);
+      return;
+    }
     if (deferredRefusalReason != null) {
       listener.refuseEvent(deferredRefusalReason);
       return;

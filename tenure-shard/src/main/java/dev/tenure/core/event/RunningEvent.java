@@ -18,7 +18,10 @@ public interface RunningEvent {
   /** Returns whether the event is large or exclusive, so that the others give way to it. */
   boolean hasRank();
 
-  /** Returns whether its code exhausted the step budget, or one run lasted the maximum timeout. */
+  /**
+   * Returns whether its code exhausted the step budget, or one run lasted the maximum timeout. In a
+   * follow-up's long try, the reads of that run must also be valid.
+   */
   boolean hasOverrun();
 
   /** Refuses the event, unless it is decided or has ended. */

@@ -117,7 +117,7 @@ public final class PlanningView implements StateView {
     return hasMissedLargeValue;
   }
 
-  /** Tells a run on a worker that nobody waits for its result. */
+  /** Tells a run on a worker to abort. */
   public void abandonRun() {
     isAbandoned = true;
   }

@@ -86,7 +86,8 @@ public interface StateView {
   }
 
   /**
-   * Returns whether the event has ended. A long run polls this, and then aborts with any result.
+   * Returns whether the event has ended or the run has reached its time limit. A long run polls
+   * this, and then aborts with the footprint so far.
    */
   default boolean isAbandoned() {
     return false;

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Workers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
   private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+  private final IdentityHashMap<Supplier<?>, Runnable> abortsByTask = new IdentityHashMap<>();
   private final long monotonicOffsetNs;
   private long wallClockOffsetMs;
   private long messageCostNs;
@@ -99,10 +101,28 @@ public final class SimulatedProcess implements Scheduler, Workers {
         random.nextLong(MAX_WORKER_DELAY_NS),
         () -> {
           T result = task.get();
-          schedule(
-              workerDurationNs + random.nextLong(MAX_WORKER_DELAY_NS),
-              () -> callback.accept(result));
+          Runnable completion =
+              () -> {
+                abortsByTask.remove(task);
+                callback.accept(result);
+              };
+          Cancellable timer =
+              schedule(workerDurationNs + random.nextLong(MAX_WORKER_DELAY_NS), completion);
+          abortsByTask.put(
+              task,
+              () -> {
+                timer.cancel();
+                execute(completion);
+              });
         });
+  }
+
+  @Override
+  public void onTaskAbandoned(Supplier<?> task) {
+    Runnable abort = abortsByTask.remove(task);
+    if (abort != null) {
+      abort.run();
+    }
   }
 
   /** A task takes no simulated time, so no deadline ends an infinite loop, only this budget. */

@@ -24,6 +24,12 @@ public interface Workers {
   }
 
   /**
+   * Reports that {@code task} has been told to abort. A real task polls for that itself, but a
+   * simulated one has already run, and only its remaining duration can end.
+   */
+  default void onTaskAbandoned(Supplier<?> task) {}
+
+  /**
    * Returns the largest step budget of a run. On real threads, its deadline normally ends it first.
    */
   default long getMaxStepBudget() {

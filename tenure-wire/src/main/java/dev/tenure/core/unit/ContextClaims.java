@@ -198,6 +198,19 @@ public final class ContextClaims {
     return claims;
   }
 
+  /** Returns claims with the same guards and no effect. */
+  public ContextClaims withoutEffects() {
+    return hasEffect
+        ? new ContextClaims(
+            shard,
+            context,
+            level,
+            claims().stream()
+                .map(claim -> new Claim(claim.key(), claim.guard(), Effect.NONE))
+                .toList())
+        : this;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ContextClaims that

@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.testkit.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,7 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -22,6 +23,8 @@ class StaleTimeLimitTest {
   @Context
   public static class Job {
     @Id final String id;
+    private int runCount;
+    private String name = "";
 
     public Job(String id) {
       this.id = id;
@@ -45,6 +48,15 @@ class StaleTimeLimitTest {
       while (isMissing) {
         stepCount++;
       }
+      runCount += 1 + name.length();
+    }
+
+    public void setName(String name) {
+      this.name = name;
+    }
+
+    public int getRunCount() {
+      return runCount;
     }
   }
 
@@ -57,7 +69,6 @@ class StaleTimeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(message = "ran until its deadline")
   void timeLimitOnAStaleCacheCausesNoDeadLetter() {
     assertNoDeadLetter(Duration.ofSeconds(10));
   }
@@ -67,7 +78,29 @@ class StaleTimeLimitTest {
     assertNoDeadLetter(Duration.ofSeconds(1));
   }
 
+  @Test
+  void timeLimitOnContinuallyWrittenStateCausesADeadLetter() {
+    Ref<Job> job = client.create(Job::new, findId(shard -> shard == 0));
+    client.call(job, Job::scheduleLoop, job.getId());
+    cluster.awaitLeader(0).setWorkerDuration(Duration.ofSeconds(10));
+
+    for (int second = 0; second < 200; second++) {
+      client.call(job, Job::setName, "name" + second);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.getCounters()).containsEntry("outbox.refused_events", 15L);
+    assertThat(cluster.listDeadLetters())
+        .extracting(DeadLetter::reason)
+        .containsExactly("the event's code ran until its deadline");
+  }
+
   private void assertNoDeadLetter(Duration staleRunDuration) {
+    // Cache warming would replace the stale copy before the timer is due.
+    var _ =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.FetchedPage);
     SimulatedNode node = cluster.awaitLeader(0);
     Ref<Job> job = client.create(Job::new, findId(shard -> shard == 0));
     String remoteId = findId(shard -> !cluster.awaitLeader(shard).equals(node));
@@ -81,6 +114,7 @@ class StaleTimeLimitTest {
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+    assertThat(client.call(job, Job::getRunCount)).isOne();
   }
 
   private void startWorkerRun(SimulatedNode node, Duration duration) {
