@@ -85,11 +85,9 @@ public final class BackupService {
         BackupSource.CLOSE,
         createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleClose(input)));
     registry.registerCommand(
-        RestoreTarget.INSPECT,
-        createCommand(ReplyMode.CONFIRMED, (term, _) -> term.target.getStatus()));
+        RestoreTarget.INSPECT, createStoreCommand((term, _) -> term.target.getStatus()));
     registry.registerCommand(
-        RestoreTarget.STEP,
-        createCommand(ReplyMode.CONFIRMED, (term, input) -> term.target.handleStep(input)));
+        RestoreTarget.STEP, createStoreCommand((term, input) -> term.target.handleStep(input)));
     Map<String, Handler> recoveryHandlers =
         Map.ofEntries(
             Map.entry(RecoveryTarget.INSPECT, (term, _) -> term.recovery.handleInspect()),
@@ -110,14 +108,24 @@ public final class BackupService {
             Map.entry(
                 RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input)),
             Map.entry(RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input)));
-    recoveryHandlers.forEach((name, handler) ->
-        registry.registerCommand(name, createCommand(ReplyMode.CONFIRMED, handler)));
+    recoveryHandlers.forEach(
+        (name, handler) -> registry.registerCommand(name, createStoreCommand(handler)));
   }
 
   private long countFencedShards() {
     return termsByShard.values().stream()
         .filter(term -> RestoreMarker.readFrom(term.log.getStore()).isFenced())
         .count();
+  }
+
+  /** Creates a command that reads or writes units without taking access to them. */
+  private AdminCommand createStoreCommand(Handler handler) {
+    return createCommand(
+        ReplyMode.CONFIRMED,
+        (term, arguments) -> {
+          term.log.finishDeferredWrites();
+          return handler.handleCommand(term, arguments);
+        });
   }
 
   private AdminCommand createCommand(ReplyMode mode, Handler handler) {
@@ -191,6 +199,13 @@ public final class BackupService {
         term.source.onEntryCommitted(entry);
       }
       store.applyEntry(entry);
+    }
+
+    @Override
+    public boolean applyEntrySlice(ByteReader entry) {
+      return term != null
+          ? StateMachine.super.applyEntrySlice(entry)
+          : store.applyEntrySlice(entry);
     }
 
     @Override

@@ -49,6 +49,7 @@ final class BackupSource {
   private long backupId;
   private long streamId;
   private long nextSequence;
+  private boolean areStageEndsCommitted;
   private Scheduler.Cancellable idleTimer = () -> {};
   private String closeReason = "the shard changed its leader";
 
@@ -91,6 +92,7 @@ final class BackupSource {
     backupId = requestedId;
     streamId = environment.random().nextLong();
     nextSequence = 0;
+    areStageEndsCommitted = false;
     restartIdleTimer();
     return encodeLong(streamId);
   }
@@ -102,7 +104,7 @@ final class BackupSource {
   Message handlePause(ByteReader arguments) {
     acceptCommand(arguments);
     requireNoRestore();
-    if (Stage.hasStagedPlan(store.getStore())) {
+    if (mayCutIncludeStagedPlan()) {
       // A restore could commit the plan, although this cluster may still withdraw it.
       environment.counters().increment("backup.declined_pauses");
       return _ -> {};
@@ -139,6 +141,16 @@ final class BackupSource {
     closeReason = reason;
     idleTimer.cancel();
     replica.resumeAppends();
+  }
+
+  /** The writes that ended the last staged plans may still wait behind deferred writes. */
+  private boolean mayCutIncludeStagedPlan() {
+    if (Stage.hasStagedPlan(store.getStore())) {
+      return true;
+    }
+    long checkedStreamId = streamId;
+    log.runAfterLazyCommit(() -> areStageEndsCommitted |= streamId == checkedStreamId);
+    return log.hasDeferredWrites() && !areStageEndsCommitted;
   }
 
   private void requireNoRestore() {

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -105,7 +106,12 @@ final class PurgeService {
       callback.accept(AdminResult.ofNotLeader());
       return;
     }
-    if (progress.tasks == null && areEarlierEventsApplied(progress, store)) {
+    if (progress.tasks == null
+        && areEarlierEventsApplied(progress, store)
+        && !Objects.requireNonNull(host.getLeader(shard))
+            .getLeaderTerm()
+            .getLog()
+            .hasDeferredWrites()) {
       progress.tasks = listTasks(progress.pass, store);
     }
     Deque<StatePurge.Task> tasks = progress.tasks;

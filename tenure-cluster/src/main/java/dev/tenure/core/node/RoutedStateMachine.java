@@ -27,6 +27,11 @@ record RoutedStateMachine(int shard, StateMachine delegate, RoutingService routi
   }
 
   @Override
+  public boolean applyEntrySlice(ByteReader entry) {
+    return delegate.applyEntrySlice(entry);
+  }
+
+  @Override
   public SnapshotCursor openSnapshot() {
     return delegate.openSnapshot();
   }

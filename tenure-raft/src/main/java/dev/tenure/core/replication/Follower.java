@@ -174,7 +174,8 @@ final class Follower {
 
   private boolean isBacklogged() {
     return group.host.sharedLog().isBacklogged()
-        || (group.applier.isRestoring() && group.applier.getUnappliedBytes() > MAX_UNAPPLIED_BYTES);
+        || ((group.applier.isRestoring() || group.applier.isEntryPartlyApplied())
+            && group.applier.getUnappliedBytes() > MAX_UNAPPLIED_BYTES);
   }
 
   private long getDurableMatchIndex() {

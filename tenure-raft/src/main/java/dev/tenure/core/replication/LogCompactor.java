@@ -200,7 +200,7 @@ final class LogCompactor {
       // The state that was copied may itself have come from a snapshot, and not have been exact
       // yet.
       LogPosition exactPosition =
-          job.group().applier.getAppliedPosition().max(job.oldCheckpoint().exactPosition());
+          job.group().applier.getVisiblePosition().max(job.oldCheckpoint().exactPosition());
       job.group().store.saveCheckpoint(job.newCheckpoint().withSnapshot(file, exactPosition));
     }
     activeJob = null;

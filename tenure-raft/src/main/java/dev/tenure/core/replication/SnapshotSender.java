@@ -75,7 +75,7 @@ final class SnapshotSender {
                   transferId,
                   position,
                   membership,
-                  group.applier.getAppliedPosition(),
+                  group.applier.getVisiblePosition(),
                   nextChunkIndex++,
                   data));
       unacknowledgedChunks.add(sent);

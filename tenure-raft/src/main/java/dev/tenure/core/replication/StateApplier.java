@@ -23,6 +23,7 @@ final class StateApplier {
   private final Runnable applyTask = this::runScheduledApply;
   private long appliedIndex;
   private boolean isApplyScheduled;
+  private boolean isEntryPartlyApplied;
   private @Nullable SnapshotReader activeReader;
 
   StateApplier(StateMachine stateMachine, ReplicaLog log, Disk disk, Scheduler scheduler) {
@@ -44,6 +45,15 @@ final class StateApplier {
     return log.getEntries().getPosition(appliedIndex);
   }
 
+  /** Returns the last entry of which the state may have effects. */
+  LogPosition getVisiblePosition() {
+    return log.getEntries().getPosition(appliedIndex + (isEntryPartlyApplied ? 1 : 0));
+  }
+
+  boolean isEntryPartlyApplied() {
+    return isEntryPartlyApplied;
+  }
+
   /** Returns whether the state machine holds only part of a snapshot. */
   boolean isRestoring() {
     return activeReader != null;
@@ -54,12 +64,7 @@ final class StateApplier {
   }
 
   void applyCommittedEntries() {
-    while (appliedIndex < log.getCommitIndex() && !isRestoring()) {
-      Entry entry = log.getEntries().getEntry(++appliedIndex);
-      if (!entry.isMembership()) {
-        stateMachine.applyEntry(new ByteReader(entry.buffer(), entry.offset(), entry.length()));
-      }
-    }
+    applyEntries(/* isSliced= */ false);
   }
 
   /** Applies the committed entries once this iteration's replies and log frames have left. */
@@ -125,11 +130,35 @@ final class StateApplier {
       activeReader = null;
     }
     appliedIndex = 0;
+    isEntryPartlyApplied = false;
     stateMachine.clearState();
   }
 
   private void runScheduledApply() {
     isApplyScheduled = false;
-    applyCommittedEntries();
+    applyEntries(/* isSliced= */ true);
+    if (isEntryPartlyApplied) {
+      // Unlike an after-flush task, a timer lets the loop read its input in between.
+      isApplyScheduled = true;
+      scheduler.schedule(0, applyTask);
+    }
+  }
+
+  private void applyEntries(boolean isSliced) {
+    while (appliedIndex < log.getCommitIndex() && !isRestoring()) {
+      Entry entry = log.getEntries().getEntry(++appliedIndex);
+      isEntryPartlyApplied = false;
+      if (entry.isMembership()) {
+        continue;
+      }
+      ByteReader data = new ByteReader(entry.buffer(), entry.offset(), entry.length());
+      if (!isSliced) {
+        stateMachine.applyEntry(data);
+      } else if (!stateMachine.applyEntrySlice(data)) {
+        appliedIndex--;
+        isEntryPartlyApplied = true;
+        return;
+      }
+    }
   }
 }

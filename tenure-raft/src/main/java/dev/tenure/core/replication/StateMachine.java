@@ -11,6 +11,16 @@ public interface StateMachine {
    */
   void applyEntry(ByteReader entry);
 
+  /**
+   * Like {@link #applyEntry}, but may return false after a part of a large entry. The buffer then
+   * stays valid, and the next call of either method continues that entry, unless {@link
+   * #clearState} precedes it.
+   */
+  default boolean applyEntrySlice(ByteReader entry) {
+    applyEntry(entry);
+    return true;
+  }
+
   /** This replica leads, has committed an entry of {@code term}, and has applied all before it. */
   void onLeadershipAcquired(Replica replica, long term);
 

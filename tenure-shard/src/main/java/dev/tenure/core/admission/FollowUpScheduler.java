@@ -179,6 +179,9 @@ public final class FollowUpScheduler {
     if (wakeUp != null) {
       wakeUp.cancel();
     }
+    if (leader.isOutboxIncomplete()) {
+      return; // A stream may lack its first follow-up. onOutboxChanged schedules the next scan.
+    }
     long nowMs = leader.getEnvironment().clock().getTimeUs() / 1_000;
     enqueueDueBatches(nowMs);
     if (runs.size() >= MAX_RUNNING_EVENTS) {

@@ -217,8 +217,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     requireState(State.PREPARED);
     List<DecisionLog.Notice> notices = parts.createNotices(outcome);
     byte[] summary = notices.isEmpty() ? null : parts.getWriteSummary();
-    leader.units.applyEffects(parts.getPlannedDemand(parts.local), outcome, true);
-    parts.local.releaseAccess();
+    leader.units.applyEffects(
+        parts.getPlannedDemand(parts.local), outcome, true, parts.local::releaseAccess);
     endAttempt();
     Urgency urgency =
         notices.isEmpty() || isAwaited || waitPolicy.hasWaitedRemotely() || isExclusive

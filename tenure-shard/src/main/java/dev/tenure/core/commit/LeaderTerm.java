@@ -134,6 +134,11 @@ public final class LeaderTerm {
     return accessTable;
   }
 
+  /** Returns whether the store has only part of a decided event's changes to the outbox. */
+  public boolean isOutboxIncomplete() {
+    return units.deferredOutboxCount > 0;
+  }
+
   /** Returns a cursor for an iteration that calls nothing else that borrows it. */
   public ClaimCursor borrowCursor() {
     return cursor;

@@ -120,14 +120,16 @@ public final class Participant {
     Grant grant = grants.findEntry(commit.attempt());
     if (grant != null) {
       if (commit.grant().equals(grant.id)) {
-        leader.units.applyEffects(grant.demand, commit.outcome(), false);
+        leader.units.applyEffects(
+            grant.demand, commit.outcome(), false, grant.acquisition::releaseAccess);
         if (commit.summary() != null) {
           leader.history.recordCommit(commit.attempt(), leader.getShard(), commit.summary());
         }
+        forgetGrant(grant);
       } else {
         leader.incrementCounter("participant.duplicate_grants");
+        removeGrant(grant);
       }
-      removeGrant(grant);
     }
     leader.getLog().endAtomicWrites();
     acknowledgments.addAttempt(sender, commit.attempt());
@@ -214,8 +216,12 @@ public final class Participant {
   }
 
   private void removeGrant(Grant grant) {
-    grant.withdrawAnswer();
+    forgetGrant(grant);
     grant.acquisition.releaseAccess();
+  }
+
+  private void forgetGrant(Grant grant) {
+    grant.withdrawAnswer();
     grants.removeEntry(grant);
   }
 

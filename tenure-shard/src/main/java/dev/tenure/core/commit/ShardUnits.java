@@ -20,12 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardUnits {
 
+  /** Selects the effects that {@link #writeUnits} applies. */
+  private enum EffectFilter {
+    ALL,
+    ADDITIONS,
+    ALL_BUT_ADDITIONS
+  }
+
   private final LeaderTerm leader;
   private final ShardLog log;
   private final GuardValidator validator;
   private final WriteTimes writeTimes;
   private final ClaimCursor claim = new ClaimCursor();
   private List<Correction> corrections = new ArrayList<>();
+
+  /** How many decided events have yet to finish writing the outbox. */
+  int deferredOutboxCount;
 
   ShardUnits(LeaderTerm leader, ShardLog log, GuardValidator validator) {
     this.leader = leader;
@@ -90,36 +100,89 @@ final class ShardUnits {
     }
   }
 
-  void applyEffects(Demand demand, byte @Nullable [] outcome, boolean isCoordinatedHere) {
+  /**
+   * Applies the decided {@code demand}. The caller must end the log's atomic writes in this task,
+   * and hold the access until {@code onApplied} runs, which is in a later task for a large demand.
+   */
+  void applyEffects(
+      Demand demand, byte @Nullable [] outcome, boolean isCoordinatedHere, Runnable onApplied) {
     List<ContextClaims> contexts = demand.contexts();
-    for (int index = 0; index < contexts.size(); index++) {
-      if (contexts.get(index).hasEffect()) {
-        log.getStore().prefetchContext(contexts.get(index).context());
+    boolean isSliced = SlicedCommit.isNeeded(demand);
+    if (isSliced) {
+      writeTimes.raiseLatestTime(demand.timeUs());
+    } else {
+      for (int index = 0; index < contexts.size(); index++) {
+        if (contexts.get(index).hasEffect()) {
+          log.getStore().prefetchContext(contexts.get(index).context());
+        }
       }
+      writeTimes.recordWrites(demand);
     }
-    writeTimes.recordWrites(demand);
     for (int index = 0; index < contexts.size(); index++) {
       ContextClaims claims = contexts.get(index);
       if (claims.context().equals(SystemContexts.OUTCOMES)) {
         Objects.requireNonNull(outcome, "decision has no outcome");
         leader.getHooks().storeOutcome(claim.moveToFirst(claims), outcome, isCoordinatedHere);
-      } else if (claims.hasEffect()) {
-        writeUnits(claims);
+      } else if (!isSliced || !SlicedCommit.canDefer(claims)) {
+        applyClaims(claims, claims.getStart(), claims.getEnd(), EffectFilter.ALL);
+      } else if (claims.context().equals(SystemContexts.OUTBOX)) {
+        deferredOutboxCount++;
+      } else if (mayShareCounters(claims)) {
+        writeUnits(claims, claims.getStart(), claims.getEnd(), EffectFilter.ADDITIONS);
       }
-      if (claims.context().equals(SystemContexts.OUTBOX)) {
-        leader.getHooks().onOutboxChanged(claims.claims());
+      if (claims.hasEffect()
+          && !claims.context().isSystem()
+          && claim.moveToFirst(claims).getEffectTag() == EffectTag.DELETE) {
+        recordDeletion(claims.context());
       }
+    }
+    if (isSliced) {
+      log.deferWrites(new SlicedCommit(leader, demand, onApplied));
+    } else {
+      onApplied.run();
     }
   }
 
-  private void writeUnits(ContextClaims claims) {
+  /**
+   * Applies what {@link #applyEffects} has deferred, from the offset {@code start} to {@code end}.
+   */
+  void applyDeferredEffects(ContextClaims claims, int start, int end, long timeUs) {
+    writeTimes.recordUnitTimes(claims, start, end, timeUs);
+    if (end == claims.getEnd() && claims.context().equals(SystemContexts.OUTBOX)) {
+      deferredOutboxCount--;
+    }
+    applyClaims(
+        claims,
+        start,
+        end,
+        mayShareCounters(claims) ? EffectFilter.ALL_BUT_ADDITIONS : EffectFilter.ALL);
+  }
+
+  /** The writer of a header excludes every other event from the context. */
+  private boolean mayShareCounters(ContextClaims claims) {
+    return !claims.context().isSystem() && !claim.moveToFirst(claims).hasEffect();
+  }
+
+  private void applyClaims(ContextClaims claims, int start, int end, EffectFilter filter) {
+    if (claims.hasEffect()) {
+      writeUnits(claims, start, end, filter);
+    }
+    if (end == claims.getEnd() && claims.context().equals(SystemContexts.OUTBOX)) {
+      leader.getHooks().onOutboxChanged(claims.claims());
+    }
+  }
+
+  private void writeUnits(ContextClaims claims, int start, int end, EffectFilter filter) {
     ContextKey context = claims.context();
     byte[] data = claims.getData();
-    boolean isHeaderDeleted = false;
-    for (claim.moveTo(claims); claim.advance(); ) {
+    for (claim.moveTo(data, start, end); claim.advance(); ) {
       int keyOffset = claim.getKeyOffset();
       int keyLength = claim.getKeyLength();
       EffectTag effect = claim.getEffectTag();
+      if (filter
+          == (effect == EffectTag.ADD ? EffectFilter.ALL_BUT_ADDITIONS : EffectFilter.ADDITIONS)) {
+        continue;
+      }
       if (effect == EffectTag.ADD) {
         log.addToCounter(context, data, keyOffset, keyLength, claim.getDelta());
       } else if (effect == EffectTag.PUT) {
@@ -133,11 +196,7 @@ final class ShardUnits {
             claim.getValueLength());
       } else if (effect == EffectTag.DELETE) {
         log.writeUnit(context, data, keyOffset, keyLength, null, 0, 0);
-        isHeaderDeleted |= claim.getClaimOffset() == claims.getStart();
       }
-    }
-    if (isHeaderDeleted && !context.isSystem()) {
-      recordDeletion(context);
     }
   }
 

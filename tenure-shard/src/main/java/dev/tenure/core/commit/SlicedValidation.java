@@ -23,6 +23,8 @@ final class SlicedValidation {
   /** A claim needs a look-up, which costs as much as several units of a range. */
   private static final int CLAIM_COST = 4;
 
+  static final int MAX_UNSLICED_CLAIMS = SLICE_COST / CLAIM_COST;
+
   private final LeaderTerm leader;
   private final Demand demand;
   private final boolean isCoordinatedHere;

@@ -98,8 +98,7 @@ final class StageRecovery implements AttemptAccess {
 
   private void commitPlan() {
     leader.incrementCounter("coordinator.recovered_stage_commits");
-    leader.units.applyEffects(plan.ownDemand(), plan.outcome(), true);
-    releaseAccess();
+    leader.units.applyEffects(plan.ownDemand(), plan.outcome(), true, this::releaseAccess);
     decisions.logDecision(attempt, notices, plan.summary(), Urgency.IMMEDIATE, () -> {});
   }
 

@@ -75,15 +75,34 @@ final class WriteTimes {
     }
     boolean hasWritten = false;
     for (ContextClaims claims : demand.contexts()) {
-      for (claim.moveTo(claims); claim.advance(); ) {
-        if (!claims.context().isSystem() && isExclusiveWrite(claim)) {
-          putTime(hashUnit(claims.context(), claim), timeUs);
-          putTime(hashUnit(claims.context(), ANY_UNIT), timeUs);
-          hasWritten = true;
-        }
+      hasWritten |= recordUnitTimes(claims, claims.getStart(), claims.getEnd(), timeUs);
+    }
+    if (hasWritten) {
+      raiseLatestTime(timeUs);
+    }
+  }
+
+  /**
+   * Records the exclusive writes from the offset {@code start} up to {@code end}, and returns
+   * whether there are any. They also need {@link #raiseLatestTime}.
+   */
+  boolean recordUnitTimes(ContextClaims claims, int start, int end, long timeUs) {
+    if (timeUs == Demand.NO_TIME || claims.context().isSystem()) {
+      return false;
+    }
+    boolean hasWritten = false;
+    for (claim.moveTo(claims.getData(), start, end); claim.advance(); ) {
+      if (isExclusiveWrite(claim)) {
+        putTime(hashUnit(claims.context(), claim), timeUs);
+        putTime(hashUnit(claims.context(), ANY_UNIT), timeUs);
+        hasWritten = true;
       }
     }
-    if (hasWritten && timeUs > latestUs) {
+    return hasWritten;
+  }
+
+  void raiseLatestTime(long timeUs) {
+    if (timeUs > latestUs) {
       latestUs = timeUs;
       log.writeUnit(SystemContexts.LATEST_TIME, ANY_UNIT, CounterCodec.encode(timeUs));
     }

@@ -10,6 +10,8 @@ final class BatchApplier {
   /** Also bounds how long a worker waits for the store's lock. */
   private static final int MAX_PREFETCHED_WRITES = 64;
 
+  private static final int SLICE_WRITES = 8192;
+
   private final UnitStore store;
   private final WriteReader prefetchedWrites = new WriteReader();
   private final WriteReader writes = new WriteReader();
@@ -17,16 +19,42 @@ final class BatchApplier {
   /** Hashes, and then the addresses of their rows. */
   private final long[] rows = new long[MAX_PREFETCHED_WRITES];
 
+  private boolean isBatchOpen;
+
   BatchApplier(UnitStore store) {
     this.store = store;
   }
 
+  /** Applies {@code batch}, or the remainder of it after {@link #applySlice}. */
   void applyBatch(ByteReader batch) {
-    prefetchedWrites.openBatch(batch);
-    writes.openBatch(batch);
-    while (writes.hasNextWrite()) {
+    applyWrites(batch, Integer.MAX_VALUE);
+  }
+
+  /** Applies the next writes of {@code batch}, and returns whether they were its last. */
+  boolean applySlice(ByteReader batch) {
+    return applyWrites(batch, SLICE_WRITES);
+  }
+
+  private boolean applyWrites(ByteReader batch, int maxCount) {
+    if (!isBatchOpen) {
+      prefetchedWrites.openBatch(batch);
+      writes.openBatch(batch);
+    }
+    isBatchOpen = false; // A malformed batch is not continued.
+    for (int count = 0; writes.hasNextWrite(); count += MAX_PREFETCHED_WRITES) {
+      if (count >= maxCount) {
+        isBatchOpen = true;
+        return false;
+      }
       store.applyCommittedWrites(writes, prefetchRows());
     }
+    closeBatch();
+    return true;
+  }
+
+  /** Discards the remainder of a partly applied batch, if there is one. */
+  void closeBatch() {
+    isBatchOpen = false;
     prefetchedWrites.close();
     writes.close();
   }

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ public final class ReplicatedStore implements StateMachine {
   }
 
   @Override
+  public boolean applyEntrySlice(ByteReader entry) {
+    return log != null ? StateMachine.super.applyEntrySlice(entry) : applier.applySlice(entry);
+  }
+
+  @Override
   public void onLeadershipAcquired(Replica replica, long term) {
     log = new ShardLog(store, replica, scheduler);
     listener.onLeadershipAcquired(log, term);
@@ -73,12 +79,13 @@ public final class ReplicatedStore implements StateMachine {
 
   @Override
   public SnapshotCursor openSnapshot() {
-    UndoIndex noUndos = new UndoIndex(new UndoLog());
+    UndoIndex noUndos = new UndoIndex(List.of(new UndoLog()));
     return new StoreCursor(store, () -> log == null ? noUndos : log.getUndoIndex());
   }
 
   @Override
   public void clearState() {
+    applier.closeBatch();
     store.clear();
   }
 

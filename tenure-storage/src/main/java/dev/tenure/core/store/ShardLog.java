@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * the node before {@link #runAfterCommit} or {@link #runAfterConfirmation} says so. The writes of
  * one loop iteration form one log entry, and the writes between two calls of those methods are
  * never split. If leadership ends, uncommitted writes are undone and their callbacks are dropped.
+ *
+ * <p>A large entry is completed over several tasks, by a {@link DeferredWriter}. Later entries and
+ * confirmations wait for it.
  */
 public final class ShardLog {
   /** How long writes that nobody waits for may wait for an entry that is needed anyway. */
@@ -27,11 +32,37 @@ public final class ShardLog {
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  /** Completes an entry. Nothing else may write its units until it has finished. */
+  public interface DeferredWriter {
+    /** Writes a bounded number of units, and returns whether it has finished. */
+    boolean writeSlice();
+  }
+
+  /** Consecutive entries reuse these, unless one has to wait for its append. */
+  private static final class Buffers {
+    final WriteBatch writes = new WriteBatch();
+    final WriteReader lastWrite = new WriteReader();
+    final UndoLog undoLog = new UndoLog();
+  }
+
   private static final class Entry {
+    final Buffers buffers;
     final List<Runnable> callbacks = new ArrayList<>();
     List<ContextKey> emptiedContexts = List.of();
     int writeCount;
     Scheduler.@Nullable Cancellable appendTimer;
+    @Nullable DeferredWriter deferredWriter;
+
+    /** The confirmations that wait for this entry's append. */
+    List<Runnable> confirmations = List.of();
+
+    Entry(Buffers buffers) {
+      this.buffers = buffers;
+    }
+
+    boolean isEmpty() {
+      return writeCount == 0 && deferredWriter == null;
+    }
   }
 
   private final UnitStore store;
@@ -47,13 +78,16 @@ public final class ShardLog {
   /** Built for a snapshot chunk and kept until the next change, so other writes pay nothing. */
   private @Nullable UndoIndex undoIndex;
 
-  private final WriteBatch openWrites = new WriteBatch();
-  private final WriteReader lastWrite = new WriteReader();
-  private final UndoLog undoLog = new UndoLog();
-  private Entry openEntry = new Entry();
+  /** The suffix of {@link #uncommitted} that starts at the first incomplete entry. */
+  private final ArrayDeque<Entry> unappended = new ArrayDeque<>();
+
+  /** Receives the writes. During a slice, it is the entry of the deferred writer. */
+  private Entry openEntry = new Entry(new Buffers());
+
   private List<Runnable> confirmations = new ArrayList<>();
   private boolean isFlushScheduled;
   private boolean isLazyAppendScheduled;
+  private boolean isSliceScheduled;
   private boolean isClosed;
   private boolean isBackupOpen;
   private long writeCount;
@@ -93,8 +127,8 @@ public final class ShardLog {
       byte @Nullable [] valueData,
       int valueOffset,
       int valueLength) {
-    beginWrite(context, keyData, keyOffset, keyLength);
-    openWrites.finishWrite(valueData, valueOffset, valueLength, lastWrite);
+    WriteReader lastWrite = beginWrite(context, keyData, keyOffset, keyLength);
+    openEntry.buffers.writes.finishWrite(valueData, valueOffset, valueLength, lastWrite);
     applyLastWrite(context);
   }
 
@@ -104,9 +138,34 @@ public final class ShardLog {
    */
   public void addToCounter(
       ContextKey context, byte[] keyData, int keyOffset, int keyLength, long delta) {
-    beginWrite(context, keyData, keyOffset, keyLength);
-    openWrites.finishWrite(Math.addExact(store.readCounter(lastWrite), delta), lastWrite);
+    WriteReader lastWrite = beginWrite(context, keyData, keyOffset, keyLength);
+    openEntry.buffers.writes.finishWrite(
+        Math.addExact(store.readCounter(lastWrite), delta), lastWrite);
     applyLastWrite(context);
+  }
+
+  /**
+   * Adds the writes of {@code writer}, in later tasks, to the current atomic writes. They count as
+   * preceding every later write and callback.
+   */
+  public void deferWrites(DeferredWriter writer) {
+    if (openEntry.deferredWriter != null) {
+      throw new IllegalStateException("the open entry already has a deferred writer");
+    }
+    openEntry.deferredWriter = writer;
+    scheduleFlush();
+  }
+
+  /** Returns whether the store lacks writes that were deferred in an earlier task. */
+  public boolean hasDeferredWrites() {
+    return !unappended.isEmpty();
+  }
+
+  /** Performs the deferred writes at once, for a caller that uses units without taking access. */
+  public void finishDeferredWrites() {
+    while (hasDeferredWrites()) {
+      writeSlice();
+    }
   }
 
   /** Runs {@code callback} once every write so far is committed, which may be immediately. */
@@ -117,7 +176,7 @@ public final class ShardLog {
 
   /** Like {@link #runAfterLazyCommit}, but the writes wait for a few milliseconds at most. */
   public void runAfterPromptCommit(Runnable callback) {
-    if (openEntry.appendTimer == null && !openWrites.isEmpty()) {
+    if (openEntry.appendTimer == null && !openEntry.isEmpty()) {
       openEntry.appendTimer = scheduler.schedule(PROMPT_APPEND_DELAY_NS, this::scheduleFlush);
     }
     runAfterLazyCommit(callback);
@@ -127,7 +186,7 @@ public final class ShardLog {
    * Like {@link #runAfterCommit}, but lets the writes wait to share a disk sync with later ones.
    */
   public void runAfterLazyCommit(Runnable callback) {
-    Entry last = openWrites.isEmpty() ? uncommitted.peekLast() : openEntry;
+    Entry last = openEntry.isEmpty() ? uncommitted.peekLast() : openEntry;
     if (last == null) {
       callback.run();
       return;
@@ -138,7 +197,8 @@ public final class ShardLog {
 
   /** Allows the log entry to end after the writes so far, as every {@code runAfter} method does. */
   public void endAtomicWrites() {
-    if (openWrites.getByteCount() > MAX_BATCH_BYTES) {
+    if (openEntry.deferredWriter != null
+        || openEntry.buffers.writes.getByteCount() > MAX_BATCH_BYTES) {
       appendOpenEntry();
     }
   }
@@ -163,7 +223,7 @@ public final class ShardLog {
   void onEntryCommitted() {
     Entry entry = uncommitted.removeFirst();
     undoIndex = null;
-    undoLog.discardUndos(entry.writeCount);
+    entry.buffers.undoLog.discardUndos(entry.writeCount);
     for (int index = 0; index < entry.emptiedContexts.size(); index++) {
       ContextKey context = entry.emptiedContexts.get(index);
       if (emptiedContexts.remove(context, entry)) {
@@ -176,13 +236,26 @@ public final class ShardLog {
   /** Returns the committed values of the units that have uncommitted writes. */
   UndoIndex getUndoIndex() {
     if (undoIndex == null) {
-      undoIndex = new UndoIndex(undoLog);
+      undoIndex = new UndoIndex(listUndoLogs());
     }
     return undoIndex;
   }
 
   void close() {
     isClosed = true;
+    unappended.clear();
+    listUndoLogs().reversed().forEach(this::undoWrites);
+  }
+
+  /** Returns the undo logs of the uncommitted writes, in log order. */
+  private List<UndoLog> listUndoLogs() {
+    return Stream.concat(uncommitted.stream(), Stream.of(openEntry))
+        .map(entry -> entry.buffers.undoLog)
+        .distinct()
+        .toList();
+  }
+
+  private void undoWrites(UndoLog undoLog) {
     long[] hashesAndLocations = undoLog.listUndos(0, /* hashMask= */ 0);
     for (int index = hashesAndLocations.length - 1; index >= 0; index--) {
       WriteReader undo = undoLog.readUndo((int) hashesAndLocations[index]);
@@ -193,16 +266,19 @@ public final class ShardLog {
     }
   }
 
-  private void beginWrite(ContextKey context, byte[] keyData, int keyOffset, int keyLength) {
+  private WriteReader beginWrite(ContextKey context, byte[] keyData, int keyOffset, int keyLength) {
     if (isClosed) {
       throw new IllegalStateException("write to " + context + " after leadership ended");
     }
-    openWrites.beginWrite(context, keyData, keyOffset, keyLength, lastWrite);
+    Buffers buffers = openEntry.buffers;
+    buffers.writes.beginWrite(context, keyData, keyOffset, keyLength, buffers.lastWrite);
+    return buffers.lastWrite;
   }
 
   private void applyLastWrite(ContextKey context) {
     undoIndex = null;
-    undoLog.applyWrite(lastWrite, store);
+    WriteReader lastWrite = openEntry.buffers.lastWrite;
+    openEntry.buffers.undoLog.applyWrite(lastWrite, store);
     writeCount++;
     openEntry.writeCount++;
     if (!context.isSystem()) {
@@ -233,7 +309,7 @@ public final class ShardLog {
           isLazyAppendScheduled = false;
           if (entry == openEntry) {
             scheduleFlush();
-          } else if (!openWrites.isEmpty()) {
+          } else if (!openEntry.isEmpty()) {
             scheduleLazyAppend();
           }
         });
@@ -252,24 +328,84 @@ public final class ShardLog {
     if (isClosed) {
       return;
     }
-    appendOpenEntry();
-    if (!confirmations.isEmpty()) {
-      List<Runnable> callbacks = confirmations;
-      confirmations = new ArrayList<>();
-      replica.confirmLeadership(() -> runCallbacks(callbacks));
+    if (openEntry.deferredWriter != null || !hasDeferredWrites()) {
+      appendOpenEntry();
+    }
+    if (!hasDeferredWrites() && !confirmations.isEmpty()) {
+      requestConfirmation(takeConfirmations());
     }
   }
 
-  /** Appends the writes so far, without waiting for the end of the loop iteration. */
+  /**
+   * Appends the writes so far, without waiting for the end of the loop iteration. They still wait
+   * for any deferred writes.
+   */
   public void appendOpenEntry() {
-    if (!openWrites.isEmpty()) {
-      if (openEntry.appendTimer != null) {
-        openEntry.appendTimer.cancel();
-      }
-      uncommitted.addLast(openEntry);
-      lastWrite.close();
-      openWrites.appendTo(replica);
-      openEntry = new Entry();
+    Entry entry = openEntry;
+    if (entry.isEmpty()) {
+      return;
+    }
+    if (entry.appendTimer != null) {
+      entry.appendTimer.cancel();
+    }
+    uncommitted.addLast(entry);
+    if (entry.deferredWriter == null && !hasDeferredWrites()) {
+      appendEntry(entry);
+      openEntry = new Entry(entry.buffers);
+    } else {
+      entry.confirmations = takeConfirmations();
+      unappended.addLast(entry);
+      openEntry = new Entry(new Buffers());
+      scheduleSlice();
+    }
+  }
+
+  private void appendEntry(Entry entry) {
+    entry.buffers.lastWrite.close();
+    entry.buffers.writes.appendTo(replica);
+    if (!entry.confirmations.isEmpty()) {
+      requestConfirmation(entry.confirmations);
+    }
+  }
+
+  private List<Runnable> takeConfirmations() {
+    List<Runnable> callbacks = confirmations;
+    confirmations = new ArrayList<>();
+    return callbacks;
+  }
+
+  private void requestConfirmation(List<Runnable> callbacks) {
+    replica.confirmLeadership(() -> runCallbacks(callbacks));
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      scheduler.schedule(
+          0,
+          () -> {
+            isSliceScheduled = false;
+            if (hasDeferredWrites()) {
+              writeSlice();
+            }
+          });
+    }
+  }
+
+  private void writeSlice() {
+    Entry nextEntry = openEntry;
+    openEntry = unappended.getFirst();
+    if (Objects.requireNonNull(openEntry.deferredWriter).writeSlice()) {
+      openEntry.deferredWriter = null;
+    }
+    openEntry = nextEntry;
+    while (hasDeferredWrites() && unappended.getFirst().deferredWriter == null) {
+      appendEntry(unappended.removeFirst());
+    }
+    if (hasDeferredWrites()) {
+      scheduleSlice();
+    } else {
+      scheduleFlush();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tenure.core.store;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -18,6 +19,9 @@ final class UndoIndex {
 
   private final UndoLog undos;
 
+  /** Covers the later undo logs, if there are any. */
+  private final @Nullable UndoIndex laterIndex;
+
   /** The least hash of the range, or a number that is none. */
   private int rangeStart = ~RANGE_MASK;
 
@@ -29,25 +33,34 @@ final class UndoIndex {
   /** By key, the location of the first undo of each changed unit of the selected context. */
   private final NavigableMap<byte[], Integer> selectedLocations = new TreeMap<>(UnitKeys.ORDER);
 
-  UndoIndex(UndoLog undos) {
-    this.undos = undos;
+  /** Indexes {@code logs}, which are in log order and at least one. */
+  UndoIndex(List<UndoLog> logs) {
+    this.undos = logs.getFirst();
+    this.laterIndex = logs.size() == 1 ? null : new UndoIndex(logs.subList(1, logs.size()));
   }
 
   /** Returns whether a row with {@code hash} has changed. */
   boolean hasUndos(int hash) {
-    return hasHash(findFirstIndex(hash), hash);
+    return hasHash(findFirstIndex(hash), hash) || (laterIndex != null && laterIndex.hasUndos(hash));
   }
 
   /** Returns the least changed key of {@code context} from {@code from} on, or null. */
   byte @Nullable [] findChangedKey(ContextKey context, byte[] from) {
     selectContext(context);
-    return selectedLocations.ceilingKey(from);
+    byte[] key = selectedLocations.ceilingKey(from);
+    byte[] laterKey = laterIndex == null ? null : laterIndex.findChangedKey(context, from);
+    return key == null || (laterKey != null && UnitKeys.compare(laterKey, key) < 0)
+        ? laterKey
+        : key;
   }
 
   /** Returns the committed value of a changed unit, or null if it was absent. */
   byte @Nullable [] readCommittedValue(ContextKey context, byte[] key) {
     selectContext(context);
-    return undos.readUndo(Objects.requireNonNull(selectedLocations.get(key))).copyValue();
+    Integer location = selectedLocations.get(key);
+    return location != null
+        ? undos.readUndo(location).copyValue()
+        : Objects.requireNonNull(laterIndex).readCommittedValue(context, key);
   }
 
   private void selectContext(ContextKey context) {

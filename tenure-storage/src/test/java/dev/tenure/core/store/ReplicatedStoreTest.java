@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -51,6 +52,41 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
       assertThat(listUnits(leader)).isEqualTo(listUnits(follower));
     }
     assertThat(follower.getStore().getByteCount()).as("several chunks").isGreaterThan(200_000);
+  }
+
+  @Test
+  void deferredWritesPrecedeLaterEntriesInSnapshotsAndRollbacks() {
+    for (int round = 0; round < 200; round++) {
+      leader.onLeadershipAcquired(this, 1);
+      writeUnits(20, round);
+      log.appendOpenEntry();
+      for (int firstKey : new int[] {10, 15}) {
+        Iterator<Integer> keys = random.ints(4, firstKey, firstKey + 5).iterator();
+        log.deferWrites(() -> {
+          log.writeUnit(
+              CONTEXT, new byte[] {keys.next().byteValue()}, new byte[random.nextInt(99)]);
+          return !keys.hasNext();
+        });
+        log.endAtomicWrites();
+        writeUnits(10, random.nextInt(99));
+      }
+      log.appendOpenEntry();
+      assertThat(uncommitted).as("entries before the deferred writes").hasSize(1);
+      if (random.nextInt(4) > 0) {
+        log.finishDeferredWrites();
+        writeUnits(random.nextInt(20), random.nextInt(99));
+      }
+      while (!uncommitted.isEmpty() && random.nextInt(3) > 0) {
+        commitEntry();
+      }
+
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      restored.restoreChunk(leader.openSnapshot().readChunk());
+      loseLeadership();
+
+      assertThat(listUnits(restored)).isEqualTo(listUnits(follower));
+      assertThat(listUnits(leader)).isEqualTo(listUnits(follower));
+    }
   }
 
   /** Each of two queues moves by twice as many bytes as the snapshot copies meanwhile. */

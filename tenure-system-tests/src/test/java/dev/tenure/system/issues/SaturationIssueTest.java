@@ -8,18 +8,14 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.map.PlacementPolicy;
-import dev.tenure.core.store.UnitStore;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +34,6 @@ class SaturationIssueTest {
   public static class Table {
     @Id final String id;
     private final Set<Table> members = new HashSet<>();
-    private final Set<Integer> rows = new HashSet<>();
     private long version;
 
     public Table(String id, int memberCount) {
@@ -52,12 +47,6 @@ class SaturationIssueTest {
         sum += ++table.version;
       }
       return sum;
-    }
-
-    public void addRows(int count) {
-      for (int row = 0; row < count; row++) {
-        rows.add(row);
-      }
     }
   }
 
@@ -82,26 +71,6 @@ class SaturationIssueTest {
     runLoad(6 * CAPACITY, 2, random);
 
     assertThat(commitCount.get() / 2).as("goodput after 3 s").isGreaterThan(CAPACITY * 8 / 10);
-  }
-
-  /** On a real node, a task of several MiB of small writes can outlast the election timeout. */
-  @Test
-  @ExpectedFailure(message = "bytes that one task applies")
-  void largeWriteLetsHeartbeatsPass() {
-    UnitStore store =
-        cluster.awaitLeader(root).getShardHost().getStores().get(cluster.findHomeShard(root));
-    AtomicLong lastBytes = new AtomicLong(store.getByteCount());
-    LongSummaryStatistics growth = new LongSummaryStatistics();
-    Future<?> outcome = client.submit(root, Table::addRows, 200_000);
-    cluster.runUntil(
-        () -> {
-          growth.accept(store.getByteCount() - lastBytes.getAndSet(store.getByteCount()));
-          return outcome.isDone();
-        },
-        "the write has an outcome");
-
-    assertThat(outcome.resultNow()).isInstanceOf(Outcome.Committed.class);
-    assertThat(growth.getMax()).as("bytes that one task applies").isLessThan(growth.getSum() / 4);
   }
 
   private void runLoad(int rate, int seconds, Random random) {
