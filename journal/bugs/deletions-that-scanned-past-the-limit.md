@@ -10,5 +10,4 @@
 
 **Test.** `LargeDeletionTest`.
 
-**Still open.** A commit applies all its writes in one task, since its log entry must be atomic. On a busy machine, 150,000 writes outlasted the election timeout, and the event was lost with its leader and repeated.
-`SaturationIssueTest.largeWriteLetsHeartbeatsPass` shows the size of that task.
+The same review found that [a large commit deposed its leader](large-commit-deposes-its-leader.md).
