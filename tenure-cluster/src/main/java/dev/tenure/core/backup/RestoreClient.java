@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,9 +44,12 @@ public final class RestoreClient {
   private final long restoreId;
 
   /** The last status of each shard that this run restores. */
-  private final SortedMap<Integer, RestoreStatus> statuses = new TreeMap<>();
+  private final NavigableMap<Integer, RestoreStatus> statuses = new TreeMap<>();
 
   private final Map<Integer, WriteBatch> pendingBatches = new HashMap<>();
+
+  /** The shards that have lost the restore, beside others that may have served since. */
+  private List<Integer> emptiedShards = List.of();
 
   /** {@code restoreId} is a random number that distinguishes this run from others. */
   public RestoreClient(ClusterConnection connection, BackupFile backup, long restoreId) {
@@ -68,6 +72,7 @@ public final class RestoreClient {
     } while (!statuses.values().stream().allMatch(RestoreStatus::isCleared));
     loadShards();
     sendSteps(Phase.RESTORED, _ -> true);
+    requireNoEmptiedShards();
   }
 
   private void checkLayout(ClusterMap map) throws IOException {
@@ -94,12 +99,27 @@ public final class RestoreClient {
       throw new IOException("the cluster has already been restored from this backup");
     }
     // An interrupted run lets a shard serve only after all have begun to load.
-    List<Integer> emptiedShards =
-        statuses.keySet().stream().filter(shard -> getPhase(shard) != Phase.LOADING).toList();
-    if (statuses.size() < commands.size() && !emptiedShards.isEmpty()) {
+    if (statuses.size() < commands.size()) {
+      emptiedShards =
+          statuses.keySet().stream().filter(shard -> getPhase(shard) != Phase.LOADING).toList();
+      emptiedShards.forEach(statuses::remove);
+    }
+    // A partly loaded shard is reloaded nevertheless, since no recovery can end before that.
+    if (statuses.isEmpty()) {
+      requireNoEmptiedShards();
+    }
+  }
+
+  private void requireNoEmptiedShards() throws IOException {
+    if (!emptiedShards.isEmpty()) {
       throw new IOException(
-          "the cluster has already been restored from this backup, and shards %s have lost their data since; restore into a new cluster"
-              .formatted(emptiedShards));
+          "the cluster has already been restored from this backup, and shards %s have lost their data since; restore into a new cluster%s"
+              .formatted(
+                  emptiedShards,
+                  statuses.isEmpty()
+                      ? ""
+                      : ", or run 'tenure recover' to continue without that data, now that shards %s are reloaded"
+                          .formatted(statuses.keySet())));
     }
   }
 

@@ -48,7 +48,7 @@ public final class ForcedRecoveries {
   }
 
   /** Like {@link #recoverWithout}, but leaves {@code shard} fenced. */
-  static void rollBackShard(
+  public static void rollBackShard(
       SimulatedCluster cluster, int shard, boolean isSurvivorEmpty, Runnable events) {
     cluster.runFor(Duration.ofSeconds(3));
     List<SimulatedNode> replicas =
