@@ -6,6 +6,9 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.Controller;
 import dev.tenure.core.replication.GroupStatus;
+import dev.tenure.core.shard.ShardLeader;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,9 @@ public final class ClusterCommands {
    */
   public static final String DECLARE_INTACT = "declare-intact";
 
+  /** Takes a shard, and returns the hexadecimal ids of the undecided attempts of its leader. */
+  public static final String LIST_ATTEMPTS = "list-attempts";
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCommands.class);
 
   private final NodeServices services;
@@ -51,6 +57,7 @@ public final class ClusterCommands {
     registry.registerCommand(RECOVER_SHARD, commands::recoverShard);
     registry.registerCommand(RESET_REPLICA, commands::resetReplica);
     registry.registerCommand(DECLARE_INTACT, commands::declareIntact);
+    registry.registerCommand(LIST_ATTEMPTS, commands::listAttempts);
   }
 
   private void editMap(ByteReader arguments, Consumer<AdminResult> callback) {
@@ -110,6 +117,21 @@ public final class ClusterCommands {
     }
     LOG.warn("An operator has declared this node's replica of shard {} intact", shard);
     callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  private void listAttempts(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = arguments.readInt();
+    ShardLeader leader = services.getShards().getLeader(shard);
+    GroupStatus replica = services.getReplication().getStatus(shard);
+    if (replica == null || !replica.isLeader()) {
+      callback.accept(AdminResult.ofNotLeader());
+      return;
+    }
+    // A fenced term starts no attempts.
+    List<byte[]> keys = leader == null ? List.of() : leader.listAttemptKeys();
+    callback.accept(
+        AdminResult.ofSuccess(writer ->
+            writer.writeList(keys, (key, _) -> writer.writeString(HexFormat.of().formatHex(key)))));
   }
 
   private GroupStatus getLeaderlessReplica(int shard) {

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +28,13 @@ import java.util.TreeSet;
  * because a participant's grant precedes the decision, which precedes its effects. So the
  * difference of their counts is the number of events that one of them has lost. If that is a
  * coordinator that the event did not write, the rings of the written shards determine whether the
- * event is partial.
+ * event is partial. An event that every written shard has lost is not partial.
  */
 final class PartialEventAudit {
   /** A restored cluster reuses attempt ids, so the summary is part of the identity. */
   private record Event(AttemptId attempt, WriteSummary summary) {}
 
   private record ShardPair(int coordinator, int participant) {}
-
-  private record MissingEvent(Event event, int shard) {}
 
   /** The events in a participant's ring. {@code isComplete} means that none was overwritten. */
   private record AppliedEvents(Set<Event> events, boolean isComplete) {}
@@ -62,9 +59,11 @@ final class PartialEventAudit {
     }
   }
 
+  private record RingPair(Ring longer, Ring shorter) {}
+
   private final RecoverySession session;
   private final Damage.Listener listener;
-  private final Set<MissingEvent> auditedEvents = new HashSet<>();
+  private final Map<Event, Set<Integer>> lackingShardsByEvent = new LinkedHashMap<>();
   private final Map<ShardPair, AppliedEvents> appliedEventsByPair = new HashMap<>();
 
   PartialEventAudit(RecoverySession session, Damage.Listener listener) {
@@ -82,7 +81,13 @@ final class PartialEventAudit {
       }
     }
     for (ShardPair pair : differences.keySet()) {
-      compareRings(readRing(pair.coordinator(), pair), readRing(pair.participant(), pair));
+      collectMissingEvents(readRings(pair));
+    }
+    for (Map.Entry<Event, Set<Integer>> entry : lackingShardsByEvent.entrySet()) {
+      reportLostParts(entry.getKey(), entry.getValue());
+    }
+    for (ShardPair pair : differences.keySet()) {
+      equalizeRings(readRings(pair));
     }
   }
 
@@ -99,21 +104,28 @@ final class PartialEventAudit {
     return new Ring(shard, session.readRing(shard, pair.coordinator(), pair.participant()));
   }
 
-  private void compareRings(Ring first, Ring second) throws IOException {
-    long difference = first.countEvents() - second.countEvents();
-    Ring longer = difference > 0 ? first : second;
-    Ring shorter = difference > 0 ? second : first;
-    reportMissingEvents(longer, shorter, Math.abs(difference));
-    // A later recovery must not report them again. A serving leader caches its sequence numbers.
-    if (session.isFenced(shorter.shard())) {
-      copyRing(longer, shorter);
+  private RingPair readRings(ShardPair pair) throws IOException {
+    Ring first = readRing(pair.coordinator(), pair);
+    Ring second = readRing(pair.participant(), pair);
+    return first.countEvents() > second.countEvents()
+        ? new RingPair(first, second)
+        : new RingPair(second, first);
+  }
+
+  /** Keeps a later recovery from reporting the same events. */
+  private void equalizeRings(RingPair rings) throws IOException {
+    // A serving leader caches its sequence numbers.
+    if (session.isFenced(rings.shorter().shard())) {
+      copyRing(rings.longer(), rings.shorter());
     } else {
-      copyRing(shorter, longer);
+      copyRing(rings.shorter(), rings.longer());
     }
   }
 
-  private void reportMissingEvents(Ring longer, Ring shorter, long missingCount)
-      throws IOException {
+  private void collectMissingEvents(RingPair rings) throws IOException {
+    Ring longer = rings.longer();
+    Ring shorter = rings.shorter();
+    long missingCount = longer.countEvents() - shorter.countEvents();
     Set<Event> keptEvents = Set.copyOf(shorter.listEventsNewestFirst());
     // The shards apply events in different orders, so shorter may have overwritten the oldest ones.
     List<Event> missingEvents =
@@ -129,12 +141,17 @@ final class PartialEventAudit {
           missingCount - missingEvents.size());
     }
     for (Event event : missingEvents.reversed()) {
-      // A coordinator records an event once for each written participant.
-      if (!auditedEvents.add(new MissingEvent(event, shorter.shard()))) {
-        continue;
-      }
-      if (event.summary().shards().contains(shorter.shard())) {
-        reportEvent(Damage.PARTIAL_EVENT, event, shorter.shard());
+      lackingShardsByEvent.computeIfAbsent(event, _ -> new TreeSet<>()).add(shorter.shard());
+    }
+  }
+
+  private void reportLostParts(Event event, Set<Integer> lackingShards) throws IOException {
+    if (lackingShards.containsAll(event.summary().shards())) {
+      return;
+    }
+    for (int shard : lackingShards) {
+      if (event.summary().shards().contains(shard)) {
+        reportEvent(Damage.PARTIAL_EVENT, event, shard);
       } else {
         reportUnappliedParts(event);
       }

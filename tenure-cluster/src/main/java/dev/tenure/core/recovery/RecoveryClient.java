@@ -3,17 +3,17 @@ package dev.tenure.core.recovery;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -58,12 +58,11 @@ public final class RecoveryClient {
 
   private void runAttempt() throws IOException {
     SortedMap<Integer, Inspection> fenced = inspectShards();
-    Set<String> attemptIds = collectAttemptIds(fenced);
     fenced.values().removeIf(inspection -> !inspection.isFenced());
     if (fenced.isEmpty()) {
       return;
     }
-    awaitResolution(attemptIds);
+    awaitResolution();
     RecoverySession session =
         new RecoverySession(connection, shardCount, List.copyOf(fenced.keySet()));
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
@@ -91,30 +90,39 @@ public final class RecoveryClient {
    * An attempt that was in flight at the failure can still change versions, copies and the
    * directory.
    */
-  private void awaitResolution(Set<String> attemptIds) throws IOException {
+  private void awaitResolution() throws IOException {
+    Set<String> attemptIds = collectAttemptIds();
     for (int count = 0; !attemptIds.isEmpty(); count++) {
       if (count == MAX_INSPECTIONS) {
         throw new IOException(attemptIds.size() + " events are still undecided");
       }
       connection.sleepFor(INSPECTION_INTERVAL);
-      attemptIds.retainAll(collectAttemptIds(inspectShards()));
+      attemptIds.retainAll(collectAttemptIds());
     }
   }
 
   private SortedMap<Integer, Inspection> inspectShards() throws IOException {
     SortedMap<Integer, Inspection> inspections = new TreeMap<>();
-    RecoverySession.runCommand(
-            connection,
-            RecoveryTarget.INSPECT,
-            IntStream.range(0, shardCount).boxed().toList(),
-            _ -> _ -> {})
+    runOnAllShards(RecoveryTarget.INSPECT)
         .forEach((shard, reply) -> inspections.put(shard, Inspection.readFrom(reply)));
     return inspections;
   }
 
-  private static Set<String> collectAttemptIds(Map<Integer, Inspection> inspections) {
-    return inspections.values().stream()
-        .flatMap(inspection -> inspection.attemptIds().stream())
-        .collect(Collectors.toCollection(HashSet::new));
+  /**
+   * An attempt whose only grant was lost is in no log until it is decided. So the logs are read
+   * after the coordinators' memory.
+   */
+  private Set<String> collectAttemptIds() throws IOException {
+    Set<String> attemptIds = new HashSet<>();
+    runOnAllShards(ClusterCommands.LIST_ATTEMPTS)
+        .values()
+        .forEach(reply -> attemptIds.addAll(reply.readList(ByteReader::readString)));
+    inspectShards().values().forEach(inspection -> attemptIds.addAll(inspection.attemptIds()));
+    return attemptIds;
+  }
+
+  private SortedMap<Integer, ByteReader> runOnAllShards(String name) throws IOException {
+    return RecoverySession.runCommand(
+        connection, name, IntStream.range(0, shardCount).boxed().toList(), _ -> _ -> {});
   }
 }

@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ public final class Coordinator {
 
   public int getAttemptCount() {
     return attempts.getSize();
+  }
+
+  /** Returns the keys that the records of the attempts that have not ended have, or would have. */
+  public List<byte[]> listAttemptKeys() {
+    return attempts.listEntries().stream().map(attempt -> attempt.getId().toKey()).toList();
   }
 
   public void handleAnswer(int shard, Answer answer) {

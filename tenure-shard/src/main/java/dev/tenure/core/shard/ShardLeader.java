@@ -109,6 +109,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     return events;
   }
 
+  /** See {@link Coordinator#listAttemptKeys}. */
+  public List<byte[]> listAttemptKeys() {
+    return coordinator.listAttemptKeys();
+  }
+
   public int getGrantCount() {
     return participant.getGrantCount();
   }

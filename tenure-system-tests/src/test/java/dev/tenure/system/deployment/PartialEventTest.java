@@ -6,6 +6,7 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.recovery.Damage;
 import dev.tenure.core.replication.ReplicationHost;
@@ -69,10 +70,6 @@ class PartialEventTest {
       member.transferToMember();
     }
 
-    public long getBalance() {
-      return balance;
-    }
-
     public long sumBalances() {
       return balance + (member == null ? 0 : member.sumBalances());
     }
@@ -129,6 +126,47 @@ class PartialEventTest {
         .startsWith("Shard 0 lost its part");
   }
 
+  /** Shard 1 loses its grant while the coordinator, which has staged no plan, awaits shard 2. */
+  @Test
+  void eventThatIsUndecidedDuringARecoverySurvivesWholeOrIsReported() {
+    SimulatedCluster cluster =
+        createBuilder(3)
+            .setNodeCount(9)
+            .configureNodes(config ->
+                config.setProtocolOptions(ProtocolOptions.parse(List.of("parallel-commit"))))
+            .start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createChain(client);
+    client.call(owner, Purse::transferToLastDescendant);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode leader = cluster.awaitLeader(1);
+    List<SimulatedNode> replicas = listReplicas(cluster, 1);
+    SimulatedNode survivor =
+        replicas.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    cluster.getNetwork().partition(List.of(survivor.getAddress()), List.of(leader.getAddress()));
+    cluster
+        .getNetwork()
+        .partition(
+            listReplicas(cluster, 2).stream().map(SimulatedNode::getAddress).toList(),
+            cluster.getNodes().stream()
+                .filter(node -> node.getReplicaStatus(2) == null)
+                .map(SimulatedNode::getAddress)
+                .toList());
+    var _ = client.submit(owner, Purse::transferToLastDescendant);
+    cluster.runFor(Duration.ofMillis(50));
+    replicas.stream().filter(node -> !node.equals(survivor)).forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(1));
+    survivor.execute(() -> survivor.getNode().getReplicationHost().forceSoleMembership(1));
+
+    Map<ContextKey, Damage> damages = new AdminConnection(cluster).reconcileShards();
+    cluster.healPartitions();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(damages.containsValue(Damage.PARTIAL_EVENT))
+        .as("whether a partial event is reported")
+        .isEqualTo(client.call(owner, Purse::sumBalances) != 0);
+  }
+
   @Test
   void eventsBeyondTheRingAreCountedAndNotReportedByALaterRecovery() {
     SimulatedCluster cluster = createBuilder(2).start();
@@ -177,15 +215,9 @@ class PartialEventTest {
 
       for (Map.Entry<ContextKey, Ref<Purse>> owner : owners.entrySet()) {
         boolean isPartial = client.call(owner.getValue(), Purse::sumBalances) != 0;
-        // An event that only its unwritten coordinator has kept is reported for both written
-        // shards.
-        boolean isLost =
-            !isPartial
-                && !isTargetWritten
-                && client.call(Ref.of(Purse.class, owner.getKey().getId()), Purse::getBalance) == 0;
         assertThat(reportCounts.getOrDefault(owner.getKey(), 0))
             .as("seed %d, %s", seed, owner.getKey())
-            .isIn(isLost ? List.of(0, 2) : List.of(isPartial ? 1 : 0));
+            .isEqualTo(isPartial ? 1 : 0);
         partialCount += isPartial ? 1 : 0;
       }
     }
@@ -259,6 +291,12 @@ class PartialEventTest {
                 damage.describe(
                     contexts.stream().map(ContextKey::getId).toList(), shard, omittedCount)));
     return lines;
+  }
+
+  private static List<SimulatedNode> listReplicas(SimulatedCluster cluster, int shard) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getReplicaStatus(shard) != null)
+        .toList();
   }
 
   private static SimulatedCluster.Builder createBuilder(int shardCount) {
