@@ -6,9 +6,13 @@
 
 **Fix.** A node with a replica that a forced recovery has superseded is adopted as draining, so it deletes its replicas and leaves.
 
-**Limit.** A node that hosted no recovered group, was down from before the recovery and was drained meanwhile, still becomes active. The map does not record removed nodes,
-so it cannot be told from one that the recovered map never had.
+**A second form.** A drained node that hosted no recovered group still became active. The map now records the version from which its recovery continued. If no log of a node has a later assignment,
+that map or an earlier one listed the node, so it reports itself as draining.
 
-**Cost.** A lost node that the recovered map never had must be added again.
+**Rejected.** Listing removed nodes in the map misses those drained before the recovery. Letting the node delete its replicas at once is unsafe, since a lost map may have made them voters again.
 
-**Test.** `MetadataRecoveryTest.lostNodesThatWereDrainedLeaveAgainWhenTheyReturn`. `DrainedNodeRejoinTest` shows the limit, and is expected to fail.
+**Limit.** A node that took part in an assignment which the recovery lost, and was then drained while down, still becomes active. So does any after a recovery by an earlier version.
+
+**Cost.** A lost node that the recovered map never had must be added again. So must one whose replicas had not yet received their assignments. A recovered map has format 3; all others keep format 2.
+
+**Tests.** `MetadataRecoveryTest.lostNodesThatWereDrainedLeaveAgainWhenTheyReturn`, `DrainedNodeRejoinTest` and `ClusterMapFormatTest`.

@@ -83,7 +83,8 @@ public final class AddressChange {
         map.policy(),
         map.replicationFactor(),
         map.members().stream().map(this::mapMember).toList(),
-        map.assignments().stream().map(this::mapAssignment).toList());
+        map.assignments().stream().map(this::mapAssignment).toList(),
+        map.recoveredVersion());
   }
 
   /** Returns the content of the map files of the loop that was at {@code oldAddress}. */

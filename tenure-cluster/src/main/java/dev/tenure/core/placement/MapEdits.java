@@ -115,7 +115,7 @@ public final class MapEdits {
    * was ever recovered. Its shard can then be found, and the replica is dropped only once the shard
    * has committed a membership without it. A node that the map omits becomes a member again: a
    * draining one if a forced recovery has superseded one of its replicas, since an operator drains
-   * such lost nodes, and else an active one.
+   * such lost nodes, and else one in the state that it reports.
    */
   static ClusterMap adoptReplicas(ClusterMap map, ClusterMessage.Report report) {
     Member member = report.member();
@@ -138,7 +138,7 @@ public final class MapEdits {
                       < map.getAssignment(replica.shard()).generation());
       for (Member loop :
           member
-              .withState(wasLost ? State.DRAINING : State.ACTIVE)
+              .withState(wasLost ? State.DRAINING : member.state())
               .createLoops(report.loopCount())) {
         if (map.findMember(loop.address()) == null) {
           editedMap = editedMap.withMember(loop);

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Generations;
+import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.placement.ReplicaReport.Role;
 import dev.tenure.core.replication.GroupStatus;
@@ -168,11 +169,23 @@ final class Reconciler {
 
   ClusterMessage.Report createNodeReport() {
     return new ClusterMessage.Report(
-        maps.getSelf(),
+        wasRemoved() ? maps.getSelf().withState(Member.State.DRAINING) : maps.getSelf(),
         environment.process().getLoopCount(),
         map.version(),
         createReports(),
         shards.getFreeBytes());
+  }
+
+  /**
+   * Returns whether the map lacks this loop although the recovered map had all the assignments in
+   * its logs. That map, or an earlier one, then listed it, so it was drained.
+   */
+  private boolean wasRemoved() {
+    return map.recoveredVersion() > 0
+        && map.findMember(self) == null
+        && replication.getGroups().stream()
+            .map(shard -> Objects.requireNonNull(replication.getStatus(shard)))
+            .allMatch(status -> status.lastGoalVersion() <= map.recoveredVersion());
   }
 
   List<ReplicaReport> createReports() {

@@ -9,10 +9,10 @@ import dev.tenure.testkit.SimulatedCluster;
 import java.util.concurrent.CompletableFuture;
 
 /** Edits the map of a simulated cluster. */
-final class MapEditCommands {
+public final class MapEditCommands {
   private MapEditCommands() {}
 
-  static void commitEdit(SimulatedCluster cluster, MapEditRequest edit) {
+  public static void commitEdit(SimulatedCluster cluster, MapEditRequest edit) {
     CompletableFuture<AdminResult> result = new CompletableFuture<>();
     cluster
         .getClients()

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param version increases with every change that the metadata group commits
  * @param replicationFactor the replicas per shard, once the cluster has that many active members
  * @param assignments that of the metadata group, followed by those of shards 0, 1 and so on
+ * @param recoveredVersion the version from which the last forced recovery of the metadata group
+ *     continued, or 0 if none is recorded
  */
 public record ClusterMap(
     long clusterId,
@@ -36,7 +38,8 @@ public record ClusterMap(
     PlacementPolicy policy,
     int replicationFactor,
     List<Member> members,
-    List<Assignment> assignments)
+    List<Assignment> assignments,
+    long recoveredVersion)
     implements Message {
   /** The id of the metadata group, which is placed and routed to like any shard. */
   public static final int METADATA_SHARD = -1;
@@ -45,13 +48,26 @@ public record ClusterMap(
   public static final long NO_CLUSTER = 0;
 
   public static final long FOUNDING_VERSION = 1;
-  public static final int FORMAT_VERSION = 2;
+
+  /** Format 3 adds {@code recoveredVersion}. A map in which that is 0 is written in format 2. */
+  public static final int FORMAT_VERSION = 3;
 
   private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
 
   public ClusterMap {
     members = List.copyOf(members);
     assignments = List.copyOf(assignments);
+  }
+
+  /** Creates a map that records no {@code recoveredVersion}. */
+  public ClusterMap(
+      long clusterId,
+      long version,
+      PlacementPolicy policy,
+      int replicationFactor,
+      List<Member> members,
+      List<Assignment> assignments) {
+    this(clusterId, version, policy, replicationFactor, members, assignments, 0);
   }
 
   /** Returns {@code clusterId} as operators see it: 16 hexadecimal digits. */
@@ -140,7 +156,8 @@ public record ClusterMap(
   }
 
   public ClusterMap withNextVersion() {
-    return new ClusterMap(clusterId, version + 1, policy, replicationFactor, members, assignments);
+    return new ClusterMap(
+        clusterId, version + 1, policy, replicationFactor, members, assignments, recoveredVersion);
   }
 
   /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
@@ -170,7 +187,8 @@ public record ClusterMap(
             policy,
             replicationFactor,
             members,
-            assignments)
+            assignments,
+            shard == METADATA_SHARD ? version : recoveredVersion)
         .withAssignment(
             shard,
             assignment.replicas().contains(leader)
@@ -188,7 +206,8 @@ public record ClusterMap(
             version + 1,
             handoverVersion,
             assignment.generation()));
-    return new ClusterMap(clusterId, version, policy, replicationFactor, members, newAssignments);
+    return new ClusterMap(
+        clusterId, version, policy, replicationFactor, members, newAssignments, recoveredVersion);
   }
 
   /** Returns the map with {@code member} added, or replacing the member with its address. */
@@ -204,13 +223,14 @@ public record ClusterMap(
   }
 
   public ClusterMap withMembers(List<Member> newMembers) {
-    return new ClusterMap(clusterId, version, policy, replicationFactor, newMembers, assignments);
+    return new ClusterMap(
+        clusterId, version, policy, replicationFactor, newMembers, assignments, recoveredVersion);
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer
-        .writeByte(FORMAT_VERSION)
+        .writeByte(recoveredVersion == 0 ? 2 : FORMAT_VERSION)
         .writeLong(clusterId)
         .writeVarLong(version)
         .writeEnum(policy)
@@ -226,6 +246,9 @@ public record ClusterMap(
           .writeVarLong(assignment.version())
           .writeVarLong(assignment.handoverVersion())
           .writeVarLong(assignment.generation());
+    }
+    if (recoveredVersion != 0) {
+      writer.writeVarLong(recoveredVersion);
     }
   }
 
@@ -252,7 +275,9 @@ public record ClusterMap(
         || assignments.stream().anyMatch(assignment -> assignment.replicas().isEmpty())) {
       throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");
     }
-    return new ClusterMap(clusterId, version, policy, replicationFactor, members, assignments);
+    long recoveredVersion = formatVersion < 3 ? 0 : reader.readVarLong();
+    return new ClusterMap(
+        clusterId, version, policy, replicationFactor, members, assignments, recoveredVersion);
   }
 
   private static void writeNodes(

@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,7 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
-import dev.tenure.system.Vertex;
+import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -15,10 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A recovered map cannot tell a node that it has removed from one that it never had. */
+/** A recovered map must distinguish a node that it has removed from one that it never had. */
 class DrainedNodeRejoinTest {
   @Test
-  @ExpectedFailure(message = "active members after the restart")
   void drainedNodeThatMissedAMetadataRecoveryStaysRemoved() {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Vertex.class))
