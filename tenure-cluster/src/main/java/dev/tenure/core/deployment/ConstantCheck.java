@@ -2,9 +2,11 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.value.StoredConstant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the changes after which a stored static constant would be read as another one, or as a
@@ -56,6 +58,25 @@ final class ConstantCheck {
             problems);
       }
     }
+    for (StoredConstant constant : previous.getFormerConstants()) {
+      long equalCount = nextCounts.getOrDefault(new Content(constant), 0L);
+      boolean isMoved = equalCount == 1 && constant.hasIndexedPath();
+      if (equalCount > 0 && !isMoved && !nextConstants.contains(constant)) {
+        reportConstant(
+            constant,
+            "of an earlier version has the content of a new or changed constant, as which its stored values could be read. If it was renamed, annotate it with @StoredAs.",
+            problems);
+      }
+    }
+  }
+
+  /** Returns the constants of all versions before {@code next} whose content none of its has. */
+  static List<StoredConstant> listFormerConstants(
+      SchemaDescriptor previous, SchemaDescriptor next) {
+    Set<Content> nextContents = countByContent(next).keySet();
+    return Stream.concat(previous.getFormerConstants().stream(), previous.getConstants().stream())
+        .filter(constant -> !nextContents.contains(new Content(constant)))
+        .toList();
   }
 
   private static Map<Content, Long> countByContent(SchemaDescriptor descriptor) {

@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * later version cannot reuse their names with other types.
  */
 final class SchemaDescriptor {
-  /** Format 1 has no calls, no drops, and only the classes in fields. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Format 1 has no calls, no drops, and only the classes in fields. Format 3 adds the former
+   * constants, and is written only if there are any.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private final Map<String, StoredClass> classes = new TreeMap<>();
   private final Map<StoredCall.Key, StoredCall> calls = new LinkedHashMap<>();
@@ -46,6 +49,11 @@ final class SchemaDescriptor {
 
   /** Those of the running version. */
   private final List<StoredConstant> constants;
+
+  /**
+   * Those of earlier versions whose content no current constant has. Values may still be stored.
+   */
+  private final List<StoredConstant> formerConstants = new ArrayList<>();
 
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
@@ -97,19 +105,26 @@ final class SchemaDescriptor {
         new SchemaDescriptor(classes, calls, usesPriorityQueue, constants);
     descriptor.pendingDrops.addAll(pendingDrops);
     descriptor.erasedFields.addAll(erasedFields);
+    if (formatVersion >= 3) {
+      descriptor.formerConstants.addAll(reader.readList(StoredConstant::readFrom));
+    }
     return descriptor;
   }
 
   byte[] encode() {
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
-        .writeList(classes.values(), StoredClass::writeTo)
-        .writeList(calls.values(), StoredCall::writeTo)
-        .writeBoolean(usesPriorityQueue)
-        .writeList(pendingDrops, Drop::writeTo)
-        .writeList(erasedFields, Drop::writeTo)
-        .writeList(constants, StoredConstant::writeTo)
-        .toByteArray();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(formerConstants.isEmpty() ? 2 : FORMAT_VERSION)
+            .writeList(classes.values(), StoredClass::writeTo)
+            .writeList(calls.values(), StoredCall::writeTo)
+            .writeBoolean(usesPriorityQueue)
+            .writeList(pendingDrops, Drop::writeTo)
+            .writeList(erasedFields, Drop::writeTo)
+            .writeList(constants, StoredConstant::writeTo);
+    if (!formerConstants.isEmpty()) {
+      writer.writeList(formerConstants, StoredConstant::writeTo);
+    }
+    return writer.toByteArray();
   }
 
   /**
@@ -155,6 +170,7 @@ final class SchemaDescriptor {
     drops.describeAmbiguities().forEach(problems::report);
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
+    evolved.formerConstants.addAll(ConstantCheck.listFormerConstants(this, next));
     Set<Drop> purged =
         listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
     evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
@@ -198,6 +214,7 @@ final class SchemaDescriptor {
     SchemaDescriptor purged =
         new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, constants);
     purged.erasedFields.addAll(erasedFields);
+    purged.formerConstants.addAll(formerConstants);
     pendingDrops.stream()
         .filter(drop -> drop.kind() == Drop.Kind.FIELD)
         .map(drop -> new Drop(Drop.Kind.ERASED_FIELD, drop.classId(), drop.memberId()))
@@ -265,6 +282,10 @@ final class SchemaDescriptor {
 
   List<StoredConstant> getConstants() {
     return constants;
+  }
+
+  List<StoredConstant> getFormerConstants() {
+    return formerConstants;
   }
 
   List<Drop> getPendingDrops() {

@@ -75,6 +75,27 @@ class ChangedConstantsTest {
         .contains("--drop Account.CLOSED");
   }
 
+  /** The second version removes {@code CLOSED}, as a rollback would, or renumbers it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "new State(2)"})
+  void contentOfAnEarlierVersionsConstantNeedsConfirmation(String initializer) {
+    CompiledVersion first =
+        compileVersion(ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)"));
+    String changed = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = " + initializer);
+    String reused = changed + "static final Object FROZEN = new State(1);";
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(changed).deploy(cluster);
+    first.deploy(cluster);
+    assertThat(first.call(cluster, "getState")).isEqualTo("closed");
+    compileVersion(changed + "int count;").deploy(cluster);
+    compileVersion(changed).deploy(cluster, "Account.count");
+
+    assertThat(compileVersion(reused).tryDeploy(cluster)).contains("--drop Account.CLOSED");
+
+    compileVersion(reused).deploy(cluster, "Account.CLOSED");
+    compileVersion(reused + "int limit;").deploy(cluster);
+  }
+
   @Test
   void elementOfAConstantListSurvivesAnInsertion() {
     String members =
