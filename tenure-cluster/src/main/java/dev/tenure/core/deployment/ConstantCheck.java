@@ -1,9 +1,11 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.value.StoredConstant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,6 +21,36 @@ final class ConstantCheck {
     }
   }
 
+  /** Distinguishes a constant with a new path from another constant that took over its content. */
+  private static final class MoveDetector {
+    private final Set<String> previousFields = new HashSet<>();
+    private final Set<String> nextFields = new HashSet<>();
+    private final Map<Content, StoredConstant> successors = new HashMap<>();
+
+    MoveDetector(SchemaDescriptor previous, SchemaDescriptor next) {
+      previous.getConstants().forEach(constant -> previousFields.add(constant.getFieldPath()));
+      for (StoredConstant constant : next.getConstants()) {
+        nextFields.add(constant.getFieldPath());
+        successors.put(new Content(constant), constant);
+      }
+    }
+
+    /** Exactly one constant of the next version must have the content of {@code constant}. */
+    boolean isMoved(StoredConstant constant) {
+      StoredConstant successor = Objects.requireNonNull(successors.get(new Content(constant)));
+      if (successor.getFieldPath().equals(constant.getFieldPath())) {
+        return true;
+      }
+      boolean isFieldRemoved = !nextFields.contains(constant.getFieldPath());
+      boolean isFieldAdded = !previousFields.contains(successor.getFieldPath());
+      if (constant.hasIndexedPath() == successor.hasIndexedPath()) {
+        return isFieldRemoved && isFieldAdded;
+      }
+      // A part was extracted into a static field, or a static field was inlined.
+      return constant.hasIndexedPath() ? isFieldAdded : isFieldRemoved;
+    }
+  }
+
   private ConstantCheck() {}
 
   static void checkConstants(SchemaDescriptor previous, SchemaDescriptor next, Problems problems) {
@@ -27,6 +59,7 @@ final class ConstantCheck {
     Set<StoredConstant> nextConstants = new HashSet<>(next.getConstants());
     Set<String> previousPaths = listPaths(previous);
     Set<String> nextPaths = listPaths(next);
+    MoveDetector moves = new MoveDetector(previous, next);
     Set<String> classesWithNewConstants =
         next.getConstants().stream()
             .filter(constant -> !previousPaths.contains(constant.path()))
@@ -37,7 +70,7 @@ final class ConstantCheck {
       boolean isFoundByContent =
           equalCount == 1 && previousCounts.getOrDefault(new Content(constant), 0L) == 1;
       boolean isRemoved = !nextPaths.contains(constant.path());
-      boolean isMoved = isFoundByContent && (isRemoved || constant.hasIndexedPath());
+      boolean isMoved = isFoundByContent && moves.isMoved(constant);
       if (isMoved || nextConstants.contains(constant)) {
         continue;
       }
@@ -60,7 +93,7 @@ final class ConstantCheck {
     }
     for (StoredConstant constant : previous.getFormerConstants()) {
       long equalCount = nextCounts.getOrDefault(new Content(constant), 0L);
-      boolean isMoved = equalCount == 1 && constant.hasIndexedPath();
+      boolean isMoved = equalCount == 1 && constant.hasIndexedPath() && moves.isMoved(constant);
       if (equalCount > 0 && !isMoved && !nextConstants.contains(constant)) {
         reportConstant(
             constant,

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deployments that change static constants, which stored values may refer to. */
@@ -96,6 +97,36 @@ class ChangedConstantsTest {
     compileVersion(reused + "int limit;").deploy(cluster);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MEDIUM = #2, HIGH = #3          | HIGH = #2
+          MEDIUM = List.of(#2), HIGH = #3 | HIGH = #2
+          MEDIUM = Optional.of(#2)        | LOW = Optional.of(#2), MEDIUM = Optional.of(#3)
+          """)
+  void contentThatAnotherConstantTakesOverNeedsConfirmation(String previous, String next) {
+    assertThat(compileConstants(next).tryDeploy(compileConstants(previous).startCluster(1)))
+        .contains("--drop Account.MEDIUM");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALL = List.of(#1, #2) | LEVELS = List.of(#1, #2)
+          ALL = List.of(#1, #2) | LOW = #1, ALL = List.of(LOW, #2)
+          """)
+  void partsCanBeRenamedExtractedAndInlined(String previous, String next) {
+    CompiledVersion first = compileConstants(previous);
+    SimulatedCluster cluster = first.startCluster(1);
+
+    compileConstants(next).deploy(cluster);
+    first.deploy(cluster);
+  }
+
   @Test
   void elementOfAConstantListSurvivesAnInsertion() {
     String members =
@@ -123,6 +154,15 @@ class ChangedConstantsTest {
 
     assertThat(compileVersion(labeled).tryDeploy(compileVersion(ACCOUNT).startCluster(1)))
         .contains("--drop Account.CLOSED");
+  }
+
+  /** In {@code declarators}, {@code #1} stands for {@code new State(1)}. */
+  private CompiledVersion compileConstants(String declarators) {
+    return compileVersion(
+        ACCOUNT
+            + "static final Object "
+            + declarators.replaceAll("#([0-9])", "new State($1)")
+            + ";");
   }
 
   private CompiledVersion compileVersion(String members) {

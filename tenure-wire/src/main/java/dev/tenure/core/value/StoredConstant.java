@@ -73,8 +73,13 @@ public record StoredConstant(String className, String path, long contentHash) {
     return path.matches(".*[.][0-9]+");
   }
 
+  /** Returns {@code path} without its indexes. */
+  public String getFieldPath() {
+    return path.replaceFirst("([.][0-9]+)+$", "");
+  }
+
   /** Returns the name of the static field in messages, such as {@code State.CLOSED}. */
   public String getDisplayName() {
-    return path.replaceFirst("([.][0-9]+)+$", "").replaceFirst("^.*[.$](?=[^.$]+[.][^.]+$)", "");
+    return getFieldPath().replaceFirst("^.*[.$](?=[^.$]+[.][^.]+$)", "");
   }
 }
