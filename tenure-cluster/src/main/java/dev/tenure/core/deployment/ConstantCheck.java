@@ -84,10 +84,12 @@ final class ConstantCheck {
             constant,
             "was removed, and its stored values would not be read as any new constant. If it was renamed, keep its content and annotate it with @StoredAs.",
             problems);
-      } else if (!isRemoved && hasAddedFields(constant.className(), previous, next)) {
+      } else if (!isRemoved
+          && previous.listPartClasses(constant.className()).stream()
+              .anyMatch(className -> hasAddedFields(className, previous, next))) {
         reportConstant(
             constant,
-            "changed its content while its class gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
+            "changed its content while its class, or that of a part, gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
             problems);
       }
     }

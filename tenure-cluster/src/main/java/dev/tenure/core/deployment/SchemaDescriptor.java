@@ -313,6 +313,31 @@ final class SchemaDescriptor {
     return classes.get(storedName);
   }
 
+  /**
+   * Returns {@code storedName} and the records and plain classes that its instances can contain.
+   */
+  Set<String> listPartClasses(String storedName) {
+    Set<String> names = new LinkedHashSet<>();
+    addPartClasses(storedName, names);
+    return names;
+  }
+
+  private void addPartClasses(String storedName, Set<String> names) {
+    StoredClass holder = classes.get(storedName);
+    if (!names.add(storedName) || holder == null) {
+      return;
+    }
+    for (StoredMember member : holder.listCurrentMembers()) {
+      for (StoredClass part : classes.values()) {
+        if (part.kind() == StoredClass.Kind.STRUCT
+            && (!member.typeVariables().isEmpty()
+                || part.declaredTypes().stream().anyMatch(member.type()::mentionsClass))) {
+          addPartClasses(part.storedName(), names);
+        }
+      }
+    }
+  }
+
   boolean isConcreteContext(String storedName) {
     StoredClass type = classes.get(storedName);
     return type != null && type.kind() == StoredClass.Kind.CONTEXT;
