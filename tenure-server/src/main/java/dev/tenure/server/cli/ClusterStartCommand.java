@@ -133,16 +133,21 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   /**
    * Deploys a jar that differs from the previous call's. Repeating a call thus undoes no {@code
-   * tenure deploy}.
+   * tenure deploy}. Until the deployment succeeds, {@code digestFile} also has the number of the
+   * version that it replaces, and it is repeated only while that version is current.
    */
   private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, Path digestFile)
       throws IOException {
-    if (PrivateFiles.isPresent(digestFile)
-        && Files.readString(digestFile).equals(bundle.getDigest())) {
+    String previousRecord = PrivateFiles.isPresent(digestFile) ? Files.readString(digestFile) : "";
+    if (previousRecord.equals(bundle.getDigest())) {
       return;
     }
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      DeployCommand.deployBundle(session, bundle, List.of());
+      String pendingRecord = bundle.getDigest() + " " + Deployments.fetchVersion(session).number();
+      if (previousRecord.equals(pendingRecord) || !previousRecord.startsWith(bundle.getDigest())) {
+        PrivateFiles.replaceFile(digestFile, pendingRecord);
+        DeployCommand.deployBundle(session, bundle, List.of());
+      }
     }
     PrivateFiles.replaceFile(digestFile, bundle.getDigest());
   }
