@@ -12,4 +12,4 @@ A run that needed more steps queued again, and two waits outlasted the deadline.
 
 **Cost.** More endless loops than threads now delay a node's other long events.
 
-**Tests.** `WorkerPoolTest.limitsTheThreadsOfTasksThatCompute` and `resubmittedTaskPrecedesMoreStuckTasksThanThreads`.
+**Tests.** `WorkerQueueTest` for the reasons of refusals, and `WorkerPoolTest.limitsTheThreadsOfTasksThatCompute` and `resubmittedTaskPrecedesMoreStuckTasksThanThreads`.

@@ -136,6 +136,14 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   final VirtualClock clock = new VirtualClock(0);
   final List<Envelope> sentEnvelopes = new ArrayList<>();
 
+  /**
+   * Unless it is null, every run waits in {@link #queuedRuns} for a worker, and has this result.
+   */
+  RunResult workerResult;
+
+  /** Each element starts a run, and returns the action that delivers its result. */
+  final List<Supplier<Runnable>> queuedRuns = new ArrayList<>();
+
   /** The epoch in the ids of new calls. */
   long callEpoch = 1;
 
@@ -293,6 +301,9 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   @Override
   public RunResult runEvent(EventInput input, StateView view) {
+    if (workerResult != null) {
+      return input.isOnEventLoop() ? RunResult.Incomplete.NEEDS_WORKER : workerResult;
+    }
     ScriptedRun run = new ScriptedRun(view);
     if (input.origin() == EventInput.Origin.SYSTEM) {
       // Scripted contexts cannot move.
@@ -316,7 +327,14 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    clock.execute(() -> callback.accept(task.get()));
+    if (workerResult == null) {
+      clock.execute(() -> callback.accept(task.get()));
+      return;
+    }
+    queuedRuns.add(() -> {
+      T result = task.get();
+      return () -> callback.accept(result);
+    });
   }
 
   private Call findCall(EventInput input) {
