@@ -23,8 +23,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public final class StatePurge {
   public static final int MAX_TASKS_PER_EVENT = 32;
 
   private static final int MAX_UNITS_PER_EVENT = 1_024;
+
+  /** An event purges no further unit beyond this many members, and a larger unit in parts. */
+  private static final int MAX_MEMBERS_PER_EVENT = 4_096;
 
   /** Purges the units of {@code context} from {@code startKey} on. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -67,6 +73,8 @@ public final class StatePurge {
 
   /** The size of the units that this event has scanned. At a page's size it defers the rest. */
   private long scannedBytes;
+
+  private int releasedMemberCount;
 
   StatePurge(ContextTable table) {
     this.catalog = table.getCatalog();
@@ -120,13 +128,19 @@ public final class StatePurge {
         continue;
       }
       byte[] from = Collections.max(List.of(task.startKey(), range.keys().from()), UnitKeys.ORDER);
-      if (scannedBytes >= StateView.MAX_PAGE_BYTES) {
+      if (scannedBytes >= StateView.MAX_PAGE_BYTES
+          || releasedMemberCount >= MAX_MEMBERS_PER_EVENT) {
         return from;
       }
       List<Unit> units = context.scanPage(from, range.keys().to(), false, remainingUnits);
       scannedBytes += Unit.countBytes(units);
       units.forEach(unit -> Members.findMembers(unit, context::prefetchContext));
-      units.forEach(unit -> purgeUnit(context, unit, range.field()));
+      for (Unit unit : units) {
+        if (releasedMemberCount >= MAX_MEMBERS_PER_EVENT
+            || !purgeUnit(context, unit, range.field())) {
+          return unit.key();
+        }
+      }
       if (!StateView.isLastPage(units, remainingUnits)) {
         return UnitKeys.getSuccessor(units.getLast().key());
       }
@@ -139,29 +153,55 @@ public final class StatePurge {
     return null;
   }
 
-  private void purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
-    Map<ContextKey, Integer> releasedCounts = new LinkedHashMap<>();
-    if (field == null) {
-      Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
-      context.deleteUnit(unit.key());
-    } else {
-      Unit purged = Members.disownContexts(unit, droppedSubtypeIds::contains);
-      if (Drop.hasDroppedMembers(field, catalog.getDrops())) {
-        ContextInstance holder = table.getInstance(context.getKey());
-        purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
-      }
-      boolean isMoved = !Arrays.equals(purged.key(), unit.key());
-      if (isMoved || !Arrays.equals(purged.value(), unit.value())) {
-        Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
-        Members.findMembers(purged, member -> releasedCounts.merge(member, -1, Integer::sum));
-        context.writeUnit(purged.key(), purged.value());
-      }
-      if (isMoved) {
-        context.deleteUnit(unit.key());
-      }
+  /** Returns false if it has released only some of the members that {@code unit} must give up. */
+  private boolean purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
+    Unit purged = field == null ? null : Members.disownContexts(unit, droppedSubtypeIds::contains);
+    if (field != null && purged != null && Drop.hasDroppedMembers(field, catalog.getDrops())) {
+      ContextInstance holder = table.getInstance(context.getKey());
+      purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
     }
-    releasedCounts.forEach((member, count) ->
-        IntStream.range(0, count).forEach(_ -> graph.removeReference(context, member)));
+    Set<ContextKey> removedMembers = new LinkedHashSet<>();
+    Members.findMembers(unit.value(), removedMembers::add);
+    if (purged != null) {
+      Members.findMembers(purged.value(), removedMembers::remove);
+    }
+    boolean isComplete = removedMembers.size() <= MAX_MEMBERS_PER_EVENT;
+    if (!isComplete) {
+      purged =
+          Members.disownMembers(
+              unit,
+              removedMembers.stream().limit(MAX_MEMBERS_PER_EVENT).collect(Collectors.toSet()));
+    }
+    replaceUnit(context, unit, purged);
+    return isComplete;
+  }
+
+  /**
+   * Replaces {@code unit} by {@code purged}, or deletes it if that is null, and updates the edges.
+   */
+  private void replaceUnit(ContextUnits context, Unit unit, @Nullable Unit purged) {
+    boolean hasSameKey = purged != null && Arrays.equals(purged.key(), unit.key());
+    if (purged != null && hasSameKey && Arrays.equals(purged.value(), unit.value())) {
+      return;
+    }
+    Map<ContextKey, Integer> releasedCounts = new LinkedHashMap<>();
+    Members.findMembers(unit, member -> releasedCounts.merge(member, 1, Integer::sum));
+    if (purged != null) {
+      Members.findMembers(purged, member -> releasedCounts.merge(member, -1, Integer::sum));
+      context.writeUnit(purged.key(), purged.value());
+    }
+    if (!hasSameKey) {
+      context.deleteUnit(unit.key());
+    }
+    releasedCounts.values().removeIf(count -> count <= 0);
+    releasedMemberCount += releasedCounts.size();
+    table
+        .getTransaction()
+        .forEachBatchingMisses(
+            releasedCounts.entrySet(),
+            entry ->
+                IntStream.range(0, entry.getValue())
+                    .forEach(_ -> graph.removeReference(context, entry.getKey())));
   }
 
   private static byte[] removeDroppedMembers(

@@ -7,6 +7,7 @@ import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -64,25 +65,39 @@ public final class Members {
         UnitKeys.hasPrefix(unit.key(), UnitKeys.ENTRIES)
             && unit.key()[keyOffset] != Tag.ORDERED_KEY;
     return new Unit(
-        hasKey ? disownContexts(unit.key(), keyOffset, isDropped) : unit.key(),
-        disownContexts(unit.value(), 0, isDropped));
+        hasKey ? disownContexts(unit.key(), keyOffset, isDropped, Set.of()) : unit.key(),
+        disownContexts(unit.value(), 0, isDropped, Set.of()));
   }
 
-  private static byte[] disownContexts(byte[] values, int offset, IntPredicate isDropped) {
+  /** Returns {@code unit} with a {@code Ref} in place of each of {@code members} in its value. */
+  public static Unit disownMembers(Unit unit, Set<ContextKey> members) {
+    return new Unit(unit.key(), disownContexts(unit.value(), 0, _ -> false, members));
+  }
+
+  private static byte[] disownContexts(
+      byte[] values, int offset, IntPredicate isDropped, Set<ContextKey> members) {
     byte[] copy = values.clone();
     ByteReader reader = new ByteReader(copy);
     reader.skipBytes(offset);
     while (reader.hasRemaining()) {
-      disownValue(reader, copy, isDropped, /* isInDroppedValue= */ false);
+      disownValue(reader, copy, isDropped, members, /* isInDroppedValue= */ false);
     }
     return copy;
   }
 
   private static void disownValue(
-      ByteReader reader, byte[] bytes, IntPredicate isDropped, boolean isInDroppedValue) {
+      ByteReader reader,
+      byte[] bytes,
+      IntPredicate isDropped,
+      Set<ContextKey> members,
+      boolean isInDroppedValue) {
     int tag = reader.readByte();
-    if (tag == Tag.CONTEXT && isInDroppedValue) {
-      bytes[reader.getPosition() - 1] = Tag.REF;
+    if (tag == Tag.CONTEXT) {
+      int tagIndex = reader.getPosition() - 1;
+      if (members.contains(ContextKey.readFrom(reader)) || isInDroppedValue) {
+        bytes[tagIndex] = Tag.REF;
+      }
+      return;
     }
     for (long count = skipToChildren(tag, reader); count > 0; count--) {
       int id = hasChildIds(tag) ? reader.readInt() : 0;
@@ -90,6 +105,7 @@ public final class Members {
           reader,
           bytes,
           isDropped,
+          members,
           isInDroppedValue || (tag == Tag.CLASS_ID && isDropped.test(id)));
     }
   }
