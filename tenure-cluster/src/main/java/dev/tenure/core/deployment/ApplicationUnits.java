@@ -1,13 +1,17 @@
 package dev.tenure.core.deployment;
 
+import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +65,7 @@ final class ApplicationUnits {
       // The switch checks again. This check refuses the bundle before other shards receive it.
       SchemaDescriptor stored = readDescriptor();
       stored.evolveTo(SchemaDescriptor.of(application), droppedNames);
-      status = DeploymentStatus.of(current, stored);
+      status = DeploymentStatus.of(current, stored, /* generationSum= */ 0);
     }
     byte[] previous = own.readUnit(ApplicationKeys.STAGED_DIGEST);
     String previousDigest =
@@ -88,7 +92,7 @@ final class ApplicationUnits {
     if (isSameCode
         && stored.getPendingDrops().containsAll(evolved.getPendingDrops())
         && rules.equals(recordedRules)) {
-      return DeploymentStatus.of(current, stored);
+      return createSwitchStatus(current, stored);
     }
     writeDescriptor(evolved);
     writeVersion(
@@ -97,7 +101,7 @@ final class ApplicationUnits {
             .createHistory(declared)
             .withRules(rules)
             .withPurges(readHistory(), evolved.getPendingDrops(), next.number()));
-    return DeploymentStatus.of(next, evolved);
+    return createSwitchStatus(next, evolved);
   }
 
   /** Makes this node's regional rules those of the cluster, unless it has any. */
@@ -112,13 +116,38 @@ final class ApplicationUnits {
 
   /**
    * Records that the drops of version {@code versionNumber} are purged, if that is still current.
+   *
+   * @throws IllegalStateException if a forced recovery has changed {@code generationSum}, since it
+   *     may have lost part of the purge
    */
-  DeploymentStatus finishPurge(int versionNumber) {
+  DeploymentStatus finishPurge(int versionNumber, long generationSum) {
     ApplicationVersion current = readVersion(own);
     if (current.number() == versionNumber) {
+      if (sumGenerations() != generationSum) {
+        throw new IllegalStateException("a shard was recovered during the purge");
+      }
       writeDescriptor(readDescriptor().finishPurge());
     }
     return DeploymentStatus.of(current);
+  }
+
+  private DeploymentStatus createSwitchStatus(
+      ApplicationVersion version, SchemaDescriptor descriptor) {
+    return DeploymentStatus.of(
+        version, descriptor, descriptor.getPendingDrops().isEmpty() ? 0 : sumGenerations());
+  }
+
+  private long sumGenerations() {
+    List<Long> generations = new ArrayList<>();
+    transaction.forEachBatchingMisses(
+        IntStream.range(0, transaction.getView().getShardCount()).boxed().toList(),
+        shard ->
+            generations.add(
+                CounterCodec.decode(
+                    transaction
+                        .openSystemContext(shard, SystemContexts.RESTORE)
+                        .readUnit(RecoveryMarker.KEY))));
+    return generations.stream().mapToLong(Long::longValue).sum();
   }
 
   /** Makes {@code next} current on every shard, each of which must store its bundle. */

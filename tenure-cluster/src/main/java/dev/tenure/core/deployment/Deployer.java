@@ -102,7 +102,12 @@ public final class Deployer {
                   IntStream.range(0, shardCount)
                       .mapToObj(shard ->
                           new PurgeService.Pass(
-                              shard, shardCount, version.number(), number, status.purgedRootIds()))
+                              shard,
+                              shardCount,
+                              version.number(),
+                              status.generationSum(),
+                              number,
+                              status.purgedRootIds()))
                       .map(pass -> runPass(pass, failureSummary))
                       .toArray(CompletableFuture<?>[]::new)));
     }
@@ -110,7 +115,7 @@ public final class Deployer {
         .thenCompose(_ ->
             runEvent(
                 ApplicationKeys.PRIMARY_SHARD,
-                DeploymentEvents.encodeFinishPurge(version.number()),
+                DeploymentEvents.encodeFinishPurge(version.number(), status.generationSum()),
                 failureSummary))
         .thenApply(_ -> version);
   }

@@ -66,11 +66,11 @@ final class DeploymentEvents {
     return encodeEvent(SWITCH, bundle, droppedNames);
   }
 
-  static byte[] encodeFinishPurge(int versionNumber) {
+  static byte[] encodeFinishPurge(int versionNumber, long generationSum) {
     return Invocation.ofSystemEvent(
             SystemContexts.APPLICATION,
             FINISH_PURGE,
-            new ByteWriter().writeInt(versionNumber).toByteArray())
+            new ByteWriter().writeInt(versionNumber).writeVarLong(generationSum).toByteArray())
         .encode();
   }
 
@@ -130,7 +130,8 @@ final class DeploymentEvents {
     ByteReader arguments = new ByteReader(invocation.arguments());
     if (invocation.methodId() == FINISH_PURGE) {
       int versionNumber = arguments.readInt();
-      return units -> units.finishPurge(versionNumber);
+      long generationSum = arguments.readVarLong();
+      return units -> units.finishPurge(versionNumber, generationSum);
     }
     Application application = applications.loadApplication(new CodeBundle(arguments.readBytes()));
     List<String> droppedNames = arguments.readList(ByteReader::readString);

@@ -11,20 +11,26 @@ import java.util.List;
  * @param purgePassCount how many passes over the contexts the pending drops need. A dropped class
  *     needs two, since the first may reach an instance before the dropped field that holds it
  * @param purgedRootIds the topmost classes of the contexts that those passes visit
+ * @param generationSum the sum of all shards' reconciled generations, which each forced recovery
+ *     raises. It is 0 unless a switch returns pending drops
  */
 record DeploymentStatus(
-    ApplicationVersion version, int purgePassCount, List<Integer> purgedRootIds) {
+    ApplicationVersion version,
+    int purgePassCount,
+    List<Integer> purgedRootIds,
+    long generationSum) {
   static DeploymentStatus of(ApplicationVersion version) {
-    return new DeploymentStatus(version, 0, List.of());
+    return new DeploymentStatus(version, 0, List.of(), 0);
   }
 
-  static DeploymentStatus of(ApplicationVersion version, SchemaDescriptor descriptor) {
+  static DeploymentStatus of(
+      ApplicationVersion version, SchemaDescriptor descriptor, long generationSum) {
     int passCount =
         descriptor.getPendingDrops().stream()
             .mapToInt(drop -> drop.kind() == Drop.Kind.CLASS ? 2 : 1)
             .max()
             .orElse(0);
-    return new DeploymentStatus(version, passCount, descriptor.listRootIdsToPurge());
+    return new DeploymentStatus(version, passCount, descriptor.listRootIdsToPurge(), generationSum);
   }
 
   static DeploymentStatus decode(byte[] bytes) {
@@ -32,7 +38,8 @@ record DeploymentStatus(
     return new DeploymentStatus(
         ApplicationVersion.decode(reader.readBytes()),
         reader.readVarInt(),
-        reader.readList(ByteReader::readInt));
+        reader.readList(ByteReader::readInt),
+        reader.readVarLong());
   }
 
   byte[] encode() {
@@ -40,6 +47,7 @@ record DeploymentStatus(
         .writeBytes(version.encode())
         .writeVarInt(purgePassCount)
         .writeList(purgedRootIds, (id, writer) -> writer.writeInt(id))
+        .writeVarLong(generationSum)
         .toByteArray();
   }
 }

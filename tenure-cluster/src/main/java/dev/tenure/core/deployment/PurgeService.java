@@ -38,19 +38,34 @@ final class PurgeService {
   /** A pass for which no command arrives for this long belongs to no running deployment. */
   private static final long IDLE_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
 
-  /** One visit of the contexts with {@code rootIds} whose hash shard is {@code shard}. */
-  record Pass(int shard, int shardCount, int versionNumber, int number, List<Integer> rootIds) {
+  /**
+   * One visit of the contexts with {@code rootIds} whose hash shard is {@code shard}. {@code
+   * generationSum} distinguishes it from a pass whose writes a forced recovery may have lost.
+   */
+  record Pass(
+      int shard,
+      int shardCount,
+      int versionNumber,
+      long generationSum,
+      int number,
+      List<Integer> rootIds) {
     static Pass readFrom(ByteReader reader) {
       return new Pass(
           reader.readInt(),
           reader.readInt(),
           reader.readInt(),
+          reader.readVarLong(),
           reader.readInt(),
           reader.readList(ByteReader::readInt));
     }
 
     void writeTo(ByteWriter writer) {
-      writer.writeInt(shard).writeInt(shardCount).writeInt(versionNumber).writeInt(number);
+      writer
+          .writeInt(shard)
+          .writeInt(shardCount)
+          .writeInt(versionNumber)
+          .writeVarLong(generationSum)
+          .writeInt(number);
       writer.writeList(rootIds, (id, output) -> output.writeInt(id));
     }
   }

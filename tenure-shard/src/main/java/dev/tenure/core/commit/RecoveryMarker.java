@@ -13,7 +13,8 @@ import dev.tenure.core.unit.SystemContexts;
  */
 public final class RecoveryMarker {
   /** In {@link SystemContexts#RESTORE}, which a restore does not copy to another cluster. */
-  private static final byte[] KEY = {1};
+  @SuppressWarnings("MutablePublicArray")
+  public static final byte[] KEY = {1};
 
   private RecoveryMarker() {}
 
