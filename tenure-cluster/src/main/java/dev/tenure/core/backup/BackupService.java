@@ -107,6 +107,9 @@ public final class BackupService {
                 (term, input) -> term.recovery.handleCountCommits(input)),
             Map.entry(
                 RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input)),
+            Map.entry(
+                RecoveryTarget.COUNT_REFERENCES,
+                (term, input) -> term.recovery.handleCountReferences(input)),
             Map.entry(RecoveryTarget.FINISH, (term, input) -> term.recovery.handleFinish(input)));
     recoveryHandlers.forEach(
         (name, handler) -> registry.registerCommand(name, createStoreCommand(handler)));

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass, in pages, that erases dropped state from a fenced shard, which can run no purge event.
- * It removes the ownership edges within the shard only: other shards have run the purge. A pass may
- * be interrupted and repeated.
+ * It removes the ownership edges within the shard only: the audit of edges removes the others. A
+ * pass may be interrupted and repeated.
  */
 public final class DroppedStateEraser {
   private static final int MAX_PAGE_UNITS = 1_024;

@@ -67,6 +67,11 @@ public final class RecoveryTarget {
   public static final String SCAN_EDGES = "recovery-scan-edges";
 
   /**
+   * Takes a list of {@link ReferenceCounts.Edge}s, and returns the counts of at least the first.
+   */
+  public static final String COUNT_REFERENCES = "recovery-count-references";
+
+  /**
    * Returns two event counts for each shard: those of the {@link CommitHistory} rings in which it
    * is the participant, and the coordinator.
    */
@@ -271,6 +276,13 @@ public final class RecoveryTarget {
       edgeScan = new EdgeScan(store, isTermFenced);
     }
     return edgeScan.readPage();
+  }
+
+  Message handleCountReferences(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Integer> counts =
+        ReferenceCounts.countReferences(store, arguments.readList(ReferenceCounts.Edge::readFrom));
+    return writer -> writer.writeList(counts, (count, _) -> writer.writeInt(count));
   }
 
   Message handleCountCommits(ByteReader arguments) {

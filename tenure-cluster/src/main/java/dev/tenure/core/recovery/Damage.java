@@ -13,6 +13,8 @@ public enum Damage {
   /** Its contexts are pairs of an owner and a member. It is not repaired. */
   BROKEN_EDGE(
       "%s and %s disagree on whether the first owns the second: an event survives only in part."),
+  /** Like {@link #BROKEN_EDGE}, but the member's excess references are removed. */
+  STALE_EDGE("%s no longer has some references to %s, so their record is removed."),
   /** Its contexts are those that one event wrote, on any shard. It is not repaired. */
   PARTIAL_EVENT("Shard %d lost its part of an event that wrote %s."),
   /** The partial events of one pair of shards whose contexts are no longer recorded. */
@@ -43,7 +45,7 @@ public enum Damage {
     return switch (this) {
       case LOST, OUTDATED ->
           contextNames.stream().map(name -> template.formatted(name, shard)).toList();
-      case BROKEN_EDGE ->
+      case BROKEN_EDGE, STALE_EDGE ->
           contextNames.stream()
               .gather(Gatherers.windowFixed(2))
               .map(names -> template.formatted(names.getFirst(), names.getLast()))

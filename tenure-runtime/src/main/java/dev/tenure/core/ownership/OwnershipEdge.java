@@ -25,9 +25,12 @@ public record OwnershipEdge(int referenceCount, long ownerIncarnation) {
 
   /** Returns the value of this edge with one reference fewer, or null if it has only one. */
   public byte @Nullable [] encodeDecremented() {
-    return referenceCount > 1
-        ? new OwnershipEdge(referenceCount - 1, ownerIncarnation).encode()
-        : null;
+    return encodeWithCount(referenceCount - 1);
+  }
+
+  /** Returns the value of this edge with {@code newCount} references, or null if that is 0. */
+  public byte @Nullable [] encodeWithCount(int newCount) {
+    return newCount > 0 ? new OwnershipEdge(newCount, ownerIncarnation).encode() : null;
   }
 
   byte[] encode() {

@@ -3,14 +3,20 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.backup.RecoveryTarget;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.recovery.Damage;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.workload.GraphWorkload;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +61,31 @@ class BrokenEdgeTest {
       }
     }
     assertThat(brokenCount).isBetween(1, SEED_COUNT - 1);
+  }
+
+  /** The audit scans the shards in the order 1, 2, 0, so it never sees the owner. */
+  @Test
+  void edgeOfAnOwnerThatMovesDuringTheAuditIsKept() {
+    SimulatedCluster cluster = PartialEventTest.createBuilder(3).setNodeCount(9).start();
+    PartialEventTest.createChain(cluster.getClient());
+    ContextKey owner = PartialEventTest.createKey(PartialEventTest.findChainId(0));
+    ForcedRecoveries.rollBackShard(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+    AdminConnection connection =
+        new AdminConnection(cluster) {
+          @Override
+          public SortedMap<Integer, AdminResult> runCommand(
+              String name, SortedMap<Integer, Message> commands) {
+            if (name.equals(RecoveryTarget.SCAN_EDGES) && commands.containsKey(0)) {
+              ForcedRecoveries.moveContext(cluster, owner, 2);
+              cluster.runFor(Duration.ofSeconds(1));
+            }
+            return super.runCommand(name, commands);
+          }
+        };
+
+    assertThat(connection.reconcileShards()).doesNotContainValue(Damage.STALE_EDGE);
+
+    cluster.checkInvariants();
   }
 
   @Test

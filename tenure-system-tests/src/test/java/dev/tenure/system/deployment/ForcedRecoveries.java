@@ -1,6 +1,10 @@
 package dev.tenure.system.deployment;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.recovery.Damage;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.unit.ContextKey;
@@ -45,6 +49,16 @@ public final class ForcedRecoveries {
       SimulatedCluster cluster, int shard, boolean isSurvivorEmpty, Runnable events) {
     rollBackShard(cluster, shard, isSurvivorEmpty, events);
     return new AdminConnection(cluster).reconcileShards();
+  }
+
+  /** Moves {@code context} to {@code shard}, without its members. */
+  static void moveContext(SimulatedCluster cluster, ContextKey context, int shard) {
+    AdminResult result =
+        cluster.await(
+            ApplicationJars.createCommandSender(cluster)
+                .sendToLeader(
+                    shard, ContextMoveRequest.COMMAND, new ContextMoveRequest(context, shard, 0)));
+    assertThat(result.isSuccess()).as(result.getText()).isTrue();
   }
 
   /** Like {@link #recoverWithout}, but leaves {@code shard} fenced. */

@@ -299,7 +299,7 @@ class PartialEventTest {
         .toList();
   }
 
-  private static SimulatedCluster.Builder createBuilder(int shardCount) {
+  static SimulatedCluster.Builder createBuilder(int shardCount) {
     return SimulatedCluster.builder(ApplicationLoader.loadClasses(Purse.class))
         .setNodeCount(6)
         .configureNodes(config ->
@@ -316,13 +316,13 @@ class PartialEventTest {
   }
 
   /** Returns an owner on shard 0 of 3, whose member on shard 1 has a member on shard 2. */
-  private static Ref<Purse> createChain(TenureClient client) {
+  static Ref<Purse> createChain(TenureClient client) {
     Ref<Purse> owner = createPurses(client, findChainId(0), findChainId(1));
     client.call(owner, Purse::createIndirectMember, findChainId(2));
     return owner;
   }
 
-  private static String findChainId(int hashShard) {
+  static String findChainId(int hashShard) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> "purse" + index)
         .filter(id -> createKey(id).getHashShard(3) == hashShard)
@@ -334,7 +334,7 @@ class PartialEventTest {
     return ForcedRecoveries.findId(Purse.class.getName(), prefix, hashShard);
   }
 
-  private static ContextKey createKey(String id) {
+  static ContextKey createKey(String id) {
     return new ContextKey(StoredNames.computeId(Purse.class.getName()), id);
   }
 }

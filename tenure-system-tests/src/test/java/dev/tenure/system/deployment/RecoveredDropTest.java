@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.map.PlacementPolicy;
-import dev.tenure.system.issues.ExpectedFailure;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,13 +89,52 @@ class RecoveredDropTest {
     assertThat(callAccount(first, "describe")).isEqualTo("0 0");
   }
 
+  /** The account lives on shard 1, and the leader of {@code hashShard} purges it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deploymentThatOutlivesARecoveryLeavesTheLostPurgePending(int hashShard) {
+    CompiledVersion first = compile(FIELDS.formatted("long"), "");
+    CompiledVersion second = compile("", "");
+    startCluster(first, hashShard);
+    moveAccount(1);
+    Deployer.CommandSender sender = ApplicationJars.createCommandSender(cluster);
+    CompletableFuture<Void> recovery = new CompletableFuture<>();
+    AtomicBoolean hasPurged = new AtomicBoolean();
+    Deployer.CommandSender delayingSender =
+        (shard, command, arguments) -> {
+          if (command.equals("purge-dropped-state")) {
+            hasPurged.set(true);
+          } else if (hasPurged.get()) {
+            return recovery.thenCompose(_ -> sender.sendToLeader(shard, command, arguments));
+          }
+          return sender.sendToLeader(shard, command, arguments);
+        };
+    CompletableFuture<String> failure = new CompletableFuture<>();
+
+    recoverWithout(
+        1,
+        () -> {
+          var _ =
+              new Deployer(delayingSender, cluster.getShardCount())
+                  .deployBundle(second.getBundle(), List.of("Account.amount", "Account.numbers"))
+                  .whenComplete((_, exception) -> failure.complete(String.valueOf(exception)));
+          cluster.runUntil(() -> recovery.getNumberOfDependents() > 0, "every pass has ended");
+        });
+    recovery.complete(null);
+    String message = cluster.await(failure);
+    second.deploy(cluster);
+    first.deploy(cluster);
+
+    assertThat(callAccount(first, "describe")).isEqualTo("0 0");
+    assertThat(message).contains("dropped state is still stored", "recovered during the purge");
+  }
+
   @Test
   void memberOfADroppedFieldCanBeDeleted() {
     assertMemberOfADroppedFieldCanBeDeleted(1);
   }
 
   @Test
-  @ExpectedFailure(message = "records the references")
   void memberOfADroppedFieldOnAnotherShardCanBeDeleted() {
     assertMemberOfADroppedFieldCanBeDeleted(0);
   }
@@ -110,6 +152,24 @@ class RecoveredDropTest {
     String call = "client.call(Ref.of(Card.class, \"%s\"), Card::%s)";
     assertThat(last.evaluate(cluster, call.formatted(cardId, "describe"))).isEqualTo("7");
     last.evaluate(cluster, call.formatted(cardId, "delete"));
+  }
+
+  @Test
+  void memberOnAnotherShardKeepsTheReferenceOfARemainingField() {
+    String cardId = ForcedRecoveries.findId("app.Card", "c", 1);
+    CompiledVersion last =
+        compile(
+            "Card first; public int release() { first = null; return 0; }", CARD.formatted("long"));
+    startCluster(
+        compile(CARD_FIELDS.formatted(cardId), CARD.formatted("long")),
+        0,
+        builder -> builder.configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER)));
+
+    recoverWithout(1, () -> last.deploy(cluster, "Account.second"));
+
+    callAccount(last, "release");
+    last.evaluate(
+        cluster, "client.call(Ref.of(Card.class, \"%s\"), Card::delete)".formatted(cardId));
   }
 
   @ParameterizedTest
@@ -142,6 +202,11 @@ class RecoveredDropTest {
     accountId = ForcedRecoveries.findId("app.Account", "a", accountShard);
     version.evaluate(cluster, "client.create(Account::new, \"%s\")".formatted(accountId));
     callAccount(version, "fill");
+  }
+
+  private void moveAccount(int shard) {
+    ForcedRecoveries.moveContext(
+        cluster, new ContextKey(StoredNames.computeId("app.Account"), accountId), shard);
   }
 
   private void dropFieldsAndDeploy(CompiledVersion version) {
