@@ -38,8 +38,8 @@ final class ApplicationRewriter {
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
     hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy)::rewriteClass);
-    CollectionRewriter collectionRewriter =
-        new CollectionRewriter(hierarchy, layout, identityAnalysis);
+    CollectionRewriter collectionRewriter = new CollectionRewriter(hierarchy, identityAnalysis);
+    NullTestRewriter nullTestRewriter = new NullTestRewriter(hierarchy, layout);
     hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(method ->
@@ -49,6 +49,7 @@ final class ApplicationRewriter {
                   oversizedMethods.contains(new MethodName(node.name, method.name, method.desc)))
               .rewriteMethod(ContextAccessRewriter.loadScope(layout, node, method)));
     }
+    hierarchy.getClasses().forEach(nullTestRewriter::rewriteClass);
     hierarchy.getClasses().forEach(collectionRewriter::rewriteClass);
     hierarchy.getClasses().forEach(new ZoneCallRewriter(hierarchy)::rewriteClass);
     hierarchy.getClasses().forEach(CurrencyCallRewriter::rewriteClass);

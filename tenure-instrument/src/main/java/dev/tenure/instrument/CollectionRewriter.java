@@ -1,7 +1,6 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.CollectionHooks;
-import dev.tenure.core.schema.CollectionModel;
 import dev.tenure.core.value.Projection;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,7 +21,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Calls {@link CollectionHooks} where code could tell the runtime's collections from those that it
- * created: in null tests, class tests and {@code ==}. Also records the views that code might store.
+ * created: in class tests and {@code ==}. Also records the views that code might store.
  */
 final class CollectionRewriter {
   /** The types for which a runtime collection and its plain class can answer differently. */
@@ -32,16 +31,6 @@ final class CollectionRewriter {
 
   private static final Pattern COLLECTION_TYPES =
       Pattern.compile("java/util/(\\w*(Collection|List|Queue|Deque|Map|Set))");
-
-  /** The library methods whose result depends on whether their first argument is null. */
-  private static final Set<String> NULL_TESTS =
-      Set.of(
-          "java/util/Objects.isNull",
-          "java/util/Objects.nonNull",
-          "java/util/Objects.requireNonNullElse",
-          "java/util/Objects.requireNonNullElseGet",
-          "java/util/Optional.ofNullable",
-          "java/util/stream/Stream.ofNullable");
 
   /** The library methods that copy the elements of their only argument, or test them. */
   private static final Set<String> COPYING_METHODS =
@@ -62,11 +51,9 @@ final class CollectionRewriter {
   private final Set<AbstractInsnNode> viewCalls =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final IdentityAnalysis identityAnalysis;
-  private final boolean mayHaveUnassignedFields;
 
   /** Analyzes the code, into which no other pass may have inserted instructions yet. */
-  CollectionRewriter(
-      ClassHierarchy hierarchy, ContextLayout layout, IdentityAnalysis identityAnalysis) {
+  CollectionRewriter(ClassHierarchy hierarchy, IdentityAnalysis identityAnalysis) {
     this.identityAnalysis = identityAnalysis;
     for (ClassNode node : hierarchy.getClasses()) {
       for (MethodNode method : node.methods) {
@@ -77,12 +64,6 @@ final class CollectionRewriter {
         }
       }
     }
-    mayHaveUnassignedFields =
-        hierarchy.getClasses().stream()
-            .flatMap(node -> layout.getDeclaredFields(node.name).stream())
-            .anyMatch(field ->
-                !Bytecode.hasFlag(field.node().access, Opcodes.ACC_FINAL)
-                    && CollectionModel.isTrackedType(field.getType().getClassName()));
   }
 
   private static void addMethods(Projection projection, String names) {
@@ -126,16 +107,9 @@ final class CollectionRewriter {
                       .add(Opcodes.DUP2)
                       .call(CollectionHooks.class, "checkComparison")
                       .build());
-          default -> rewriteNullTest(method, instruction);
+          default -> {}
         }
       }
-    }
-  }
-
-  private void rewriteNullTest(MethodNode method, AbstractInsnNode instruction) {
-    int opcode = instruction.getOpcode();
-    if (mayHaveUnassignedFields && (opcode == Opcodes.IFNULL || opcode == Opcodes.IFNONNULL)) {
-      method.instructions.insertBefore(instruction, callHook("hideUnassigned").build());
     }
   }
 
@@ -145,15 +119,6 @@ final class CollectionRewriter {
     } else if (call.name.equals("getClass") && call.desc.equals("()Ljava/lang/Class;")) {
       method.instructions.insert(call, callHook("getPlainClass").build());
       method.instructions.remove(call);
-    } else if (mayHaveUnassignedFields && NULL_TESTS.contains(call.owner + "." + call.name)) {
-      CodeBuilder code =
-          Type.getArgumentCount(call.desc) == 1
-              ? callHook("hideUnassigned")
-              : new CodeBuilder()
-                  .add(Opcodes.SWAP)
-                  .call(CollectionHooks.class, "hideUnassigned")
-                  .add(Opcodes.SWAP);
-      method.instructions.insertBefore(call, code.build());
     }
   }
 

@@ -116,6 +116,34 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void unassignedFieldIsNullInComparisonsAndSwitches() {
+    assertSameResults(
+        """
+        List<String> roles, groups; Set<String> tags;
+        Set<String> getTags() { return tags; }
+        static boolean isAbsent(long unused, Collection<?> values) { return values == null; }
+        """,
+        "Object absent = null; return List.of(roles == absent, absent != roles, roles == groups, Objects.deepEquals(null, roles), Objects.equals(roles, tags));",
+        "return switch ((Object) roles) { case List<?> list -> 1; case null, default -> 2; };",
+        "return Comparator.<Boolean, List<String>>comparing(isField -> isField ? roles : List.of(\"a\"), Comparator.nullsLast(Comparator.comparing(List::size))).compare(true, false);",
+        "var copy = getTags(); return isAbsent(0, copy);",
+        "return Optional.of(this).map(subject -> subject.tags).map(Set::size).orElse(-1);");
+  }
+
+  @Test
+  void unassignedFieldWithoutANullTestIsPresentInAnOptional() {
+    SubjectDriver driver =
+        createDriver(
+            "List<String> items, other;",
+            "Optional.of(this).map(subject -> subject.items).ifPresent(list -> list.add(\"a\")); return items;",
+            "return other == null;",
+            "return switch ((Object) other) { case List<?> list -> Objects.equals(list, List.of()); default -> false; };");
+    assertThat(List.of(0, 1, 2))
+        .map(index -> driver.commitCall("step" + index))
+        .containsExactly("[a]", "true", "true");
+  }
+
+  @Test
   void unassignedFieldCanBeUsedAsAnEmptyCollection() {
     SubjectDriver driver =
         createDriver(

@@ -23,6 +23,11 @@ interface StoreView extends FieldView, Counted {
   }
 
   @Override
+  default boolean isTestedForNull() {
+    return getStore().getField().getField().isAnnotationPresent(TestedForNull.class);
+  }
+
+  @Override
   default boolean isDetached() {
     return getStore().isDetached();
   }

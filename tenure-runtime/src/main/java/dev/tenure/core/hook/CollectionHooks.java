@@ -40,14 +40,9 @@ public final class CollectionHooks {
     }
   }
 
-  /** Precedes a null test, for which a collection field that was never assigned is null. */
-  public static @Nullable Object hideUnassigned(@Nullable Object value) {
-    return value instanceof FieldView view && view.isUnassigned() ? null : value;
-  }
-
   /** Replaces {@code instanceof} for the JDK's collection types. */
   public static boolean isInstance(@Nullable Object value, Class<?> type) {
-    Object visibleValue = hideUnassigned(value);
+    Object visibleValue = NullTestHooks.hideUnassigned(value);
     return visibleValue != null && type.isAssignableFrom(getPlainClass(visibleValue));
   }
 

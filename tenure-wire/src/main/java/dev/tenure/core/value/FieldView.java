@@ -18,4 +18,7 @@ public interface FieldView {
 
   /** Returns whether this stands for a field that was never assigned, and is empty. */
   boolean isUnassigned();
+
+  /** Returns whether any code of the application tests the field for null. */
+  boolean isTestedForNull();
 }

@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,9 +14,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Only some null tests treat an unassigned collection field as null. */
-@TenureTest(UnassignedCollectionIssueTest.User.class)
-class UnassignedCollectionIssueTest {
+/** All null tests treat an unassigned collection field as null. */
+@TenureTest(UnassignedCollectionTest.User.class)
+class UnassignedCollectionTest {
   @Context
   public static class User {
     @Id final String id;
@@ -49,7 +49,6 @@ class UnassignedCollectionIssueTest {
   }
 
   @Test
-  @ExpectedFailure(message = "results of the other null tests")
   void allNullTestsAgree(SimulatedCluster cluster) {
     TenureClient client = cluster.getClient();
     Ref<User> user = client.create(User::new, "user");
