@@ -3,12 +3,12 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Arguments, results and exceptions of a client whose classes are not rewritten. */
@@ -33,17 +33,55 @@ class ClientCopiesTest {
     assertThat(first.call(cluster, "getCents, new Account.Amount(150)")).isEqualTo(50L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text = text.strip();          | text = text.strip().toLowerCase(); | a&b
+          ;                             | text = text.strip() + "!";         | A&b!
+          Objects.requireNonNull(text); | text = text.strip();               | A&b
+          text = text.strip() + "!";    | text = text.trim().concat("!");    | A&b!
+          """)
+  void changedRecordConstructorNormalizesTheArgumentOfAnOlderClient(
+      String oldCode, String newCode, String expectedText) {
+    String members =
+        "public record Note(String text) { public Note { %s } } public String getText(Note note) { return note.text(); }";
+    CompiledVersion first = compileVersion(members.formatted(oldCode));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(newCode)).deploy(cluster);
+
+    assertThat(first.call(cluster, "getText, new Account.Note(\" A&b \")")).isEqualTo(expectedText);
+  }
+
   @Test
-  void changedRecordConstructorNormalizesTheArgumentOfAnOlderClient() {
+  void argumentThatBothConstructorsWouldChangeIsRejected() {
     CompiledVersion first = compileVersion(AMOUNT.formatted(2, ""));
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(AMOUNT.formatted(100, "")).deploy(cluster);
 
-    assertThat(first.call(cluster, "getCents, new Account.Amount(50)")).isEqualTo(0L);
+    assertThatThrownBy(() -> first.call(cluster, "getCents, new Account.Amount(101)"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("update the client");
   }
 
   @Test
-  @ExpectedFailure(message = "cents after one deduction")
+  void addedComponentIsSuppliedBesideAModificationInPlace() {
+    String members =
+        "public record Rows(List<String> lines%s) { public Rows { if (!lines.isEmpty()) lines.removeFirst(); %s } } public String formatRows(Rows rows) { return rows.toString(); }";
+    CompiledVersion first = compileVersion(members.formatted("", ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(", String title", "if (title == null) title = \"untitled\";"))
+        .deploy(cluster);
+
+    assertThat(
+            first.call(
+                cluster,
+                "formatRows, new Account.Rows(new ArrayList<>(List.of(\"header\", \"a\", \"b\")))"))
+        .isEqualTo("Rows[lines=[a, b], title=untitled]");
+  }
+
+  @Test
   void recordConstructorThatGainedAValidationIsAppliedOnce() {
     String members = AMOUNT.formatted(100, "");
     CompiledVersion first = compileVersion(members);

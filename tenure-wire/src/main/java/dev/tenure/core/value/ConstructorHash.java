@@ -50,8 +50,11 @@ import org.jspecify.annotations.Nullable;
  * already applied the node's constructor.
  */
 public final class ConstructorHash {
-  /** For a constructor that only assigns its parameters, and for a missing class file. */
+  /** For a constructor that only assigns its parameters. */
   static final long NONE = 0;
+
+  /** For a missing class file. No computed hash has this value. */
+  private static final long UNKNOWN = (1L << Integer.SIZE) + 1;
 
   private record MethodName(ClassDesc owner, String name, String descriptor) {}
 
@@ -85,6 +88,9 @@ public final class ConstructorHash {
   /** Returns the hash of {@code constructor}, whose class is not rewritten. */
   static long computeHash(Constructor<?> constructor) {
     Class<?> type = constructor.getDeclaringClass();
+    if (readClassFile(type, type.getName().replace('.', '/')) == null) {
+      return UNKNOWN;
+    }
     return computeHash(
         ClassDesc.of(type.getName()),
         MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString(),

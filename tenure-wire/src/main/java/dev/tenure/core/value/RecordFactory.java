@@ -55,7 +55,7 @@ public final class RecordFactory {
   }
 
   /** Calls the canonical constructor. */
-  private Object construct(@Nullable Object[] values) {
+  Object construct(@Nullable Object[] values) {
     return Instances.invokeConstructor(canonicalConstructor, values);
   }
 
@@ -76,11 +76,17 @@ public final class RecordFactory {
   /**
    * Returns the record that a Java client sent, or throws what the constructor throws.
    *
-   * <p>The components stay as they were sent if {@code clientHash} is this class's {@link
-   * ConstructorHash}. Otherwise a normalization by the constructor applies, but a change that it
-   * would make yet again, such as escaping, is one that the client has made.
+   * <p>A change that the client's constructor has made is not made again. A normalization that the
+   * client's constructor lacks applies.
+   *
+   * @param metadata has the client's {@link ConstructorProbe} result
+   * @throws InvalidValueException if the result could be that of neither constructor
    */
-  Object createFromClient(@Nullable Object[] values, long clientHash, StructMembers members) {
+  Object createFromClient(
+      @Nullable Object[] values,
+      StructMembers.Metadata metadata,
+      StructMembers members,
+      ContextResolver resolver) {
     if (isConstructorTrivial) {
       return construct(values);
     }
@@ -90,17 +96,39 @@ public final class RecordFactory {
     if (!sent.isModified() && Arrays.deepEquals(normalized, values)) {
       return record;
     }
-    ValueSnapshot constructed = ValueSnapshot.of(normalized);
-    boolean isSameConstructor =
-        clientHash != ConstructorHash.NONE && clientHash == getConstructorHash();
-    Object repeated = isSameConstructor ? null : tryConstruct(normalized);
-    if (repeated != null
-        && !constructed.isModified()
-        && Arrays.deepEquals(members.getValues(repeated), normalized)) {
+    long clientHash = ConstructorProbe.getConstructorHash(metadata.probeResult);
+    if (clientHash == getConstructorHash()) {
+      sent.restoreContent();
+      return revertComponents(record, values, _ -> true, members);
+    } else if (clientHash == ConstructorHash.NONE) {
       return record;
     }
+    long clientChangeHash = ConstructorProbe.getChangeHash(metadata.probeResult);
+    byte[][] after = ConstructorProbe.encodeValues(normalized, members, resolver);
+    if (clientChangeHash == ConstructorProbe.NO_CHANGES) {
+      Object repeated = tryConstruct(normalized);
+      if (repeated != null
+          && Arrays.deepEquals(
+              ConstructorProbe.encodeValues(members.getValues(repeated), members, resolver),
+              after)) {
+        return record;
+      }
+    }
     sent.restoreContent();
-    return revertComponents(record, values, _ -> true, members);
+    byte[][] before = ConstructorProbe.encodeValues(values, members, resolver);
+    if (Arrays.deepEquals(before, after)) {
+      return record;
+    }
+    // An absent component is either a default value, or one that the client's class lacks.
+    for (IntPredicate isSent : List.<IntPredicate>of(_ -> true, metadata.presentIndexes::get)) {
+      if (ConstructorProbe.hashChanges(before, after, members, isSent) == clientChangeHash) {
+        return revertComponents(record, values, isSent, members);
+      }
+    }
+    throw new InvalidValueException(
+        "the client has another constructor of "
+            + record.getClass().getSimpleName()
+            + " than the cluster, and the argument could be changed twice; update the client's classes");
   }
 
   /**

@@ -125,19 +125,20 @@ final class StructCodec extends ValueCodec {
     boolean wasStoredState = writer.isStoredState;
     // Whichever location of a shared object is decoded first stands for all of them.
     writer.isStoredState |= objectId > 0;
-    if (writer.isArgument
-        && !isRewritten
-        && recordFactory != null
-        && objectId == ObjectIdentities.NO_ID) {
-      // A client shares no object, so a positive id is free to carry the hash.
-      objectId = recordFactory.getConstructorHash();
-    }
+    long probeResult =
+        writer.isArgument
+                && recordFactory != null
+                && !(writer.resolver instanceof ObjectIdentities.Provider)
+            ? ConstructorProbe.probeRecord(value, recordFactory, getMembers(), writer.resolver)
+            : ConstructorHash.NONE;
+
     getMembers()
         .writeMembers(
             value,
             writer,
             isComputed ? Tag.COMPUTED_RECORD : Tag.STRUCT,
             objectId,
+            probeResult,
             computedIndexes);
     writer.isStoredState = wasStoredState;
   }
@@ -158,7 +159,7 @@ final class StructCodec extends ValueCodec {
         return createPlainObject(values, reader);
       }
       return reader.isClientInput
-          ? recordFactory.createFromClient(values, ConstructorHash.NONE, getMembers())
+          ? recordFactory.construct(values)
           : recordFactory.createExact(values);
     }
     StructMembers.Metadata metadata = new StructMembers.Metadata();
@@ -242,7 +243,7 @@ final class StructCodec extends ValueCodec {
       StructMembers.Metadata metadata,
       ValueReader reader) {
     if (reader.isClientInput) {
-      return factory.createFromClient(values, metadata.objectId, getMembers());
+      return factory.createFromClient(values, metadata, getMembers(), reader.resolver);
     }
     boolean isComplete =
         (isRewritten && (reader.isKey || computedIndexes.isEmpty()))

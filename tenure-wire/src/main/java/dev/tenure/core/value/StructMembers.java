@@ -25,6 +25,9 @@ final class StructMembers {
   static final class Metadata {
     final BitSet presentIndexes = new BitSet();
     long objectId = ObjectIdentities.NO_ID;
+
+    /** See {@link ConstructorProbe}. A client shares no object, so it is sent as a positive id. */
+    long probeResult;
   }
 
   /** No name has this id: see {@link StoredNames#computeId}. */
@@ -68,17 +71,26 @@ final class StructMembers {
   }
 
   void writeMembers(Object object, ValueWriter writer) {
-    writeMembers(object, writer, Tag.STRUCT, ObjectIdentities.NO_ID, NO_INDEXES);
+    writeMembers(
+        object, writer, Tag.STRUCT, ObjectIdentities.NO_ID, ConstructorHash.NONE, NO_INDEXES);
   }
 
   /** Writes {@code object}. The members at {@code explicitIndexes} are written even if defaults. */
   void writeMembers(
-      Object object, ValueWriter writer, int tag, long objectId, BitSet explicitIndexes) {
+      Object object,
+      ValueWriter writer,
+      int tag,
+      long objectId,
+      long probeResult,
+      BitSet explicitIndexes) {
     @Nullable Object[] values = getValues(object);
     List<UnknownMember> unknown = writer.getUnknownMembers(object);
     int unknownCount = unknown.size();
     boolean hasExplicit = !explicitIndexes.isEmpty();
-    int count = unknownCount + (objectId == ObjectIdentities.NO_ID ? 0 : 1);
+    int count =
+        unknownCount
+            + (objectId == ObjectIdentities.NO_ID ? 0 : 1)
+            + (probeResult == ConstructorHash.NONE ? 0 : 1);
     for (int index = 0; index < values.length; index++) {
       if (!(hasExplicit && explicitIndexes.get(index))
           && Objects.equals(defaultValues[index], values[index])) {
@@ -88,9 +100,9 @@ final class StructMembers {
       }
     }
     writer.output.writeByte(tag).writeVarInt(count);
-    if (objectId != ObjectIdentities.NO_ID) {
-      writer.output.writeInt(OBJECT_ID_MEMBER).writeByte(Tag.INTEGER).writeSignedVarLong(objectId);
-    }
+    writeObjectId(probeResult, writer);
+    writeObjectId(objectId, writer);
+
     int nextUnknown = 0;
     for (Member member : members) {
       while (nextUnknown < unknownCount && unknown.get(nextUnknown).id() < member.id) {
@@ -103,6 +115,12 @@ final class StructMembers {
     }
     while (nextUnknown < unknownCount) {
       unknown.get(nextUnknown++).writeTo(writer.output);
+    }
+  }
+
+  private static void writeObjectId(long objectId, ValueWriter writer) {
+    if (objectId != ObjectIdentities.NO_ID) {
+      writer.output.writeInt(OBJECT_ID_MEMBER).writeByte(Tag.INTEGER).writeSignedVarLong(objectId);
     }
   }
 
@@ -137,6 +155,7 @@ final class StructMembers {
         long objectId = reader.input.readSignedVarLong();
         if (metadata != null) {
           metadata.objectId = objectId;
+          metadata.probeResult = Math.max(metadata.probeResult, objectId);
         }
         continue;
       }
