@@ -165,13 +165,19 @@ public final class CollectionField {
     }
     Object tracked = createTrackedView(store);
     if (layout instanceof FieldLayout.Shaped(ContainerShape shape)) {
-      Object wrapped = shape.wrapper().wrapContainer(tracked, shape.isReadOnly());
-      // A deployment may have narrowed the declared type.
-      return field.getField().getType().isInstance(wrapped)
-          ? wrapped
-          : Wrapper.findByInterface(tracked).wrapContainer(tracked, shape.isReadOnly());
+      return wrapContainer(tracked, shape.wrapper(), shape.isReadOnly());
     }
     return tracked;
+  }
+
+  /**
+   * Applies {@code wrapper}, or a more specific one if a deployment has narrowed the declared type.
+   */
+  private Object wrapContainer(Object container, Wrapper wrapper, boolean isReadOnly) {
+    Object wrapped = wrapper.wrapContainer(container, isReadOnly);
+    return field.getField().getType().isInstance(wrapped)
+        ? wrapped
+        : Wrapper.findByInterface(container).wrapContainer(container, isReadOnly);
   }
 
   private static Object createTrackedView(EntryStore store) {
@@ -205,7 +211,7 @@ public final class CollectionField {
     for (Projection projection : viewLayout.projections()) {
       source = projection.createView(source);
     }
-    return viewLayout.wrapper().wrapContainer(source, viewLayout.isReadOnly());
+    return wrapContainer(source, viewLayout.wrapper(), viewLayout.isReadOnly());
   }
 
   /** Makes the fields that are views of {@code field} hold its present collection. */
