@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import static dev.tenure.instrument.EventSteps.assertRejected;
 import static dev.tenure.instrument.EventSteps.assertSameResults;
 
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,44 @@ class LibraryIdentityTest {
             .formatted(type, constant, equalValue),
         comparison,
         "Collections.reverse(list); untyped = field = list.get(0); return null;",
+        comparison);
+  }
+
+  @Test
+  void storedStringIsIdenticalToItsLiteral() {
+    assertSameResults(
+        "String status = \"open\", first = status + 1, second = first; final Set<String> names = new HashSet<>(Set.of(\"open\"));",
+        "return List.of(status == \"open\", first == second, names.iterator().next() == status);");
+  }
+
+  @Test
+  void comparisonOfEqualOptionalsIsRejected() {
+    assertRejected(
+        "static final Optional<String> DEFAULT = Optional.of(\"a\"); Optional<String> name = DEFAULT;",
+        "if (name == DEFAULT) return 1;",
+        "compare them with equals");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Instant      | Instant.ofEpochSecond(77)
+          BigDecimal   | new BigDecimal("12.50")
+          BigDecimal   | new BigDecimal("0")
+          ZoneId       | ZoneId.of("UTC")
+          LocalTime    | LocalTime.of(9, 0)
+          Ref<Subject> | Ref.of(Subject.class, "x")
+          """)
+  void valueInSeveralLocationsKeepsItsIdentity(String type, String value) {
+    String comparison =
+        "return List.of(first == second, first == equal, list.get(0) == first, list.get(0) == equal);";
+    assertSameResults(
+        "%1$s first = %2$s, second = first; final %1$s equal = %2$s; final List<%1$s> list = new ArrayList<>(List.of(first));"
+            .formatted(type, value),
+        comparison,
+        "list.set(0, equal); return null;",
         comparison);
   }
 

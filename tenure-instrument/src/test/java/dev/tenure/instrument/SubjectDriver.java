@@ -41,6 +41,9 @@ final class SubjectDriver {
   private final Ref<?> subject;
   private ShardSnapshot state = new ShardSnapshot();
 
+  /** Serves as the random seed, which no two events may share. */
+  private long commitCount;
+
   /** Loads {@code source} and creates the subject. */
   SubjectDriver(String source) {
     this(source, ApplicationRunner::new);
@@ -70,6 +73,7 @@ final class SubjectDriver {
         .withFailMessage(() -> ExceptionCodec.readSummary(created.result()).toString())
         .isFalse();
     state = state.applyEffects(created.footprint());
+    commitCount++;
     runner = runnerFactory.apply(code);
   }
 
@@ -105,6 +109,7 @@ final class SubjectDriver {
     boolean isValid = state.satisfiesGuards(footprint);
     if (isValid) {
       state = state.applyEffects(footprint);
+      commitCount++;
     }
     return isValid;
   }
@@ -177,7 +182,7 @@ final class SubjectDriver {
             EventInput.Origin.CLIENT,
             invocation.encode(),
             0,
-            0,
+            commitCount,
             isOnEventLoop ? EVENT_LOOP_STEP_BUDGET : STEP_BUDGET,
             isOnEventLoop),
         state);

@@ -167,8 +167,7 @@ final class DescriptorBuilder {
 
   private StoredMember describeField(FieldModel field, ClassModel model) {
     boolean isConstant =
-        field.isFinal()
-            && (field.getKind() == FieldKind.VALUE || field.getKind() == FieldKind.COUNTER);
+        field.isFinal() && field.getKind() != FieldKind.ID && field.hasFixedContent();
     boolean isTracked = field.getKind() == FieldKind.COLLECTION;
     InitialValue initialValue =
         switch (code.getInitializer(field.getField())) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -69,6 +70,10 @@ public final class CollectionHooks {
   public static void checkComparison(@Nullable Object first, @Nullable Object second) {
     if (first == null || second == null || first == second) {
       return;
+    }
+    if (first instanceof Optional && first.equals(second)) {
+      throw new InvalidValueException(
+          "two equal instances of Optional are compared with ==, but a stored Optional does not keep its identity; compare them with equals");
     }
     if (isUnmodifiable(first) && isUnmodifiable(second) && mayHaveSameContent(first, second)) {
       throw new InvalidValueException(

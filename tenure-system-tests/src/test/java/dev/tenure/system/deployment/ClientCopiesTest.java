@@ -3,6 +3,7 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.client.UnreadableResultException;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,40 @@ class ClientCopiesTest {
                 .singleElement()
                 .asString()
                 .contains("with a comparator cannot be returned"));
+  }
+
+  @Test
+  void constantWhosePartsInheritEqualsKeepsItsIdentity() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            public static final class Name { final String text = "anonymous"; }
+            public static final class User {
+              public static final User ANONYMOUS = new User();
+              final Name name = new Name();
+              final Collection<String> roles = Collections.unmodifiableCollection(List.of());
+            }
+            User user = User.ANONYMOUS;
+            public User findUser(User expected) { return user == expected ? user : null; }
+            """);
+
+    assertThat(
+            version.evaluate(
+                version.startCluster(1),
+                "client.call(Ref.of(Account.class, \"a\"), Account::findUser, Account.User.ANONYMOUS) == Account.User.ANONYMOUS"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void resultThatWasWidenedToDoubleIsNeverRounded() {
+    String members = "public %s divide(int divisor) { return (%<s) 1 / divisor; }";
+    CompiledVersion first = compileVersion(members.formatted("float"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("double")).deploy(cluster);
+
+    assertThat(first.call(cluster, "divide, 4")).isEqualTo(0.25f);
+    assertThatThrownBy(() -> first.call(cluster, "divide, 3"))
+        .isInstanceOf(UnreadableResultException.class);
   }
 
   private CompiledVersion compileVersion(String members) {

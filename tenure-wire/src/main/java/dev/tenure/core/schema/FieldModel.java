@@ -114,6 +114,11 @@ public final class FieldModel {
     return hasComparedScalars;
   }
 
+  /** See {@link TypeSurvey#hasFixedContent}. */
+  public boolean hasFixedContent() {
+    return survey.hasFixedContent();
+  }
+
   public boolean mayHoldContexts() {
     return mayHoldContexts;
   }

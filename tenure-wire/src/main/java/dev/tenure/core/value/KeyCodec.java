@@ -197,7 +197,9 @@ public final class KeyCodec {
 
   private static Object resolveConstant(ValueCodec scalarCodec, Object key) {
     LibraryConstants constants = scalarCodec.findLibraryConstants();
-    return constants == null ? key : constants.resolveKey(key);
+    return constants == null
+        ? ((LibraryCodec) scalarCodec).internString(key)
+        : constants.resolveKey(key);
   }
 
   static void checkLength(int byteCount) {

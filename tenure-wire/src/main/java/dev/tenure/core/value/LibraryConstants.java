@@ -21,6 +21,12 @@ final class LibraryConstants {
   /** {@code isBuiltIn} says whether the class of {@code value} declares it. */
   private record Constant(Object value, int id, boolean isBuiltIn) {}
 
+  /**
+   * The high half of the id of a shared object that equals a constant, and must not be read as a
+   * renamed one.
+   */
+  private static final int COPY_ID_PREFIX = 0x5a3c;
+
   private final Map<Object, List<Constant>> constantsByContent = new HashMap<>();
 
   LibraryConstants(Class<?> type, IdentityHashMap<Object, String> paths) {
@@ -41,6 +47,18 @@ final class LibraryConstants {
         || (Scalars.findScalar(type) != null && !type.getPackageName().equals("java.lang"));
   }
 
+  @SuppressWarnings("ReferenceEquality") // An equal object is not the constant.
+  boolean isConstant(Object value) {
+    return listEqualConstants(value).stream().anyMatch(constant -> constant.value() == value);
+  }
+
+  /** Returns the stored form of the {@code objectId} of {@code value}, which is no constant. */
+  int toSharedId(long objectId, Object value) {
+    return listEqualConstants(value).isEmpty()
+        ? (int) objectId
+        : COPY_ID_PREFIX << Short.SIZE | (char) objectId;
+  }
+
   /** Writes the tag and id that precede {@code value}, if it is a constant. */
   @SuppressWarnings("ReferenceEquality") // An equal object is not the constant.
   void writeId(Object value, ByteWriter output) {
@@ -56,6 +74,10 @@ final class LibraryConstants {
    * Returns the constant that was stored as {@code id} and {@code value}, or else {@code value}.
    */
   Object resolveId(int id, Object value) {
+    if (id >>> Short.SIZE == COPY_ID_PREFIX
+        && listEqualConstants(value).stream().noneMatch(constant -> constant.id() == id)) {
+      return value;
+    }
     List<Constant> candidates = listEqualConstants(value);
     for (Constant constant : candidates) {
       if (constant.id() == id || candidates.size() == 1) {

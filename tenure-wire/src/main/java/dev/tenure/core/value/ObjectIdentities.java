@@ -1,5 +1,6 @@
 package dev.tenure.core.value;
 
+import dev.tenure.Ref;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -41,6 +42,7 @@ public final class ObjectIdentities {
   private final SplittableRandom random;
   private final IdentityHashMap<Object, Long> idsByObject = new IdentityHashMap<>();
   private final Map<Long, Object> objectsById = new HashMap<>();
+  private final Map<List<Object>, Object> scalarsByIdAndContent = new HashMap<>();
   private final Set<Object> flushedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
   private final IdentityHashMap<Object, ValueSnapshot> sentObjects = new IdentityHashMap<>(4);
   private boolean hasNewIds;
@@ -89,6 +91,17 @@ public final class ObjectIdentities {
 
   long getId(Object object) {
     return idsByObject.getOrDefault(object, NO_ID);
+  }
+
+  /**
+   * Like {@link #internObject}. The stored {@code id} of a scalar or {@code Ref} is short, so it
+   * only tells equal values apart.
+   */
+  Object internScalar(int id, Object scalar) {
+    Class<?> type = scalar instanceof Ref<?> ref ? ref.getType() : scalar.getClass();
+    Object interned = scalarsByIdAndContent.computeIfAbsent(List.of(id, type, scalar), _ -> scalar);
+    idsByObject.put(interned, 1L << Integer.SIZE | Integer.toUnsignedLong(id));
+    return interned;
   }
 
   /** Returns the run's object with {@code id}, which is {@code object} if it has none yet. */

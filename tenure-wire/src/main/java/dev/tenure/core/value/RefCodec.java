@@ -29,6 +29,7 @@ final class RefCodec extends LibraryCodec {
     if (rootClassId == 0 && writer.purpose == ValueWriter.Purpose.RESULT) {
       writer.output.writeByte(Tag.CLASS_NAME).writeString(StoredNames.getStoredName(ref.getType()));
     }
+    writeObjectId(value, writer);
     key.writeTo(writer.output.writeByte(Tag.REF));
   }
 
@@ -49,7 +50,4 @@ final class RefCodec extends LibraryCodec {
     }
     return Ref.of(contextClass, key.getId());
   }
-
-  @Override
-  void describeContent(TypeSurvey survey) {}
 }

@@ -14,6 +14,7 @@ final class ScalarCodec extends LibraryCodec {
 
   @Override
   void writeValue(Object value, ValueWriter writer) {
+    writeObjectId(value, writer);
     scalar.writeValue(value, writer.output);
   }
 
@@ -24,12 +25,9 @@ final class ScalarCodec extends LibraryCodec {
       if (value == null) {
         throw createTagException(tag);
       }
-      return value;
+      return internString(value);
     } catch (DateTimeException | ArithmeticException | IllegalArgumentException e) {
       throw new MalformedDataException("invalid " + getType() + ": " + e.getMessage());
     }
   }
-
-  @Override
-  void describeContent(TypeSurvey survey) {}
 }

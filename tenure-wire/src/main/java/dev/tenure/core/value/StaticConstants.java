@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -82,8 +83,14 @@ final class StaticConstants {
     return paths;
   }
 
+  boolean isEmpty() {
+    return constants.isEmpty();
+  }
+
   long getId(Object object) {
-    return idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
+    return isEmpty()
+        ? ObjectIdentities.NO_ID
+        : idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
   }
 
   /**
@@ -92,12 +99,13 @@ final class StaticConstants {
    */
   @Nullable Object findConstant(long id, @Nullable Object[] values) {
     Object named = constantsById.get(id);
-    if (named != null && hasValues(named, values)) {
+    if (named != null && hasContent(named, values)) {
       return named;
     }
     List<Object> candidates =
         constants.stream()
-            .filter(other -> hasValues(other, values))
+            .filter(other ->
+                id == ObjectIdentities.NO_ID ? hasValues(other, values) : hasContent(other, values))
             .limit(id == ObjectIdentities.NO_ID ? 1 : 2)
             .toList();
     return candidates.size() == 1 ? candidates.getFirst() : null;
@@ -105,6 +113,29 @@ final class StaticConstants {
 
   private boolean hasValues(Object constant, @Nullable Object[] values) {
     return Arrays.deepEquals(members.getValues(constant), values);
+  }
+
+  /**
+   * Like {@link #hasValues}, and compares the encodings of parts that may inherit {@code equals}.
+   */
+  private boolean hasContent(Object constant, @Nullable Object[] values) {
+    @Nullable Object[] constantValues = members.getValues(constant);
+    return members.listMembers().stream()
+        .allMatch(member ->
+            isSameContent(member.codec(), constantValues[member.index()], values[member.index()]));
+  }
+
+  private static boolean isSameContent(
+      ValueCodec codec, @Nullable Object first, @Nullable Object second) {
+    try {
+      return Objects.deepEquals(first, second)
+          || Arrays.equals(
+              CanonicalValues.canonicalizeValues(codec.encode(first, Trees.NO_CONTEXTS)),
+              CanonicalValues.canonicalizeValues(codec.encode(second, Trees.NO_CONTEXTS)));
+    } catch (InvalidValueException | IllegalStateException _) {
+      // The constant's part is no value, or the decoded part holds a context.
+      return false;
+    }
   }
 
   private void addConstant(String path, Object value) {

@@ -101,7 +101,8 @@ public final class StoredKeys {
   }
 
   private int findStoredKey(byte[] entryValue) {
-    if (!hasLiveKeys && !ignoresScale) {
+    // An earlier version may have had live keys although this one has none.
+    if (keyCodec.hasOrderedForm() && !ignoresScale) {
       return entryValue.length;
     }
     ByteReader reader = new ByteReader(entryValue);

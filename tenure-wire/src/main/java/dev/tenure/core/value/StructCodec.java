@@ -153,7 +153,11 @@ final class StructCodec extends ValueCodec {
     }
     boolean needsClientHash =
         reader.isClientInput && recordFactory != null && !recordFactory.isConstructorTrivial();
-    if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsClientHash) {
+    if (isRewritten
+        && !hasIdentity
+        && computedIndexes.isEmpty()
+        && !needsClientHash
+        && (hasMutableField || getConstants().isEmpty())) {
       @Nullable Object[] values = getMembers().readMembers(reader);
       if (recordFactory == null) {
         return createPlainObject(values, reader);
@@ -208,10 +212,10 @@ final class StructCodec extends ValueCodec {
   }
 
   private long findObjectId(Object value, ValueWriter writer) {
-    // A client does not know whether the node's code compares the class by identity.
-    if (hasMutableField || (isRewritten && !hasIdentity)) {
+    if (hasMutableField) {
       return ObjectIdentities.NO_ID;
     }
+    // A constant always has its id, since the node or a later version may compare it by identity.
     long constantId = getConstants().getId(value);
     return constantId == ObjectIdentities.NO_ID && hasIdentity
         ? writer.registerShareable(value)

@@ -22,6 +22,7 @@ public final class TypeSurvey {
   private final Set<Subtyping> subtypings = new LinkedHashSet<>();
   private boolean isMutable;
   private boolean hasIdentity;
+  private boolean hasScalarIdentity;
   private boolean isDeclared = true;
   private @Nullable ValueType customEqualityType;
 
@@ -48,7 +49,12 @@ public final class TypeSurvey {
    * whether a value is mutable, or contains an object whose identity the application can observe.
    */
   public boolean needsFlush() {
-    return isMutable || hasIdentity;
+    return isMutable || hasIdentity || hasScalarIdentity;
+  }
+
+  /** Returns whether a flush can change no more than the object ids of scalars. */
+  public boolean hasFixedContent() {
+    return !isMutable && !hasIdentity;
   }
 
   /** Returns the declared classes of the contexts that a value can own directly. */
@@ -122,6 +128,10 @@ public final class TypeSurvey {
 
   void markMutable() {
     isMutable = true;
+  }
+
+  void markScalarIdentity() {
+    hasScalarIdentity = true;
   }
 
   void markIdentity() {

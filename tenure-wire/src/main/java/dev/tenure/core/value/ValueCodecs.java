@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,12 +83,21 @@ public final class ValueCodecs {
    * {@code ==}.
    */
   boolean isComparedByIdentity(Class<?> type) {
+    return streamComparedClasses()
+        .anyMatch(compared -> compared.isAssignableFrom(type) || type.isAssignableFrom(compared));
+  }
+
+  /** Returns whether an operand of a {@code ==} in the application is declared {@code String}. */
+  boolean comparesStrings() {
+    return streamComparedClasses().anyMatch(String.class::equals);
+  }
+
+  private Stream<Class<?>> streamComparedClasses() {
     return catalog.listClasses().stream()
         .map(other -> other.getAnnotation(ClassTraits.class))
         .filter(Objects::nonNull)
         .limit(1)
-        .flatMap(traits -> Arrays.stream(traits.comparedLibraryClasses()))
-        .anyMatch(compared -> compared.isAssignableFrom(type) || type.isAssignableFrom(compared));
+        .flatMap(traits -> Arrays.stream(traits.comparedLibraryClasses()));
   }
 
   /**

@@ -66,7 +66,8 @@ final class ValueReader {
       return codec.readValue(tag, this);
     } else if (tag == Tag.CONSTANT && !isClientInput) {
       int id = input.readInt();
-      return constants.resolveId(id, codec.readValue(input.readByte(), this));
+      return ((LibraryCodec) codec)
+          .resolveId(id, codec.readValue(input.readByte(), this), resolver);
     }
     Object value = codec.readValue(tag, this);
     if (isKey) {

@@ -1,0 +1,48 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deployments that add or remove the only {@code ==} for a class of stored values. */
+class ChangedComparisonsTest {
+  private static final String STATE =
+      """
+      record Status(String name) { static final Status FROZEN = new Status("frozen"); }
+      Status status = Status.FROZEN, previous;
+      final Map<Status, Integer> counts = new HashMap<>(Map.of(new Status("open"), 7));
+      public void copyStatus() { previous = status; }
+      public int getCount() { return counts.get(new Status("open")); }
+      """;
+  private static final String COMPARISON =
+      "public boolean isFrozen() { return status == Status.FROZEN && previous == Status.FROZEN; }";
+
+  @TempDir Path directory;
+
+  @Test
+  void constantKeepsItsIdentityBeforeTheFirstComparison() {
+    CompiledVersion first = compileVersion(STATE);
+    CompiledVersion second = compileVersion(STATE + COMPARISON);
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "copyStatus");
+    second.deploy(cluster, "@identity");
+
+    assertThat(second.call(cluster, "isFrozen")).isEqualTo(true);
+  }
+
+  @Test
+  void mapStaysReadableAfterTheLastComparisonOfItsKeys() {
+    CompiledVersion second = compileVersion(STATE);
+    SimulatedCluster cluster = compileVersion(STATE + COMPARISON).startCluster(1);
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "getCount")).isEqualTo(7);
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}
