@@ -1,9 +1,9 @@
-# The manual did not say that assigning an unassigned collection stores null
+# Assigning an unassigned collection stored null
 
 **Found by** an independent tester. A deployment added `draft`, which the constructor assigns from a parameter. In an older context, `ordered = draft` stored null, and `ordered.add` then threw `NullPointerException`.
 
-**Cause.** The [added field is unassigned](added-collection-is-never-null.md) there, and the assignment stores null as plain Java would. The manual promised an empty collection for every use.
+**Cause.** The [added field is unassigned](added-collection-is-never-null.md) there, and the assignment stored null as plain Java would. 0.1.0 promised an empty collection.
 
-**Fix.** `docs/values.md` states the behavior, which did not change.
+**Fix.** The target becomes unassigned too. At first only the manual was changed, which left programs of 0.1.0 broken.
 
-**Test.** None was added.
+**Test.** `CollectionBehaviorTest.copyOfAnUnassignedFieldIsUnassigned`.

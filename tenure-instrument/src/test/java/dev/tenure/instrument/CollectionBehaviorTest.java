@@ -144,6 +144,19 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void copyOfAnUnassignedFieldIsUnassigned() {
+    SubjectDriver driver =
+        createDriver(
+            "List<String> draft, ordered = new ArrayList<>(List.of(\"old\"));",
+            "ordered = draft; return ordered == null;",
+            "return ordered == null;",
+            "ordered.add(\"a\"); return ordered;");
+    assertThat(List.of(0, 1, 2, 1))
+        .map(index -> driver.commitCall("step" + index))
+        .containsExactly("true", "true", "[a]", "false");
+  }
+
+  @Test
   void unassignedFieldCanBeUsedAsAnEmptyCollection() {
     SubjectDriver driver =
         createDriver(

@@ -117,8 +117,14 @@ public final class CollectionField {
       return;
     }
     loadDependentViews(field, host, siblings);
-    Object source = newSource instanceof FieldView other && other.isUnassigned() ? null : newSource;
-    storeSource(source, LayoutSelector.selectLayout(field, source, siblings));
+    boolean isUnassigned = newSource instanceof FieldView other && other.isUnassigned();
+    Object source = isUnassigned ? null : newSource;
+    storeSource(
+        source,
+        isUnassigned
+            ? FieldLayout.Simple.UNASSIGNED
+            : LayoutSelector.selectLayout(field, source, siblings));
+
     isViewSource = source != null && (mayBeAliased || !layout.hasEntries());
     view = isViewSource ? source : null;
   }
