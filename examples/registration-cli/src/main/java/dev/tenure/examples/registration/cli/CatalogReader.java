@@ -146,7 +146,8 @@ public final class CatalogReader {
       return new Meeting("", 0, 0);
     }
     String days = row.getRequiredText("days");
-    if (!DAYS.matcher(days).matches()) {
+    // A repeated letter stands for another day, as Thursday does in "MTWTF".
+    if (!DAYS.matcher(days).matches() || days.chars().distinct().count() < days.length()) {
       throw new InputException(
           "days must be one letter of "
               + Meeting.DAY_LETTERS
