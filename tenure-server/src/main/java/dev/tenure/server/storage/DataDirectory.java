@@ -66,7 +66,7 @@ public final class DataDirectory implements Closeable {
 
   /**
    * Calls {@code onLoss} if the directory is deleted or replaced, and {@code onSegmentLoss} with
-   * the name of each log segment that is deleted alone. Both run on another thread.
+   * the name of each log segment that is deleted or replaced alone. Both run on another thread.
    */
   public void startMonitor(Consumer<? super IOException> onLoss, Consumer<String> onSegmentLoss) {
     monitor.start(onLoss, onSegmentLoss);

@@ -8,16 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Writes to an open log segment still succeed then, but no restart would find them.
  *
  * <p>Each check reads back, by its path, the number that the previous check wrote to the heartbeat
- * file. Unlike an inode number, that also reveals a copy that overwrote the files in place. The
- * check also reports each log segment that has disappeared from an otherwise intact directory.
+ * file. Unlike an inode number, that also reveals a copy that overwrote the files in place. Only
+ * the inode number reveals a copy that was made between two checks. The check also reports each log
+ * segment that was deleted or replaced in an otherwise intact directory.
  */
 final class DirectoryMonitor {
   static final String HEARTBEAT_FILE = "tenure-heartbeat";
@@ -38,7 +40,8 @@ final class DirectoryMonitor {
   private final Path directory;
   private final Path heartbeatFile;
 
-  private final Set<String> knownSegments = new TreeSet<>();
+  private @Nullable Object directoryKey;
+  private Map<String, @Nullable Object> segmentKeys = new TreeMap<>();
 
   /**
    * Two numbers, of which a check replaces one, so that it cannot hide a concurrent replacement.
@@ -83,8 +86,14 @@ final class DirectoryMonitor {
     try {
       if (isHeartbeatWritten
           && !Arrays.equals(Files.readAllBytes(heartbeatFile), expectedContent.array())) {
-        return HEARTBEAT_FILE + " has other content than this node wrote";
+        return HEARTBEAT_FILE
+            + " has other content than this node wrote, which a disk that loses writes also causes";
       }
+      Object currentKey = readFileKey(directory);
+      if (directoryKey != null && !directoryKey.equals(currentKey)) {
+        return "its path names another directory";
+      }
+      directoryKey = currentKey;
       writeHeartbeat();
       reportMissingSegments(onSegmentLoss);
     } catch (NoSuchFileException e) {
@@ -96,18 +105,26 @@ final class DirectoryMonitor {
   }
 
   private void reportMissingSegments(Consumer<String> onSegmentLoss) throws IOException {
-    Set<String> segments;
+    Map<String, @Nullable Object> currentKeys = new TreeMap<>();
     try (Stream<Path> files = Files.list(directory)) {
-      segments =
-          files
-              .map(file -> file.getFileName().toString())
-              .filter(SEGMENT_PATTERN.asMatchPredicate())
-              .collect(Collectors.toSet());
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        try {
+          if (SEGMENT_PATTERN.matcher(name).matches()) {
+            currentKeys.put(name, readFileKey(file));
+          }
+        } catch (NoSuchFileException _) {
+          // It was deleted after the listing, and is reported below.
+        }
+      }
     }
-    knownSegments.removeAll(segments);
-    knownSegments.forEach(onSegmentLoss);
-    knownSegments.clear();
-    knownSegments.addAll(segments);
+    segmentKeys.entrySet().removeAll(currentKeys.entrySet());
+    segmentKeys.keySet().forEach(onSegmentLoss);
+    segmentKeys = currentKeys;
+  }
+
+  private static @Nullable Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   private void writeHeartbeat() throws IOException {

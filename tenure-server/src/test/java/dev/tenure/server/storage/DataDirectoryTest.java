@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -60,6 +63,36 @@ class DataDirectoryTest {
       assertThat(report.get(10, TimeUnit.SECONDS))
           .hasMessageContaining(path + " was deleted or replaced");
     }
+  }
+
+  @Test
+  void reportsADirectoryThatIsCopiedBetweenTwoChecks() throws IOException {
+    Path directory = Files.createDirectory(parent.resolve("data"));
+    DirectoryMonitor monitor = new DirectoryMonitor(directory);
+    assertThat(monitor.findLoss(_ -> {})).isNull();
+
+    Path original = Files.move(directory, parent.resolve("original"));
+    Files.copy(
+        original.resolve(DirectoryMonitor.HEARTBEAT_FILE),
+        Files.createDirectory(directory).resolve(DirectoryMonitor.HEARTBEAT_FILE));
+
+    assertThat(monitor.findLoss(_ -> {})).contains("another directory");
+  }
+
+  @Test
+  void reportsASegmentThatIsReplacedByItsCopyOnce() throws IOException {
+    Path segment = Files.createFile(parent.resolve("log-0"));
+    Files.createFile(parent.resolve("log-1"));
+    DirectoryMonitor monitor = new DirectoryMonitor(parent);
+    List<String> lostSegments = new ArrayList<>();
+    assertThat(monitor.findLoss(lostSegments::add)).isNull();
+
+    Files.move(
+        Files.copy(segment, parent.resolve("copy")), segment, StandardCopyOption.ATOMIC_MOVE);
+
+    assertThat(monitor.findLoss(lostSegments::add)).isNull();
+    assertThat(monitor.findLoss(lostSegments::add)).isNull();
+    assertThat(lostSegments).containsExactly("log-0");
   }
 
   @Test
