@@ -1,6 +1,7 @@
 package dev.tenure.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import dev.tenure.client.Connection;
@@ -8,7 +9,14 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Member;
+import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.RoutingService;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
@@ -18,11 +26,12 @@ import dev.tenure.server.http.SchemaCache;
 import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
-import dev.tenure.server.topology.AdminSession;
-import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.local.PortReservations;
+import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.Credentials;
+import dev.tenure.transport.EventLoop;
 import dev.tenure.transport.Role;
-import java.io.IOException;
+import dev.tenure.transport.TcpNetwork;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -32,33 +41,69 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node opens its connection during its first HTTP request, whose deadline is already running. */
 class GatewayConnectionIT {
+  /** The seed sends the map and answers no probe. A wait for its shard sends 20 probes in 2 s. */
   @Test
   void openingWaitsForNoShard(@TempDir Path directory) throws Exception {
-    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
-    try (LocalCluster cluster = LocalCluster.start(directory, settings);
-        AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      Credentials credentials = cluster.getDescriptor().loadCredentials(Role.CLIENT);
-      // A connection's periodic probes can precede the count, but awaited ones always would.
-      boolean hasOpenedWithoutProbe = false;
-      for (int index = 0; index < 100 && !hasOpenedWithoutProbe; index++) {
-        long initialCount = countAnsweredProbes(session);
-        try (TenureClient client =
-            new TenureClient(Connection.open(cluster.getNode(0).getAddress(), credentials))) {
-          hasOpenedWithoutProbe = countAnsweredProbes(session) == initialCount;
-          client.create(Account::new, "a" + index);
-          assertThat(countAnsweredProbes(session)).isGreaterThan(initialCount);
-        }
+    CredentialsGenerator.createCredentials(directory, List.of());
+    Address seed = PortReservations.reserveAddress(directory);
+    AtomicInteger probeCount = new AtomicInteger();
+    try (EventLoop loop = new EventLoop("seed", failure -> fail("the seed failed", failure))) {
+      TcpNetwork network =
+          TcpNetwork.createForNode(
+              loop, seed, Credentials.load(directory, Role.NODE), new Counters());
+      network.listen(seed);
+      loop.execute(() -> serveMap(loop, network, probeCount));
+
+      long startNs = System.nanoTime();
+      try (TenureClient _ =
+          new TenureClient(Connection.open(seed, Credentials.load(directory, Role.CLIENT)))) {
+        long openingProbeCount = probeCount.get();
+        // An idle connection probes a shard at most once in 2 s.
+        assertThat(openingProbeCount)
+            .isLessThanOrEqualTo(
+                1 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs) / 2);
+        await().atMost(Duration.ofMinutes(1)).until(() -> probeCount.get() > 0);
       }
-      assertThat(hasOpenedWithoutProbe).isTrue();
+    }
+  }
+
+  private static void serveMap(EventLoop loop, TcpNetwork network, AtomicInteger probeCount) {
+    Address seed = network.getLocalAddress();
+    Assignment assignment = new Assignment(List.of(seed), List.of(), 1, 1, 0);
+    ClusterMap map =
+        new ClusterMap(
+            /* clusterId= */ 1,
+            /* version= */ 1,
+            PlacementPolicy.SCATTER,
+            /* replicationFactor= */ 1,
+            List.of(new Member(seed, "", "", "", Member.State.ACTIVE)),
+            List.of(assignment, assignment));
+    network.updateMap(map);
+    new RoutingService(loop, network, new SplittableRandom(), new Counters()).updateMap(map);
+    network.registerHandler(
+        Channel.CLIENT,
+        (_, reader) -> {
+          reader.skipBytes(reader.getRemaining());
+          probeCount.incrementAndGet();
+        });
+  }
+
+  @Test
+  void failureOfTheLoopEndsEverySubmission(@TempDir Path directory) throws Exception {
+    LaunchSettings settings = LaunchSettings.of(1, TestApplication.writeJar(directory));
+    try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
+      Credentials credentials = cluster.getDescriptor().loadCredentials(Role.CLIENT);
       checkFailureOfTheLoop(Connection.open(cluster.getNode(0).getAddress(), credentials));
     }
   }
@@ -127,9 +172,5 @@ class GatewayConnectionIT {
       assertThat(status).isEqualTo(503);
       assertThat(duration).isLessThan(Duration.ofSeconds(10));
     }
-  }
-
-  private static long countAnsweredProbes(AdminSession session) throws IOException {
-    return new ClusterOperator(session).fetchStatus().sumCounters().getOrDefault("reply.ready", 0L);
   }
 }
