@@ -76,10 +76,9 @@ final class AdmissionIT {
   @Test
   void fullShardRefusesAsOverloadedAndThenServesAgain() throws IOException {
 
-    List<Ref<Vertex>> chain = fixture.createChain(2);
+    List<Ref<Vertex>> chain = fixture.createChainAndHoldFetches(2);
     Supplier<CompletableFuture<Outcome<Integer>>> request =
         () -> client.submit(chain.getFirst(), Vertex::incrementChain);
-    cluster.setFaultsOnAllNodes(NodeFault.HOLD_FETCH_RESULTS);
     List<CompletableFuture<Outcome<Integer>>> events = new ArrayList<>();
     Polling.waitUntil(
         "the shard, whose events cannot finish, refuses one as overloaded",

@@ -61,9 +61,8 @@ final class ChainIT {
 
   @Test
   void chainHoldsNoAccessWhileItHops() throws IOException {
-    List<Ref<Vertex>> chain = fixture.createChain(TestCluster.NODE_COUNT);
+    List<Ref<Vertex>> chain = fixture.createChainAndHoldFetches(TestCluster.NODE_COUNT);
     long initialRunCount = fixture.sumCounter("event.runs");
-    cluster.setFaultsOnAllNodes(NodeFault.HOLD_FETCH_RESULTS);
     CompletableFuture<Outcome<Integer>> event = submitChainEvent(chain);
 
     for (int hop = 1; hop < chain.size(); hop++) {

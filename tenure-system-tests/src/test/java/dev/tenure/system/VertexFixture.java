@@ -8,6 +8,7 @@ import dev.tenure.chaos.ChaosCluster;
 import dev.tenure.chaos.Polling;
 import dev.tenure.core.environment.Address;
 import dev.tenure.server.fault.Gauge;
+import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.topology.ClusterStatus;
 import java.io.IOException;
@@ -39,7 +40,15 @@ record VertexFixture(ChaosCluster cluster) {
         .callForEach(ids, id -> cluster.getClient().submitCreate(Vertex::new, id));
   }
 
-  /** The members coordinate these events, so the head's node caches nothing of the chain. */
+  /** Returns a chain of which the head's node caches nothing, with all fetch results held. */
+  List<Ref<Vertex>> createChainAndHoldFetches(int length) throws IOException {
+    cluster.setFaultsOnAllNodes(NodeFault.DROP_CACHE_PAGES);
+    List<Ref<Vertex>> chain = createChain(length);
+    cluster.setFaultsOnAllNodes(NodeFault.HOLD_FETCH_RESULTS);
+    return chain;
+  }
+
+  /** The members coordinate these events, so they add nothing to the cache of the head's node. */
   List<Ref<Vertex>> createChain(int length) throws IOException {
     List<Ref<Vertex>> chain = createVertices(length);
     for (List<Ref<Vertex>> edge : chain.stream().gather(Gatherers.windowSliding(2)).toList()) {

@@ -88,15 +88,23 @@ final class FaultyNetwork extends ForwardingNetwork {
   }
 
   private boolean isHoldingMessages() {
-    return faults.isActive(NodeFault.HOLD_FETCH_RESULTS)
+    return isDroppingCachePages()
         || faults.isActive(NodeFault.HOLD_GRANTS)
         || faults.isActive(NodeFault.HOLD_LARGE_GRANTS)
         || faults.isActive(NodeFault.HOLD_PREPARES_AND_COMMITS);
   }
 
+  private boolean isDroppingCachePages() {
+    return faults.isActive(NodeFault.HOLD_FETCH_RESULTS)
+        || faults.isActive(NodeFault.DROP_CACHE_PAGES);
+  }
+
   private void deliverOrHold(Handler handler, Address sender, byte[] envelope) {
     Runnable delivery = () -> handler.handleMessage(sender, new ByteReader(envelope));
-    if (!isHeld(decodeMessage(envelope))) {
+    ShardMessage message = decodeMessage(envelope);
+    if (message instanceof ShardMessage.FetchedPage && isDroppingCachePages()) {
+      faults.incrementCounter("fault.dropped_messages");
+    } else if (!isHeld(message)) {
       delivery.run();
     } else if (heldDeliveries.size() < MAX_HELD_MESSAGES) {
       faults.incrementCounter("fault.held_messages");

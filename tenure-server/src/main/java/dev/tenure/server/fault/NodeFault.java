@@ -25,5 +25,7 @@ public enum NodeFault {
   /** Like {@link #HOLD_GRANTS}, but only for an event with hundreds of contexts on one shard. */
   HOLD_LARGE_GRANTS,
   /** Incoming prepares and commit decisions are held, so participants log nothing further. */
-  HOLD_PREPARES_AND_COMMITS
+  HOLD_PREPARES_AND_COMMITS,
+  /** Incoming pages of cache warming are dropped, as they are with {@link #HOLD_FETCH_RESULTS}. */
+  DROP_CACHE_PAGES
 }
