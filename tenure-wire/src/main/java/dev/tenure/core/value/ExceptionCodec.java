@@ -139,10 +139,14 @@ public final class ExceptionCodec {
   }
 
   static void writeMessage(@Nullable String message, ByteWriter writer) {
-    writer.writeNullableBytes(
-        message == null
-            ? null
-            : Text.encode(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
+    String truncated = truncateMessage(message);
+    writer.writeNullableBytes(truncated == null ? null : Text.encode(truncated));
+  }
+
+  private static @Nullable String truncateMessage(@Nullable String message) {
+    return message == null
+        ? null
+        : message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
   }
 
   static @Nullable String readMessage(ByteReader reader) {
@@ -214,16 +218,32 @@ public final class ExceptionCodec {
       Class<?> type = classesByName.computeIfAbsent(className, this::findExceptionClass);
       if (type != null) {
         Throwable exception =
-            createException(type, summary, new ValueReader(bytes, input.getPosition(), resolver));
-        if (!ClassCatalog.isJdkClass(type) || hasMessage(exception, summary.message())) {
+            createException(
+                type,
+                summary,
+                new ValueReader(bytes, input.getPosition(), resolver),
+                /* isMessageFixed= */ false);
+        if (hasMessage(exception, summary.message())) {
           return exception;
+        } else if (ClassCatalog.isJdkClass(type)) {
+          continue;
+        } else if (MessageOverrides.canOverrideMessage(type)) {
+          return createException(
+              type,
+              summary,
+              new ValueReader(bytes, input.getPosition(), resolver),
+              /* isMessageFixed= */ true);
         }
+        // A superclass would escape the caller's catch clause.
+        exception.addSuppressed(new IllegalStateException("the node threw " + summary));
+        return exception;
       }
     }
     throw new MalformedDataException("no known exception class among " + summary.classNames());
   }
 
-  private Throwable createException(Class<?> type, Summary summary, ValueReader reader) {
+  private Throwable createException(
+      Class<?> type, Summary summary, ValueReader reader, boolean isMessageFixed) {
     boolean hasFields = reader.input.hasRemaining() && reader.input.readByte() == Tag.STRUCT;
     List<Throwable> failures = new ArrayList<>();
     @Nullable Object @Nullable [] values =
@@ -233,8 +253,10 @@ public final class ExceptionCodec {
     String inheritedMessage =
         reader.input.hasRemaining() ? readMessage(reader.input) : summary.message();
     Throwable exception =
-        Instances.allocateException(
-            type, overridesMessage(type) ? inheritedMessage : summary.message());
+        isMessageFixed
+            ? MessageOverrides.allocateException(type, summary.message())
+            : Instances.allocateException(
+                type, overridesMessage(type) ? inheritedMessage : summary.message());
     if (reader.input.hasRemaining()) {
       JdkExceptionFields.readFields(exception, reader.input);
     }
@@ -249,7 +271,7 @@ public final class ExceptionCodec {
   private static boolean hasMessage(Throwable exception, @Nullable String expectedMessage) {
     try {
       return !computesMessage(exception.getClass())
-          || Objects.equals(exception.getMessage(), expectedMessage);
+          || Objects.equals(truncateMessage(exception.getMessage()), expectedMessage);
     } catch (RuntimeException _) {
       return false;
     }
