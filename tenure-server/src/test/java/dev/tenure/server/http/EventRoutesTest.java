@@ -36,6 +36,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -44,6 +45,7 @@ import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZonedDateTime;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -227,6 +229,10 @@ class EventRoutesTest {
 
     public String describeKeys(List<? extends K> keys) {
       return describeKey(keys.getFirst());
+    }
+
+    public String describeDays(Option<EnumSet<DayOfWeek>> days) {
+      return EnumSet.complementOf(((Some<EnumSet<DayOfWeek>>) days).value()).size() + " other days";
     }
 
     public String describeArray(K[] keys) {
@@ -648,6 +654,12 @@ class EventRoutesTest {
   void rejectsObjectThatItsClassWouldNotBuild(String method, String json, String message)
       throws Exception {
     assertResponse(postJson("Echo/e1/" + method, "[" + json + "]"), 409, message);
+  }
+
+  @Test
+  void containerInATypeArgumentHasItsDeclaredClass() throws Exception {
+    String days = "[{\"@type\": \"Some\", \"value\": [\"MONDAY\"]}]";
+    assertResponse(postJson("Echo/e1/describeDays", days), 200, "6 other days");
   }
 
   @Test

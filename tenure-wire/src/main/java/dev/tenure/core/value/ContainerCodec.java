@@ -1,7 +1,6 @@
 package dev.tenure.core.value;
 
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.value.ContainerShape.Implementation;
 import java.util.Arrays;
@@ -61,9 +60,7 @@ abstract class ContainerCodec extends ValueCodec {
     ContainerShape shape = selectShape(value, writer);
     int tag = selectTag(shape, value);
     if (writer.purpose == ValueWriter.Purpose.VALUE && !shape.equals(getImpliedShape(tag))) {
-      ByteWriter encoding = new ByteWriter(8);
-      shape.writeTo(encoding);
-      writer.output.writeByte(Tag.SHAPE).writeBytes(encoding.toByteArray());
+      shape.writePrefix(writer);
     }
     writer.output.writeByte(tag);
     boolean isUnordered = tag == Tag.UNORDERED_SET || tag == Tag.UNORDERED_MAP;
@@ -105,7 +102,7 @@ abstract class ContainerCodec extends ValueCodec {
     return (isUnordered ? Implementation.HASH : Implementation.ARRAY_LIST).getShape();
   }
 
-  /** A result has no explicit shape, so that clients in any language can decode it. */
+  /** A result has no explicit shape, except as {@link ResultShapes} decides. */
   private ContainerShape selectResultShape(ContainerShape shape) {
     if (shape.implementation() == Implementation.PRIORITY_QUEUE
         && !shape.equals(getImpliedShape(Tag.LIST))) {

@@ -110,6 +110,16 @@ public record ContainerShape(
     }
   }
 
+  /** Writes the {@link Tag#SHAPE} that precedes a container. */
+  void writePrefix(ValueWriter writer) {
+    ByteWriter encoding = new ByteWriter(8);
+    writeTo(encoding);
+    if (enumClass != null && writer.purpose == ValueWriter.Purpose.RESULT) {
+      encoding.writeString(StoredNames.getStoredName(enumClass));
+    }
+    writer.output.writeByte(Tag.SHAPE).writeBytes(encoding.toByteArray());
+  }
+
   /** Reads the rest of {@code input}, for a container whose keys have {@code keyClass}. */
   public static ContainerShape readFrom(ByteReader input, Class<?> keyClass, ValueCodecs codecs) {
     Implementation implementation = input.readEnum(Implementation.values());
@@ -119,6 +129,10 @@ public record ContainerShape(
     if (implementation == Implementation.ENUM) {
       int classId = input.readInt();
       enumClass = keyClass.isEnum() ? keyClass : codecs.findClass(classId);
+      String className = input.hasRemaining() ? input.readString() : null;
+      if (enumClass == null && className != null) {
+        enumClass = codecs.getCatalog().findClass(className, keyClass);
+      }
       if (enumClass == null || !enumClass.isEnum()) {
         throw new MalformedDataException(
             "the application has no enum with id " + Integer.toHexString(classId));

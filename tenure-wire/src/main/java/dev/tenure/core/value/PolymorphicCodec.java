@@ -3,7 +3,10 @@ package dev.tenure.core.value;
 import dev.tenure.core.codec.MalformedDataException;
 import java.io.Serializable;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class PolymorphicCodec extends ValueCodec {
   private final ValueCodecs codecs;
   private final ContextCodec contextCodec;
+  private final boolean hasSortedArgument;
 
   PolymorphicCodec(ValueType type, ValueCodecs codecs) {
     super(type);
     this.codecs = codecs;
     this.contextCodec = new ContextCodec(type);
+    this.hasSortedArgument = ResultShapes.hasSortedArgument(type);
   }
 
   @Override
@@ -54,7 +59,25 @@ final class PolymorphicCodec extends ValueCodec {
     } else {
       writer.output.writeByte(Tag.CLASS_ID).writeInt(StoredNames.getClassId(storedClass));
     }
-    writer.writeSelectedValue(codec, value);
+    if (writer.purpose == ValueWriter.Purpose.RESULT) {
+      ResultShapes.writeShape(value, writer);
+    }
+    boolean hadSortedArgument = writer.hasSortedTypeArgument;
+    writer.hasSortedTypeArgument |= hasSortedArgument;
+    writer.writeSelectedValue(codec, storedClass == List.class ? copyToList(value, writer) : value);
+    writer.hasSortedTypeArgument = hadSortedArgument;
+  }
+
+  /** An argument or result is a copy, so a view such as {@code Map.values()} may become a list. */
+  private static Object copyToList(Object collection, ValueWriter writer) {
+    if (collection instanceof List
+        || collection instanceof Queue
+        || writer.keepsShapes()
+        || writer.purpose == ValueWriter.Purpose.KEY) {
+      return collection;
+    }
+    BuiltInClasses.checkContainerClass(collection);
+    return new ArrayList<>((Collection<?>) collection);
   }
 
   @Override

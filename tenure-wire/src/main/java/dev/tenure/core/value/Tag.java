@@ -53,7 +53,7 @@ final class Tag {
 
   /**
    * A length and a {@link ContainerShape}, then a collection or map; or the class of an array, then
-   * the array. Never in keys or results.
+   * the array. Never in keys, and in results only after a {@link #CLASS_ID}.
    */
   static final int SHAPE = 28;
 

@@ -56,6 +56,10 @@ public final class TreeDecoder {
 
   private void copyTree(ValueCodec codec, ValueReader reader) {
     int tag = reader.input.readByte();
+    if (tag == Tag.SHAPE) {
+      reader.input.skipBytes(reader.input.readVarInt());
+      tag = reader.input.readByte();
+    }
     if (tag == Tag.NULL || tag == Tag.ENCODING_FAILURE) {
       output.writeScalar(null);
     } else {

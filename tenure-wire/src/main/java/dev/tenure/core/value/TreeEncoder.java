@@ -346,7 +346,15 @@ public final class TreeEncoder {
       throw createException("a " + type + " cannot be passed as a type variable or supertype");
     }
     writer.output.writeByte(Tag.CLASS_ID).writeInt(StoredNames.getClassId(storedClass));
-    writeTree(codecs.getExactCodec(ValueType.of(storedClass)), type, tree);
+    ValueCodec codec = codecs.getExactCodec(ValueType.of(storedClass));
+    if (codec instanceof ContainerCodec erased
+        && codecs.getCodec(type) instanceof ContainerCodec resolved) {
+      int tag = selectContainerTag(type.rawClass());
+      if (!resolved.getImpliedShape(tag).equals(erased.getImpliedShape(tag))) {
+        resolved.getImpliedShape(tag).writePrefix(writer);
+      }
+    }
+    writeTree(codec, type, tree);
   }
 
   /** Returns what {@link BuiltInClasses#getStoredClass} returns for instances of {@code type}. */

@@ -33,6 +33,9 @@ final class ValueWriter {
   /** Whether a key may have parts whose {@code equals} does not compare their content. */
   boolean allowsAnyEquality;
 
+  /** Whether a result's current part is within a generic subtype with a sorted type argument. */
+  boolean hasSortedTypeArgument;
+
   private @Nullable AliasDetector aliases;
   private String fieldName = "";
   private @Nullable List<Object> containers;
