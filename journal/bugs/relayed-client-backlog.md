@@ -8,6 +8,9 @@ Its small writes ended `unknown`, and another client had up to 183 requests refu
 **Fix.** From a backlog of 8 MiB, the relay answers each reply with a congestion report, and the leader refuses that client's large results for 250 ms.
 From 16 MiB, the relay drops replies over 4 KiB. Relayed replies are fragmented like direct ones.
 
-**Cost.** A new frame type, which only a client that uses a relay receives. A dropped reply needs a resend. The two limits do not shrink with a heap below 256 MiB, as that of a direct client does.
+**Cost.** A new frame type, which only a client that uses a relay receives. A dropped reply needs a resend.
+
+**Two omissions,** found by reading. The limits did not shrink with a heap below 256 MiB, so at 128 MiB one client could take all of a relay's memory for events. They now follow a direct client's limit.
+And a client did not notice that a large reply was arriving through its relay, so it resent the request. `RelayBacklogTest` has both.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

@@ -2,6 +2,7 @@ package dev.tenure.core.node;
 
 import dev.tenure.core.admin.AdminRegistry;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.commit.NodeMemory;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
@@ -56,7 +57,11 @@ public final class Node {
   public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
     RelayNetwork relays = new RelayNetwork(directEnvironment);
     ClientRelayService clientRelays =
-        new ClientRelayService(directEnvironment.scheduler(), relays, directEnvironment.counters());
+        new ClientRelayService(
+            directEnvironment.scheduler(),
+            relays,
+            directEnvironment.counters(),
+            NodeMemory.computeBacklogLimit(config.protocolOptions().heapBytes()));
     environment = directEnvironment.withNetwork(clientRelays);
     this.disk = disk;
     this.config = config;

@@ -39,6 +39,13 @@ public final class NodeMemory {
   final ProcessTally requestUsage;
   final ProcessTally eventUsage;
 
+  /**
+   * Returns the bytes of replies that one client may leave unread: half of the limit for events.
+   */
+  public static long computeBacklogLimit(long heapBytes) {
+    return Math.min(heapBytes / 16, MAX_BACKLOG_BYTES_PER_CLIENT);
+  }
+
   /** Divides {@code heapBytes}. {@code onNearlyFull} is that of the {@link StorageMeter}. */
   public NodeMemory(Environment environment, long heapBytes, Runnable onNearlyFull) {
     ProcessResources process = environment.process();
@@ -54,7 +61,7 @@ public final class NodeMemory {
     this.maxWriteBytes = heapBytes / 20;
     this.maxPreparedBytes = maxWriteBytes / 2 / process.getLoopCount();
     this.maxPinnedBytes = heapBytes / 4 / process.getLoopCount();
-    this.backlogLimitBytes = Math.min(eventLimitBytes / 2, MAX_BACKLOG_BYTES_PER_CLIENT);
+    this.backlogLimitBytes = computeBacklogLimit(heapBytes);
     environment.counters().registerGauge("store.used_bytes", storage::getUsedBytes);
     environment.counters().registerGauge("store.limit_bytes", storage::getLimitBytes);
     environment.counters().registerGauge("admission.request_bytes", requestUsage::getLocalBytes);

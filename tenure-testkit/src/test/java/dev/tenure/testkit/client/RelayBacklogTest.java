@@ -2,6 +2,7 @@ package dev.tenure.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.commit.NodeMemory;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
@@ -12,6 +13,7 @@ import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClientRelayService;
 import dev.tenure.testkit.simulation.SimulatedNetwork;
 import dev.tenure.testkit.simulation.SimulatedProcess;
@@ -20,20 +22,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader replies through a relay to a client that reads nothing. */
+@ParameterizedClass
+@CsvSource({"1024, 16", "64, 4"})
 class RelayBacklogTest {
   private static final Address LEADER = new Address("leader", 1);
   private static final Address RELAY = new Address("relay", 1);
   private static final Address CLIENT = new Address("client", 0);
   private static final Address RELAYED_CLIENT = new Address(CLIENT + " via " + RELAY, 0);
-  private static final int LIMIT_BYTES = 16 << 20;
   private static final int REPLY_BYTES = 300_000;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = new SimulatedNetwork(simulation);
-  private final Network leader = startService(LEADER);
-  private final Network relay = startService(RELAY);
+  private final int limitBytes;
+  private final Network leader;
+  private final Network relay;
+
+  RelayBacklogTest(int heapMib, int limitMib) {
+    limitBytes = limitMib << 20;
+    leader = startService(LEADER, (long) heapMib << 20);
+    relay = startService(RELAY, (long) heapMib << 20);
+  }
 
   /** Retains the size of every message for {@link #CLIENT} as backlog. */
   private static final class PausedClientNetwork extends ForwardingNetwork {
@@ -58,6 +70,11 @@ class RelayBacklogTest {
     }
 
     @Override
+    public boolean isReceivingFrom(Address sender) {
+      return sender.equals(RELAY);
+    }
+
+    @Override
     public long getBacklogBytes(Address destination) {
       return destination.equals(CLIENT) ? backlogBytes : 0;
     }
@@ -65,10 +82,12 @@ class RelayBacklogTest {
 
   @Test
   void leaderCountsOnlyThePausedClientAsFullUntilReportsStop() {
-    sendReplies(40, REPLY_BYTES);
+    int replyCount = 10 * (limitBytes >> 22);
+    sendReplies(replyCount, REPLY_BYTES);
 
-    assertThat(relay.getBacklogBytes(CLIENT)).isBetween(40L * REPLY_BYTES, (long) LIMIT_BYTES);
-    assertThat(leader.getBacklogBytes(RELAYED_CLIENT)).isGreaterThanOrEqualTo(LIMIT_BYTES);
+    assertThat(relay.getBacklogBytes(CLIENT))
+        .isBetween((long) replyCount * REPLY_BYTES, (long) limitBytes);
+    assertThat(leader.getBacklogBytes(RELAYED_CLIENT)).isGreaterThanOrEqualTo(limitBytes);
     assertThat(leader.getBacklogBytes(new Address("other:0 via " + RELAY, 0))).isZero();
 
     simulation.runFor(Duration.ofSeconds(1));
@@ -79,10 +98,32 @@ class RelayBacklogTest {
   void relayDropsOnlyLargeRepliesAtTheLimit() {
     sendReplies(100, REPLY_BYTES);
     long backlogBytes = relay.getBacklogBytes(CLIENT);
-    assertThat(backlogBytes).isLessThan(LIMIT_BYTES + REPLY_BYTES);
+    assertThat(backlogBytes).isLessThan(limitBytes + REPLY_BYTES);
 
     sendReplies(1, 100);
     assertThat(relay.getBacklogBytes(CLIENT)).isGreaterThan(backlogBytes);
+  }
+
+  @Test
+  void clientCountsInputFromItsRelayAsInputFromTheLeader() {
+    Address address = new Address("reader", 0);
+    Environment environment = network.attachProcess(new SimulatedProcess(simulation), address);
+    Network client =
+        new ClientRelayNetwork(
+            environment.scheduler(), new PausedClientNetwork(environment.network()));
+    assertThat(client.isReceivingFrom(LEADER)).isFalse();
+
+    // The leader's answer to a probe, which installs the route.
+    relay.send(
+        address,
+        Channel.CLIENT_RELAY,
+        writer -> {
+          LEADER.writeTo(writer.writeByte(0).writeLong(1).writeBoolean(true));
+          writer.writeBytes(new byte[0]);
+        });
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertThat(client.isReceivingFrom(LEADER)).isTrue();
   }
 
   private void sendReplies(int replyCount, int byteCount) {
@@ -92,13 +133,14 @@ class RelayBacklogTest {
     }
   }
 
-  private Network startService(Address address) {
+  private Network startService(Address address, long heapBytes) {
     Environment environment = network.attachProcess(new SimulatedProcess(simulation), address);
     ClientRelayService service =
         new ClientRelayService(
             environment.scheduler(),
             new PausedClientNetwork(environment.network()),
-            environment.counters());
+            environment.counters(),
+            NodeMemory.computeBacklogLimit(heapBytes));
     List<Member> members =
         Stream.of(LEADER, RELAY)
             .map(member -> new Member(member, "", "", "", Member.State.ACTIVE))

@@ -31,7 +31,7 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
-  public final boolean isReceivingFrom(Address sender) {
+  public boolean isReceivingFrom(Address sender) {
     return delegate.isReceivingFrom(sender);
   }
 }

@@ -76,8 +76,17 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
 
   @Override
   public long getBacklogBytes(Address destination) {
-    Route route = routes.get(destination);
-    return delegate.getBacklogBytes(route == null ? destination : route.relay());
+    return delegate.getBacklogBytes(getNextHop(destination));
+  }
+
+  @Override
+  public boolean isReceivingFrom(Address sender) {
+    return delegate.isReceivingFrom(getNextHop(sender));
+  }
+
+  private Address getNextHop(Address node) {
+    Route route = routes.get(node);
+    return route == null ? node : route.relay();
   }
 
   private void sendProbe(Address node, Address nextHop) {

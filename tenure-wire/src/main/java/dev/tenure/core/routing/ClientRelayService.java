@@ -33,12 +33,6 @@ public final class ClientRelayService extends ForwardingNetwork {
   /** From this backlog on, a relayed client counts as not reading, and gets no large result. */
   private static final long CONGESTED_BACKLOG_BYTES = 1 << 20;
 
-  /** From this backlog for a client on, its relay drops large replies, and the client resends. */
-  private static final long MAX_CLIENT_BACKLOG_BYTES = 16 << 20;
-
-  /** A relay reports congestion from this backlog on, which leaves room for replies in transit. */
-  private static final long CONGESTED_CLIENT_BACKLOG_BYTES = MAX_CLIENT_BACKLOG_BYTES / 2;
-
   /** Exceeds the reply for any result that a leader admits regardless of the backlog. */
   private static final int SMALL_REPLY_BYTES = 4 << 10;
 
@@ -46,6 +40,9 @@ public final class ClientRelayService extends ForwardingNetwork {
 
   private final Scheduler scheduler;
   private final Counters counters;
+
+  /** From this backlog for a client on, its relay drops large replies, and the client resends. */
+  private final long maxClientBacklogBytes;
 
   /** The expiry timer of the last congestion report, by the client's synthetic address. */
   private final Map<Address, Scheduler.Cancellable> congestionTimers = new HashMap<>();
@@ -56,10 +53,12 @@ public final class ClientRelayService extends ForwardingNetwork {
   /**
    * Registers the handler of {@link Channel#CLIENT_RELAY}, which is silent until there is a map.
    */
-  public ClientRelayService(Scheduler scheduler, Network delegate, Counters counters) {
+  public ClientRelayService(
+      Scheduler scheduler, Network delegate, Counters counters, long maxClientBacklogBytes) {
     super(delegate);
     this.scheduler = scheduler;
     this.counters = counters;
+    this.maxClientBacklogBytes = maxClientBacklogBytes;
     delegate.registerHandler(Channel.CLIENT_RELAY, this::handleMessage);
   }
 
@@ -151,11 +150,12 @@ public final class ClientRelayService extends ForwardingNetwork {
   private void forwardReply(Address member, ClientRelayMessage reply) {
     Address client = reply.peer();
     long backlogBytes = delegate.getBacklogBytes(client);
-    if (reply.kind() == Kind.CLIENT && backlogBytes >= CONGESTED_CLIENT_BACKLOG_BYTES) {
+    // The other half leaves room for the replies in transit.
+    if (reply.kind() == Kind.CLIENT && backlogBytes >= maxClientBacklogBytes / 2) {
       sendToMember(
           member,
           new ClientRelayMessage(Kind.CONGESTION, reply.clusterId(), false, client, new byte[0]));
-      if (backlogBytes >= MAX_CLIENT_BACKLOG_BYTES && reply.payload().length > SMALL_REPLY_BYTES) {
+      if (backlogBytes >= maxClientBacklogBytes && reply.payload().length > SMALL_REPLY_BYTES) {
         counters.increment("network.dropped_messages");
         return;
       }
