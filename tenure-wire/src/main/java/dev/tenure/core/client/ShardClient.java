@@ -374,6 +374,7 @@ final class ShardClient {
   }
 
   private void updateWindowState(long nowNs) {
+    window.setRoundTrip(contact.getPathRoundTripNs(), nowNs);
     isWindowEnforced = contact.isSlow() || (isWindowEnforced && !held.isEmpty());
     if (held.isEmpty() || (!contact.isFresh(nowNs) && !contact.isLagging())) {
       windowOpenNs = nowNs;

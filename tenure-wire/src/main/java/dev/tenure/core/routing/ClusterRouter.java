@@ -77,6 +77,8 @@ public final class ClusterRouter implements ShardRouter {
 
     long answeredNs;
 
+    final PathRoundTrip path = new PathRoundTrip();
+
     /** Not null exactly during a search. */
     Scheduler.@Nullable Cancellable nextQuery;
 
@@ -100,6 +102,7 @@ public final class ClusterRouter implements ShardRouter {
   private @Nullable BiConsumer<Address, Address> relayProber;
   private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;
+  private boolean isClient;
   private long minRoundTripNs = Long.MAX_VALUE;
   private long lastMapQueryNs;
   private long highestAnnouncedVersion;
@@ -122,6 +125,7 @@ public final class ClusterRouter implements ShardRouter {
       throw new IllegalArgumentException("seeds must have at least one address");
     }
     ClusterRouter router = new ClusterRouter(scheduler, network, random);
+    router.isClient = true;
     network.registerHandler(
         Channel.ROUTING,
         (sender, reader) -> router.handleReply(sender, RoutingMessage.readFrom(reader)));
@@ -256,6 +260,11 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   @Override
+  public long getPathRoundTripNs(int shard) {
+    return getRoute(shard).path.getRoundTripNs();
+  }
+
+  @Override
   public boolean isMajorityLost(int shard, long sinceNs) {
     Route route = getRoute(shard);
     if (route.nextQuery != null && route.majorityLoss.isConfirmedSince(sinceNs)) {
@@ -334,7 +343,7 @@ public final class ClusterRouter implements ShardRouter {
     Route route = getRoute(reply.shard());
     route.respondents.add(sender);
     if (reply.querySentNs() != LeaderReply.NO_QUERY) {
-      measureLag(route, sender, reply.querySentNs());
+      measureLag(route, sender, reply);
     }
     route.majorityLoss.recordReply(reply.isWaitingForMajority());
     // A lower term is normally a deposed leader's. But old or damaged disks can lose terms, so it
@@ -353,15 +362,20 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
-  /** Subtracts the fastest round trip, so that distance alone is no lag. */
-  private void measureLag(Route route, Address sender, long querySentNs) {
+  /**
+   * Subtracts the fastest round trip, so that distance alone is no lag. A client's path can also
+   * become slower. A node cannot tell that from its own backlog, which has to count as lag.
+   */
+  private void measureLag(Route route, Address sender, LeaderReply reply) {
     long nowNs = scheduler.getNowNs();
+    long roundTripNs = nowNs - reply.querySentNs();
     if (!sender.equals(network.getLocalAddress())) {
-      minRoundTripNs = Math.min(minRoundTripNs, nowNs - querySentNs);
+      minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
     }
     if (sender.equals(route.leader)) {
+      route.path.recordAnswer(reply.querySentNs(), isClient && reply.hasSpareCapacity(), nowNs);
       route.answeredNs = nowNs;
-      route.lagNs = nowNs - querySentNs - minRoundTripNs;
+      route.lagNs = roundTripNs - Math.max(minRoundTripNs, route.path.getRoundTripNs());
     }
   }
 
