@@ -2,13 +2,17 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
 
 /** Gives the current application to a node that stores no replica, or missed a deployment. */
 public final class ApplicationDownload {
-  /** Takes a shard as four bytes, and returns the {@link CodeBundle} that its leader stores. */
+  /**
+   * Takes a shard as four bytes and a {@link VersionPin} as eight, and returns the {@link
+   * CodeBundle} that the shard's replica stores. A follower returns it only if it has that pin.
+   */
   public static final String COMMAND = "download-application";
 
   private ApplicationDownload() {}
@@ -18,7 +22,9 @@ public final class ApplicationDownload {
     node.getAdminRegistry()
         .registerCommand(
             COMMAND,
-            (arguments, callback) -> callback.accept(readBundle(node, arguments.readInt())));
+            (arguments, callback) ->
+                callback.accept(
+                    readBundle(node, arguments.readInt(), new VersionPin(arguments.readLong()))));
   }
 
   /**
@@ -30,17 +36,20 @@ public final class ApplicationDownload {
     return runner.loadApplication(new CodeBundle(bundle));
   }
 
-  private static AdminResult readBundle(Node node, int shard) {
+  private static AdminResult readBundle(Node node, int shard, VersionPin pin) {
     ShardHost host = node.getShardHost();
-    UnitStore store = host == null || host.getLeader(shard) == null ? null : host.getStore(shard);
+    boolean isLeader = host != null && host.getLeader(shard) != null;
+    UnitStore store = host == null ? null : host.getStore(shard);
     byte[] version =
         store == null ? null : store.getValue(SystemContexts.APPLICATION, ApplicationKeys.VERSION);
+    if (host == null || store == null || version == null) {
+      return AdminResult.ofNotLeader();
+    }
+    String digest = ApplicationVersion.decode(version).digest();
     byte[] bundle =
-        store == null || version == null
-            ? null
-            : store.getValue(
-                SystemContexts.APPLICATION,
-                ApplicationKeys.createBundleKey(ApplicationVersion.decode(version).digest()));
+        isLeader || VersionPin.ofDigest(digest).equals(pin)
+            ? store.getValue(SystemContexts.APPLICATION, ApplicationKeys.createBundleKey(digest))
+            : null;
     return bundle == null ? AdminResult.ofNotLeader() : AdminResult.ofSuccess(bundle);
   }
 }

@@ -18,10 +18,13 @@ public final class SchemaCache {
   /** The schema of the application that {@code pin} names. */
   public record PinnedSchema(VersionPin pin, Schema schema) {}
 
-  /** Loads the application that a shard's leader stores, blocking for up to {@code timeout}. */
+  /**
+   * Loads the application {@code pin}, or a newer one, from {@code shard}, blocking for up to
+   * {@code timeout}.
+   */
   @FunctionalInterface
   public interface Fetcher {
-    PinnedSchema fetchSchema(int shard, Duration timeout) throws IOException;
+    PinnedSchema fetchSchema(int shard, VersionPin pin, Duration timeout) throws IOException;
   }
 
   private final Supplier<PinnedSchema> localSchema;
@@ -58,7 +61,7 @@ public final class SchemaCache {
           fetchedSchema = null;
         } else if (!getSchema().pin().equals(current)) {
           fetchedSchema =
-              fetcher.fetchSchema(shard, Duration.ofNanos(deadlineNs - System.nanoTime()));
+              fetcher.fetchSchema(shard, current, Duration.ofNanos(deadlineNs - System.nanoTime()));
         }
         return getSchema();
       } finally {
