@@ -96,9 +96,12 @@ final class HealthService {
     return table.isAvoided(node, getNowNs());
   }
 
-  /** Returns whether {@code peer} is not avoided, and is not known to be out of reach. */
+  /** Returns whether {@code peer} is neither avoided, stopping nor known to be out of reach. */
   boolean isEligibleLeader(Address peer) {
-    return !isAvoided(peer) && !links.isSilent(peer);
+    return !isAvoided(peer)
+        && !links.isSilent(peer)
+        && replication.getPeers().stream()
+            .noneMatch(status -> status.isStopping() && status.address().equals(peer));
   }
 
   /** Returns why this node is degraded, or null if it is not. */

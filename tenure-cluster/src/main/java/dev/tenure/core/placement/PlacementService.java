@@ -106,12 +106,15 @@ public final class PlacementService {
   }
 
   /**
-   * Asks other replicas to take over the shards that this node leads. Returns whether it asked any.
+   * Asks other replicas to take over the shards that this node leads, and to return none until it
+   * restarts. Returns whether it asked any. A successor that lags is refused, so {@code
+   * attemptCount} varies the choice.
    */
-  public boolean handOverShards() {
+  public boolean handOverShards(int attemptCount) {
+    replication.announceStop();
     int handoverCount = 0;
     for (int shard : replication.getGroups()) {
-      if (reconciler.handOverShard(shard, handoverCount)) {
+      if (reconciler.handOverShard(shard, attemptCount == 0 ? handoverCount : attemptCount)) {
         handoverCount++;
       }
     }

@@ -26,6 +26,7 @@ final class PeerMonitor {
     long silentSlowTicks;
     long uptimeSlowTicks;
     long stallExpirySlowTicks;
+    boolean isStopping;
     DiskHealth diskHealth = DiskHealth.HEALTHY;
   }
 
@@ -36,6 +37,7 @@ final class PeerMonitor {
   private DiskHealth reportedHealth = DiskHealth.HEALTHY;
   private long uptimeSlowTicks;
   private boolean isSkewReported;
+  private boolean isStopping;
 
   PeerMonitor(Environment environment) {
     network = environment.network();
@@ -72,6 +74,13 @@ final class PeerMonitor {
     });
   }
 
+  void announceStop() {
+    if (!isStopping) {
+      isStopping = true;
+      peers.keySet().forEach(this::sendHeartbeat);
+    }
+  }
+
   void handleHeartbeat(Address sender, RaftMessage.Heartbeat heartbeat) {
     Peer peer = peers.get(sender);
     if (peer != null) {
@@ -81,6 +90,7 @@ final class PeerMonitor {
         peer.stallExpirySlowTicks = uptimeSlowTicks + STALL_MEMORY_SLOW_TICKS;
       }
       peer.uptimeSlowTicks = heartbeat.uptimeSlowTicks();
+      peer.isStopping = heartbeat.isStopping();
       if (clock.recordReading(sender, heartbeat.clock())) {
         sendHeartbeat(sender);
       }
@@ -107,13 +117,15 @@ final class PeerMonitor {
                 peer.silentSlowTicks < Ticks.SILENCE_TIMEOUT,
                 peer.silentSlowTicks * SLOW_TICK_NS,
                 peer.uptimeSlowTicks * SLOW_TICK_NS,
-                peer.diskHealth == DiskHealth.HEALTHY)));
+                peer.diskHealth == DiskHealth.HEALTHY,
+                peer.isStopping)));
     return statuses;
   }
 
   private void sendHeartbeat(Address address) {
     RaftMessage heartbeat =
-        new RaftMessage.Heartbeat(reportedHealth, uptimeSlowTicks, clock.createReading(address));
+        new RaftMessage.Heartbeat(
+            reportedHealth, uptimeSlowTicks, clock.createReading(address), isStopping);
     network.send(address, Channel.REPLICATION, new Envelope(0, 0, heartbeat));
   }
 

@@ -161,6 +161,11 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
+  public void announceStop() {
+    peers.announceStop();
+  }
+
+  @Override
   public List<PeerStatus> getPeers() {
     return peers.getStatuses();
   }

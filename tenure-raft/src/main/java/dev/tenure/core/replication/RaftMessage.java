@@ -39,7 +39,8 @@ sealed interface RaftMessage extends Message {
           new Heartbeat(
               reader.readEnum(DiskHealth.values()),
               reader.readVarLong(),
-              ClusterClock.Reading.readFrom(reader));
+              ClusterClock.Reading.readFrom(reader),
+              reader.readBoolean());
       case APPEND ->
           new Append(
               LogPosition.readFrom(reader),
@@ -97,12 +98,14 @@ sealed interface RaftMessage extends Message {
   }
 
   /** From node to node. Its envelope's group and term are unused. */
-  record Heartbeat(DiskHealth diskHealth, long uptimeSlowTicks, ClusterClock.Reading clock)
+  record Heartbeat(
+      DiskHealth diskHealth, long uptimeSlowTicks, ClusterClock.Reading clock, boolean isStopping)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Kind.HEARTBEAT).writeEnum(diskHealth).writeVarLong(uptimeSlowTicks);
       clock.writeTo(writer);
+      writer.writeBoolean(isStopping);
     }
   }
 

@@ -114,6 +114,9 @@ public interface ReplicationHost {
   /** Returns the nodes that share a group with this node, and so exchange heartbeats with it. */
   List<PeerStatus> getPeers();
 
+  /** Tells the peers that this node is about to exit, so that they hand it no leadership. */
+  void announceStop();
+
   /**
    * Returns why this node acknowledges nothing (a full, failed or stalled disk), or null if it
    * does.

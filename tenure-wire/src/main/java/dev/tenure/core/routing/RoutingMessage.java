@@ -23,7 +23,7 @@ sealed interface RoutingMessage extends Message {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readLong(),
-              reader.hasRemaining() && reader.readBoolean());
+              reader.readBoolean());
       case GenerationQuery.TAG -> new GenerationQuery(reader.readInt(), reader.readVarLong());
       case UnreachableNode.TAG -> new UnreachableNode(Address.readFrom(reader));
       default -> throw new MalformedDataException("unknown routing message " + tag);
