@@ -37,6 +37,7 @@ final class SocketConnection implements Connection {
   private final EventLoop loop = new EventLoop("tenure-client", this::handleLoopFailure);
 
   private final SubmissionQueue submissions = new SubmissionQueue(loop);
+  private final KeyedBackpressure keyedBackpressure = new KeyedBackpressure();
   private final BackgroundTasks backgroundTasks = new BackgroundTasks(loop::execute);
 
   /**
@@ -112,11 +113,18 @@ final class SocketConnection implements Connection {
 
   @Override
   public void submit(Submission submission, long startNs, Consumer<Completion> callback) {
+    Consumer<Completion> onCompletion =
+        submission.idempotencyKey() == null
+            ? callback
+            : keyedBackpressure.admitCall(
+                callback,
+                protocol.resultNow().getBlockedCount(),
+                /* mayPause= */ !loop.isCurrentThread());
     queueRequest(
         submission.payload().length,
-        () -> protocol.resultNow().submit(submission, startNs, callback),
+        () -> protocol.resultNow().submit(submission, startNs, onCompletion),
         reason ->
-            callback.accept(
+            onCompletion.accept(
                 protocol.resultNow().createUnsentCompletion(submission, startNs, reason)));
   }
 

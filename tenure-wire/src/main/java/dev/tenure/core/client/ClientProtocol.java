@@ -56,6 +56,7 @@ public final class ClientProtocol {
   /** Completions that must not run inside the call that caused them. */
   private final List<Runnable> deferredCompletions = new ArrayList<>();
 
+  private volatile int blockedCount;
   private boolean isTickScheduled;
   private boolean isClosed;
 
@@ -100,6 +101,11 @@ public final class ClientProtocol {
   /** Unlike the other methods, any thread may call this. */
   public int getShardCount() {
     return shards.length;
+  }
+
+  /** Returns how many requests recently waited for a missing leader. Any thread may call this. */
+  public int getBlockedCount() {
+    return blockedCount;
   }
 
   public void submit(Submission submission, Consumer<Completion> callback) {
@@ -295,11 +301,14 @@ public final class ClientProtocol {
   private void checkTimeouts() {
     isTickScheduled = false;
     long nowNs = scheduler.getNowNs();
+    int count = 0;
     for (ShardClient shard : shards) {
       if (shard.getPendingCount() > 0) {
         shard.checkTimeouts(nowNs);
+        count += shard.getContact().isLeaderMissing() ? shard.getPendingCount() : 0;
       }
     }
+    blockedCount = count;
     homeLocator.probeIfDue(nowNs);
     scheduleTick();
   }
