@@ -288,6 +288,20 @@ class ClientProtocolTest {
   }
 
   @Test
+  void retryOfACallThatOutlastedAPauseHasTheEpochOfThatCall() {
+    long firstEpoch = cluster.epoch;
+    submitKeyedEvent("key");
+    cluster.pauseFor(500_000);
+    cluster.epoch += 8;
+    cluster.runFor(200);
+    assertStatuses(UNKNOWN);
+    submitKeyedEvent("key");
+    cluster.runFor(200);
+
+    assertThat(cluster.getRequest(1).id().epoch()).isEqualTo(firstEpoch);
+  }
+
+  @Test
   void keyedCallDoesNotShareTheExpiryOfAnOlderLookUp() {
     submitKeyedEvent("key");
     cluster.replyLogged(0, Reply.Status.COMMITTED);

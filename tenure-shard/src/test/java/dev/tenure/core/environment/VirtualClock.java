@@ -21,11 +21,16 @@ public class VirtualClock implements Scheduler {
     return !tasks.isEmpty();
   }
 
+  /** Advances the clock without running a task, as a pause of the process does. */
+  public void pauseFor(long millis) {
+    nowNs += TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
   public void runFor(long millis) {
     long endNs = nowNs + TimeUnit.MILLISECONDS.toNanos(millis);
     while (!tasks.isEmpty() && tasks.peek().dueNs() <= endNs) {
       Task task = tasks.poll();
-      nowNs = task.dueNs();
+      nowNs += Math.max(0, task.dueNs() - nowNs);
       task.action().run();
     }
     nowNs = endNs;

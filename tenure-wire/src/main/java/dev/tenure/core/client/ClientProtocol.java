@@ -147,7 +147,7 @@ public final class ClientProtocol {
         hasRoom
             ? PendingRequest.createKeyedEvent(submission, id, submittedNs, totals, callback)
             : PendingRequest.createShedEvent(id, submittedNs, totals, callback);
-    addRequest(shard, request.trackKey(unresolvedKeys), nowNs);
+    addRequest(shard, request.trackKey(unresolvedKeys, scheduler), nowNs);
   }
 
   /**
@@ -198,7 +198,7 @@ public final class ClientProtocol {
     }
     RequestId id = createKeyedId(key, submission.payload());
     Long firstEpoch = unresolvedKeys.findFirstEpoch(id, submittedNs);
-    unresolvedKeys.addCall(id, submittedNs, /* wasSent= */ false);
+    unresolvedKeys.addCall(id, submittedNs, /* completedNs= */ submittedNs, /* wasSent= */ false);
     return Completion.createUnknown(firstEpoch == null ? id : id.withEpoch(firstEpoch), reason);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.VersionPin;
@@ -58,6 +59,10 @@ final class PendingRequest {
   private @Nullable RequestId id;
   private @Nullable Session session;
   private @Nullable UnresolvedKeys unresolvedKeys;
+
+  /** Set together with {@link #unresolvedKeys}. */
+  private @Nullable Scheduler clock;
+
   private int copyCount;
   private long liveCopyMask;
   private boolean wasAdmitted;
@@ -114,7 +119,8 @@ final class PendingRequest {
   }
 
   /** Makes this keyed call one of the retries that {@code keys} tracks. */
-  PendingRequest trackKey(UnresolvedKeys keys) {
+  PendingRequest trackKey(UnresolvedKeys keys, Scheduler scheduler) {
+    clock = scheduler;
     unresolvedKeys = keys;
     return this;
   }
@@ -319,7 +325,11 @@ final class PendingRequest {
         completion.status() == Completion.Status.UNKNOWN
             || completion.status() == Completion.Status.EXPIRED;
     if (unresolvedKeys != null && isUnresolved) {
-      unresolvedKeys.addCall(Objects.requireNonNull(id), submittedNs, copyCount > 0);
+      unresolvedKeys.addCall(
+          Objects.requireNonNull(id),
+          submittedNs,
+          Objects.requireNonNull(clock).getNowNs(),
+          copyCount > 0);
     } else if (unresolvedKeys != null && completion.isStored()) {
       unresolvedKeys.removeKey(Objects.requireNonNull(id));
     }

@@ -14,27 +14,27 @@ import org.jspecify.annotations.Nullable;
 final class UnresolvedKeys {
   private static final int MAX_KEY_COUNT = ClientProtocol.MAX_PENDING_COUNT_PER_SHARD;
 
-  /** A key that is not used for this long may start a new event. */
+  /** A key that has had no pending call for this long may start a new event. */
   private static final long MAX_IDLE_NS = RequestId.PROMISED_EPOCHS * RequestId.MIN_EPOCH_NS;
 
-  private record Calls(long firstEpoch, long lastSubmittedNs) {}
+  private record Calls(long firstEpoch, long lastCompletedNs) {}
 
   private final SequencedMap<UUID, Calls> callsByKey = new LinkedHashMap<>();
 
   /** Returns the epoch of the first unresolved call that the call {@code id} repeats, or null. */
   synchronized @Nullable Long findFirstEpoch(RequestId id, long submittedNs) {
     Calls calls = callsByKey.get(id.session());
-    return calls == null || submittedNs - calls.lastSubmittedNs() > MAX_IDLE_NS
+    return calls == null || submittedNs - calls.lastCompletedNs() > MAX_IDLE_NS
         ? null
         : calls.firstEpoch();
   }
 
   /** Records a call that ended without its key's outcome. */
-  synchronized void addCall(RequestId id, long submittedNs, boolean wasSent) {
+  synchronized void addCall(RequestId id, long submittedNs, long completedNs, boolean wasSent) {
     Long firstEpoch = findFirstEpoch(id, submittedNs);
     if (firstEpoch != null || wasSent) {
       callsByKey.putLast(
-          id.session(), new Calls(firstEpoch == null ? id.epoch() : firstEpoch, submittedNs));
+          id.session(), new Calls(firstEpoch == null ? id.epoch() : firstEpoch, completedNs));
       if (callsByKey.size() > MAX_KEY_COUNT) {
         callsByKey.pollFirstEntry();
       }
