@@ -11,6 +11,7 @@ From 16 MiB, the relay drops replies over 4 KiB. Relayed replies are fragmented 
 **Cost.** A new frame type, which only a client that uses a relay receives. A dropped reply needs a resend.
 
 **Two omissions,** found by reading. The limits did not shrink with a heap below 256 MiB, so at 128 MiB one client could take all of a relay's memory for events. They now follow a direct client's limit.
-And a client did not notice that a large reply was arriving through its relay, so it resent the request. `RelayBacklogTest` has both.
+And a client did not notice that a large reply was arriving through its relay, so it resent the request. An independent tester saw 2 or 3 of 8 to 10 reads of 3 MB refused for that, at 6 to 10 Mbit/s.
+Checking only the current relay left a read `unknown`, so the client checks every relay that it has used for the node. `RelayBacklogTest` has both omissions.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

@@ -113,17 +113,22 @@ class RelayBacklogTest {
             environment.scheduler(), new PausedClientNetwork(environment.network()));
     assertThat(client.isReceivingFrom(LEADER)).isFalse();
 
-    // The leader's answer to a probe, which installs the route.
-    relay.send(
-        address,
+    installRoute(address, relay);
+    assertThat(client.isReceivingFrom(LEADER)).isTrue();
+    installRoute(address, startService(new Address("second-relay", 1), 1L << 30));
+    assertThat(client.isReceivingFrom(LEADER)).isTrue();
+  }
+
+  /** Sends the leader's answer to a probe through {@code sender}. */
+  private void installRoute(Address client, Network sender) {
+    sender.send(
+        client,
         Channel.CLIENT_RELAY,
         writer -> {
           LEADER.writeTo(writer.writeByte(0).writeLong(1).writeBoolean(true));
           writer.writeBytes(new byte[0]);
         });
     simulation.runFor(Duration.ofMillis(10));
-
-    assertThat(client.isReceivingFrom(LEADER)).isTrue();
   }
 
   private void sendReplies(int replyCount, int byteCount) {

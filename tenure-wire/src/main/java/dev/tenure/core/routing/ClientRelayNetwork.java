@@ -12,7 +12,9 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.routing.ClientRelayMessage.Kind;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,6 +32,10 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
   private final Scheduler scheduler;
   private final Map<Kind, Handler> handlers = new EnumMap<>(Kind.class);
   private final Map<Address, Route> routes = new HashMap<>();
+
+  /** By node, the relays since its link was cut. A reply returns through that of its request. */
+  private final Map<Address, Set<Address>> usedRelays = new HashMap<>();
+
   private long clusterId = ClusterMap.NO_CLUSTER;
 
   /** Registers the handler of {@link Channel#CLIENT_RELAY} with {@code delegate}. */
@@ -76,17 +82,14 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
 
   @Override
   public long getBacklogBytes(Address destination) {
-    return delegate.getBacklogBytes(getNextHop(destination));
+    Route route = routes.get(destination);
+    return delegate.getBacklogBytes(route == null ? destination : route.relay());
   }
 
   @Override
   public boolean isReceivingFrom(Address sender) {
-    return delegate.isReceivingFrom(getNextHop(sender));
-  }
-
-  private Address getNextHop(Address node) {
-    Route route = routes.get(node);
-    return route == null ? node : route.relay();
+    return delegate.isReceivingFrom(sender)
+        || usedRelays.getOrDefault(sender, Set.of()).stream().anyMatch(delegate::isReceivingFrom);
   }
 
   private void sendProbe(Address node, Address nextHop) {
@@ -106,8 +109,10 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
       }
     } else if (sender.equals(node)) {
       routes.remove(node);
+      usedRelays.remove(node);
     } else {
       routes.put(node, new Route(sender, scheduler.getNowNs()));
+      usedRelays.computeIfAbsent(node, _ -> new HashSet<>()).add(sender);
     }
   }
 }
