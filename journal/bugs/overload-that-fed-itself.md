@@ -21,6 +21,7 @@ Delaying each resend in proportion to the lag only postponed the copies. A limit
 
 Three further attempts missed the required 136 commits a second in the fourth and fifth second (four seeds each). With the [client's window](starved-nodes-depose-leaders.md) there were 41 to 70,
 also with a shard's window of 8 events 37 to 81, and also with stalled events keeping their slots 46 to 95.
+Fewer probes of a lagging leader gave 37 to 85 with a stricter client throttle, and 60 to 104 with a client window of at least 4 instead of 16. One of four seeds without these changes had 554 `unknown` and elections in 20 s.
 
 `OverloadTest` requires its original goodput again. Its original window of 256 events after 60 ms needs faster growth, with which two of four seeds had elections, so that test is kept as expected to fail.
 
