@@ -2,6 +2,8 @@ package dev.tenure.server;
 
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Workers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -11,6 +13,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -87,6 +90,17 @@ final class WorkerPool implements Workers, AutoCloseable {
   public <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
     pendingTaskCount++;
     urgentExecutor.execute(() -> runTask(task, callback));
+  }
+
+  @Override
+  public LongSupplier startCpuTimer() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    if (!threads.isThreadCpuTimeSupported() || !threads.isThreadCpuTimeEnabled()) {
+      return Workers.super.startCpuTimer();
+    }
+    long threadId = Thread.currentThread().threadId();
+    long startNs = threads.getThreadCpuTime(threadId);
+    return () -> threads.getThreadCpuTime(threadId) - startNs;
   }
 
   @Override

@@ -143,6 +143,11 @@ public final class SimulatedNode {
     forEachThread(thread -> thread.setWorkerDuration(duration));
   }
 
+  /** Sets the fraction of its duration for which each later task of a worker has a CPU. */
+  public void setWorkerCpuShare(double share) {
+    forEachThread(thread -> thread.setWorkerCpuShare(share));
+  }
+
   /** Sets how far this machine's wall clock is ahead of the cluster's. */
   public void setClockSkew(Duration skew) {
     clockSkew = skew;

@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Workers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Blocks worker threads during {@link NodeFault#BLOCK_WORKERS}, as slow application code does. */
@@ -47,6 +48,11 @@ final class FaultyWorkers implements Workers {
   @Override
   public <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
     delegate.submitUrgent(task, callback);
+  }
+
+  @Override
+  public LongSupplier startCpuTimer() {
+    return delegate.startCpuTimer();
   }
 
   void unblockThreads() {

@@ -61,6 +61,11 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
      * listener may abort the attempt.
      */
     default void onLeaderMissing(int shard) {}
+
+    /** Returns whether a long run for the next plan is within its expected duration. */
+    default boolean isPlanningOnTime() {
+      return false;
+    }
   }
 
   /** Why an attempt failed. */
@@ -321,6 +326,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     long nowNs = leader.getNowNs();
     if (!isUndecided
         || scope == Scope.NOTHING
+        || (state == State.PLANNING && listener.isPlanningOnTime())
         || !waitPolicy.isStuck(plan, leader.getLinks().getStuckTimeoutNs(), nowNs)
         || (isExclusive && parts.findSilentPart(nowNs) == null)) {
       return;

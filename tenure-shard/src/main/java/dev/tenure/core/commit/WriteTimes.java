@@ -11,7 +11,9 @@ import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * event that reads the time is valid only with a later one. Events that do not read it take no
  * part.
  *
- * <p>Recent writes are kept by a hash of the unit, and one <i>floor</i> bounds all others. The
- * latest time is logged, and is the next leader's floor. A header's time applies to every unit of
- * its context, which carries the bound through a move.
+ * <p>Recent writes are kept by a hash of the unit, and a <i>floor</i> for each hash bucket of
+ * contexts bounds all others. The latest time is logged, and is the next leader's floor. A header's
+ * time applies to every unit of its context, which carries the bound through a move.
  */
 final class WriteTimes {
   private static final int MAX_ENTRY_COUNT = 1 << 15;
+
+  private static final int BUCKET_BITS = 10;
+  private static final int BUCKET_MASK = (1 << BUCKET_BITS) - 1;
 
   /** No running event is older, so a floor of this age invalidates none. */
   private static final long MAX_AGE_US = 10_000_000;
@@ -38,13 +43,15 @@ final class WriteTimes {
   /** In the order of writing. A collision only raises a bound. */
   private final LinkedHashMap<Long, Long> timesByHash = new LinkedHashMap<>();
 
-  private long floorUs;
+  /** With a single floor, bulk writes to one context would invalidate the long runs of all. */
+  private final long[] floorsUs = new long[1 << BUCKET_BITS];
+
   private long latestUs;
 
   WriteTimes(ShardLog log) {
     this.log = log;
     latestUs = CounterCodec.decode(log.getStore().getValue(SystemContexts.LATEST_TIME, ANY_UNIT));
-    floorUs = latestUs;
+    Arrays.fill(floorsUs, latestUs);
   }
 
   /** Returns a correction if the time of {@code demand} is too early, else null. */
@@ -117,7 +124,8 @@ final class WriteTimes {
   private long findBoundUs(ContextClaims claims) {
     ContextKey context = claims.context();
     boolean isHeaderWritten = claim.moveToFirst(claims).hasEffect();
-    long boundUs = isHeaderWritten ? getTimeUs(hashUnit(context, ANY_UNIT)) : floorUs;
+    long boundUs =
+        isHeaderWritten ? getTimeUs(hashUnit(context, ANY_UNIT)) : floorsUs[getBucket(context)];
     for (claim.moveTo(claims); claim.advance(); ) {
       if (claim.isRange()) {
         for (Unit unit :
@@ -134,14 +142,16 @@ final class WriteTimes {
   }
 
   private long getTimeUs(long unitHash) {
-    return Math.max(floorUs, timesByHash.getOrDefault(unitHash, floorUs));
+    return Math.max(floorsUs[(int) unitHash & BUCKET_MASK], timesByHash.getOrDefault(unitHash, 0L));
   }
 
   private void putTime(long unitHash, long timeUs) {
     timesByHash.putLast(unitHash, Math.max(timeUs, getTimeUs(unitHash)));
     while (timesByHash.size() > MAX_ENTRY_COUNT
         || timesByHash.firstEntry().getValue() < timeUs - MAX_AGE_US) {
-      floorUs = Math.max(floorUs, timesByHash.pollFirstEntry().getValue());
+      Map.Entry<Long, Long> oldest = timesByHash.pollFirstEntry();
+      int bucket = oldest.getKey().intValue() & BUCKET_MASK;
+      floorsUs[bucket] = Math.max(floorsUs[bucket], oldest.getValue());
     }
   }
 
@@ -153,8 +163,17 @@ final class WriteTimes {
     return hashUnit(context, claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
   }
 
+  /** The low bits of the result are the bucket of {@code context}. */
   private static long hashUnit(ContextKey context, byte[] keyData, int keyOffset, int keyLength) {
-    return context.hashCode() * 0x9E3779B97F4A7C15L
-        + UnitKeys.hashKey(keyData, keyOffset, keyLength);
+    long hash = hashContext(context) + UnitKeys.hashKey(keyData, keyOffset, keyLength);
+    return hash << BUCKET_BITS | getBucket(context);
+  }
+
+  private static int getBucket(ContextKey context) {
+    return (int) (hashContext(context) >>> (Long.SIZE - BUCKET_BITS));
+  }
+
+  private static long hashContext(ContextKey context) {
+    return context.hashCode() * 0x9E3779B97F4A7C15L;
   }
 }

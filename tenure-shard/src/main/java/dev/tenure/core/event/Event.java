@@ -179,10 +179,8 @@ final class Event implements Attempt.Listener, RunningEvent {
       refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
       return;
     }
-    List<ContextClaims> contexts = getFootprint(result).contexts();
-    contexts.replaceAll(ContextClaims::withoutEffects);
     isValidatingOverrun = true;
-    plan = Plan.of(contexts, planner.getReadTimeUs());
+    plan = RefusalGuards.createPlan(getFootprint(result).contexts(), planner.getReadTimeUs());
     replaceExpiredAttempt(plan.isLarge() ? planner.computeRank(false) : Demand.SHARED_RANK);
     trace.enterPhase(Phase.PREPARING);
     attempt.preparePlan(plan);
@@ -319,6 +317,11 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   @Override
+  public boolean isPlanningOnTime() {
+    return planner.isRepetitionOnTime();
+  }
+
+  @Override
   public void onFailed(Attempt.Failure failure, String reason) {
     switch (failure) {
       case REFUSED -> {
@@ -327,7 +330,12 @@ final class Event implements Attempt.Listener, RunningEvent {
           // The coordinator's own guards are in no message.
           onRemoteHome(planner.getRoutingShard(), routingContext);
         }
-        refuseAfterMeasuringRun(explainRefusal(reason));
+        if (EventOutcome.isTooLarge(reason) && !planner.isFinished()) {
+          attempt = startAttempt();
+          validateSizeRefusal(reason);
+        } else {
+          refuseAfterMeasuringRun(explainRefusal(reason));
+        }
       }
       case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
@@ -461,12 +469,31 @@ final class Event implements Attempt.Listener, RunningEvent {
     String refusalReason =
         reserveMemory(
             plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
-    if (refusalReason != null) {
+    if (refusalReason != null && EventOutcome.isTooLarge(refusalReason)) {
+      validateSizeRefusal(refusalReason);
+    } else if (refusalReason != null) {
       refuseEvent(refusalReason);
     } else if (!tryHandDown(plan)) {
       trace.enterPhase(Phase.PREPARING);
       rankIfLarge(plan);
       prepareWithinWindows(plan);
+    }
+  }
+
+  /** Refuses the event for the size of {@link #plan}, unless a stale read may have caused that. */
+  private void validateSizeRefusal(String reason) {
+    plan =
+        RefusalGuards.createPlan(Objects.requireNonNull(plan).contexts(), planner.getReadTimeUs());
+    run =
+        new RunResult.LimitExceeded(
+            new Footprint(plan.contexts()), reason, /* isStepLimit= */ false);
+    String memoryRefusal = reserveMemory(plan, 0);
+    if (memoryRefusal != null) {
+      refuseEvent(memoryRefusal);
+    } else {
+      trace.enterPhase(Phase.PREPARING);
+      rankIfLarge(plan);
+      attempt.preparePlan(plan);
     }
   }
 

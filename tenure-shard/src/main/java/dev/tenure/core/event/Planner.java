@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,12 @@ final class Planner implements Fetcher.Listener {
   /** A run that is in a library call for this long after its time limit yields no footprint. */
   private static final long ABORT_TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS;
 
+  /** A run that gets less than one in this many CPU cycles, or blocks, still reaches its limit. */
+  private static final int MAX_CPU_SLOWDOWN = 16;
+
+  /** A shorter run gets enough time from the doubling of an attempt's stuck timeout. */
+  private static final long MIN_LONG_RUN_NS = 200_000_000;
+
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Event listener;
@@ -77,6 +84,15 @@ final class Planner implements Fetcher.Listener {
   private boolean hasWorkerTask;
   private volatile boolean isOnWorker;
   private long workerTimeNs;
+
+  // The worker writes these before isOnWorker.
+  private long workerStartNs;
+  private LongSupplier cpuTimer = () -> 0;
+
+  /** The duration of the last long run that yielded a plan, or 0. */
+  private long plannedRunNs;
+
+  private long plannedRunEndNs;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
   private @Nullable String deferredRefusalReason;
@@ -121,6 +137,10 @@ final class Planner implements Fetcher.Listener {
       Workers workers = events.leader.getEnvironment().workers();
       Supplier<RunResult> task =
           () -> {
+            workerStartNs = events.leader.getNowNs();
+            if (spec.isLongFollowUp()) {
+              cpuTimer = workers.startCpuTimer();
+            }
             isOnWorker = true;
             return runOnWorker(input, runView);
           };
@@ -211,8 +231,19 @@ final class Planner implements Fetcher.Listener {
    */
   boolean hasReachedTimeLimit() {
     return isOnWorker
-        && workerTimeNs
+        && getChargedTimeNs()
             >= EventSpec.MAX_TIMEOUT_NS + (spec.isLongFollowUp() ? ABORT_TIMEOUT_NS : 0);
+  }
+
+  /**
+   * Returns whether a worker repeats a long run that has time to finish, for less than twice its
+   * last duration. It would starve if it gave up its access meanwhile.
+   */
+  boolean isRepetitionOnTime() {
+    return hasWorkerTask
+        && plannedRunNs > 0
+        && plannedRunNs < spec.deadlineNs() - plannedRunEndNs
+        && events.leader.getNowNs() - plannedRunEndNs < 2 * plannedRunNs;
   }
 
   /**
@@ -288,7 +319,9 @@ final class Planner implements Fetcher.Listener {
         () -> {
           if (!isFinished && runView.equals(view)) {
             workerTimeNs += isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
-            if (isOnWorker && spec.isLongFollowUp() && workerTimeNs >= EventSpec.MAX_TIMEOUT_NS) {
+            if (isOnWorker
+                && spec.isLongFollowUp()
+                && getChargedTimeNs() >= EventSpec.MAX_TIMEOUT_NS) {
               runView.abandonRun();
               events.leader.getEnvironment().workers().onTaskAbandoned(task);
             }
@@ -299,6 +332,19 @@ final class Planner implements Fetcher.Listener {
             }
           }
         });
+  }
+
+  /** A long follow-up is not charged for the CPU time that other threads take from it. */
+  private long getChargedTimeNs() {
+    return spec.isLongFollowUp()
+        ? Math.clamp(cpuTimer.getAsLong(), workerTimeNs / MAX_CPU_SLOWDOWN, workerTimeNs)
+        : workerTimeNs;
+  }
+
+  /** Returns whether a follow-up's last run was too long to be repeated before the deadline. */
+  private boolean lacksTimeToRepeatRun() {
+    return workerTimeNs > 0
+        && workerTimeNs + WORKER_SAMPLE_INTERVAL_NS > spec.deadlineNs() - events.leader.getNowNs();
   }
 
   private boolean isOnEventLoop() {
@@ -357,6 +403,11 @@ final class Planner implements Fetcher.Listener {
     if (isFinished) {
       return;
     }
+    if (hasWorkerTask && result instanceof RunResult.Planned) {
+      plannedRunEndNs = events.leader.getNowNs();
+      long durationNs = plannedRunEndNs - workerStartNs;
+      plannedRunNs = durationNs < MIN_LONG_RUN_NS ? 0 : durationNs;
+    }
     hasWorkerTask = false;
     isOnWorker = false;
     if (runView.isAbandoned()) {
@@ -411,7 +462,9 @@ final class Planner implements Fetcher.Listener {
     int homeShard = runView.getRoutingShard();
     if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
       listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
-    } else if (spec.isFollowUp() && reads.size() == 1 && ++fetchCount > MAX_FOLLOW_UP_FETCHES) {
+    } else if (spec.isFollowUp()
+        && reads.size() == 1
+        && (++fetchCount > MAX_FOLLOW_UP_FETCHES || lacksTimeToRepeatRun())) {
       reads.forEach(
           (shard, shardReads) -> listener.onRemoteHome(shard, shardReads.getFirst().context()));
     }

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +37,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private long wallClockOffsetMs;
   private long messageCostNs;
   private long workerDurationNs;
+  private double workerCpuShare = 1;
 
   /** The CPU time of the current iteration. */
   private long iterationCostNs;
@@ -118,6 +120,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   @Override
+  public LongSupplier startCpuTimer() {
+    long startNs = getNowNs();
+    double share = workerCpuShare;
+    return share == 1
+        ? Workers.super.startCpuTimer()
+        : () -> (long) (share * (getNowNs() - startNs));
+  }
+
+  @Override
   public void onTaskAbandoned(Supplier<?> task) {
     Runnable abort = abortsByTask.remove(task);
     if (abort != null) {
@@ -147,6 +158,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
   /** Delays the result of each later task of a worker by {@code duration}. */
   public void setWorkerDuration(Duration duration) {
     workerDurationNs = duration.toNanos();
+  }
+
+  /** Sets the fraction of its duration for which each later task of a worker has a CPU. */
+  public void setWorkerCpuShare(double share) {
+    workerCpuShare = share;
   }
 
   /** Runs {@code listener} at the end of each iteration, to check invariants. */

@@ -72,6 +72,28 @@ class SlowFollowUpTest {
   }
 
   @Test
+  void cpuTimeOfOtherThreadsCausesNoDeadLetter() {
+    node.setWorkerCpuShare(0.2);
+    node.setWorkerDuration(Duration.ofSeconds(12));
+    cluster.runFor(Duration.ofSeconds(60));
+
+    node.setWorkerDuration(Duration.ofSeconds(2));
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(cluster.getClient().call(job, Job::getStepCount)).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void endlessCodeOnABusyNodeBecomesADeadLetter() {
+    node.setWorkerCpuShare(0.2);
+    node.setWorkerDuration(Duration.ofHours(1));
+
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.listDeadLetters()).hasSize(1);
+  }
+
+  @Test
   void codeThatRunsUntilBothDeadlinesBecomesADeadLetter() {
     node.setWorkerDuration(Duration.ofSeconds(10));
     cluster.runFor(Duration.ofSeconds(20));

@@ -1,6 +1,7 @@
 package dev.tenure.core.environment;
 
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Threads for work that must not delay the event loop. */
@@ -21,6 +22,14 @@ public interface Workers {
    */
   default <T> void submitUrgent(Supplier<T> task, Consumer<T> callback) {
     submit(task, callback);
+  }
+
+  /**
+   * Returns a thread-safe supplier of the CPU nanoseconds that the calling task uses from now on,
+   * or of {@link Long#MAX_VALUE} if they cannot be measured.
+   */
+  default LongSupplier startCpuTimer() {
+    return () -> Long.MAX_VALUE;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tenure.core.unit;
 
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
@@ -106,6 +107,11 @@ public final class ClaimCursor {
   /** Returns the offset at which the next claim starts. */
   public int getClaimEnd() {
     return position;
+  }
+
+  /** Writes the claim without its effect. */
+  void writeGuardOnly(ByteWriter writer) {
+    writer.writeRaw(data, claimOffset, effectOffset - claimOffset).writeEnum(EffectTag.NONE);
   }
 
   public int getKeyOffset() {

@@ -198,17 +198,18 @@ public final class ContextClaims {
     return claims;
   }
 
-  /** Returns claims with the same guards and no effect. */
-  public ContextClaims withoutEffects() {
-    return hasEffect
-        ? new ContextClaims(
-            shard,
-            context,
-            level,
-            claims().stream()
-                .map(claim -> new Claim(claim.key(), claim.guard(), Effect.NONE))
-                .toList())
-        : this;
+  /** Returns the claims without effects, up to the one at which they reach {@code maxBytes}. */
+  public ContextClaims copyGuards(int maxBytes, ClaimCursor cursor) {
+    if (!hasEffect && end - start <= maxBytes) {
+      return this;
+    }
+    ByteWriter writer = new ByteWriter();
+    int count = 0;
+    for (cursor.moveTo(this); writer.getSize() < maxBytes && cursor.advance(); count++) {
+      cursor.writeGuardOnly(writer);
+    }
+    return new ContextClaims(
+        shard, context, level, count, false, writer.getBuffer(), 0, writer.getSize());
   }
 
   @Override
