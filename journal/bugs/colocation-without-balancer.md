@@ -12,4 +12,10 @@
 They stay there afterwards, as `ColocationIssueTest` shows, which is expected to fail. No return has been built. It needs a durable record of each context's origin, because an operator's move looks the same
 and a leader's memory ends with its term. It also needs a measure of use, because gathered contexts no longer wait for each other, so a return after a fixed time would repeat the backlog.
 
+| design, none of them built | objection |
+| --- | --- |
+| Return every idle context to its hash shard or its owner's | It undoes an operator's moves and the splits of large shards |
+| Remember the origins in the leader's memory | Any election, or a handover by the balancer, forgets them |
+| A table of origins that each move writes or clears, and a return after some minutes without a claim | It would work, but changes the stored format and every move. Each recurring burst would also repeat its backlog |
+
 **Test.** `ColocationTest.contendedSequencesStayApartWithoutTheBalancer`.

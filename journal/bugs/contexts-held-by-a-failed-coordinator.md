@@ -7,8 +7,13 @@ If a third of a shard's events needed them, its unrelated events were throttled 
 
 **Fix.** A wait says whether its holder needs a silent shard, and then does not count. This also holds for the waits of other shards' events.
 
-**Still open.** The held units themselves stay blocked until that shard returns or is recovered, and so does a whole shard that has prepared a deployment's switch. The client may have been
-told of the commit, and only the failed shard's log has the decision, so a participant that decided alone could lose or invent half of an event. Storing each decision on
+**No fix is possible** for the held units themselves, which stay blocked until that shard returns or is recovered. Take two histories, in which the coordinator's majority is cut off just after a participant's grant:
+
+1. The grant arrived. The event committed, and its client was told. A later read of the unit must return the new value.
+2. The grant was lost. The event was refused, and its client was told. The read must return the old value.
+
+Every other node has received the same messages in both, so any answer is wrong in one. A timeout is such an answer.
+Asking the other participants, or a surviving replica of the coordinator, would help only where the decision had already reached them. Storing each decision on
 further shards would only change which failure blocks. `FailedShardIssueTest.preparedContextIsReadableAfterItsCoordinatorFails` shows it.
 
 A prepared switch is the same case, with a unit that every event reads. The participant receives the same messages whether the switch has committed, and other shards already run

@@ -11,8 +11,10 @@ The coordinator stores it only if that shard is silent.
 **Failed attempt.** Preferring the target's shard, if the event used the target, made the event start again and withdraw its staged plan whenever that shard was briefly silent. `SimulatedBackupTest` showed it.
 
 **Still open.** A timer for a context on another shard waits while the routing context's shard has no majority. Nor does a timer move with its target.
-Exactly one of a timer's run and its cancellation may commit, so two shards that cannot reach each other cannot both decide. Storing every timer with its target would
-refuse the sender's cancellations while the target's shard is down. `FailedShardIssueTest.timerFiresAfterItsSendersShardFails` is expected to fail.
+No placement serves both shards. Cut them apart before the timer is due: the target's shard receives the same messages whether or not the sender then cancels it.
+If it fires the timer alone, a cancellation that returned true is followed by the run. So either the run or the cancellation must wait, and storing every timer with its target would only
+refuse the sender's events that cancel, and still leave a timer with the sender if the target's shard is silent. A copy on both shards would need the same agreement.
+`FailedShardIssueTest.timerFiresAfterItsSendersShardFails` is expected to fail.
 
 **Cost.** The timer of a request with an idempotency key travels in a prepare.
 
