@@ -62,6 +62,7 @@ class LibraryIdentityTest {
           Instant      | Instant.ofEpochSecond(77)
           BigDecimal   | new BigDecimal("12.50")
           BigDecimal   | new BigDecimal("0")
+          Number       | new BigInteger("1234")
           ZoneId       | ZoneId.of("UTC")
           LocalTime    | LocalTime.of(9, 0)
           Ref<Subject> | Ref.of(Subject.class, "x")

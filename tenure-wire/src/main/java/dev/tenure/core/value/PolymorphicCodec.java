@@ -129,6 +129,12 @@ final class PolymorphicCodec extends ValueCodec {
     if (declaredClass == Object.class || declaredClass == Serializable.class) {
       survey.markMutable();
     }
+    if (Scalars.listClasses().stream()
+        .filter(declaredClass::isAssignableFrom)
+        .filter(LibraryConstants::supportsClass)
+        .anyMatch(codecs::isComparedByIdentity)) {
+      survey.markScalarIdentity();
+    }
     for (Class<?> subtype : codecs.getCatalog().listClasses()) {
       if (!declaredClass.isAssignableFrom(subtype)) {
         continue;
