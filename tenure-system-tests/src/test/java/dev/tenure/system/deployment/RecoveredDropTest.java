@@ -2,11 +2,13 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.client.Outcome;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -170,6 +172,40 @@ class RecoveredDropTest {
     callAccount(last, "release");
     last.evaluate(
         cluster, "client.call(Ref.of(Card.class, \"%s\"), Card::delete)".formatted(cardId));
+  }
+
+  @Test
+  @ExpectedFailure(message = "cannot be deleted while")
+  void contextInADroppedSubtypeCanBeDeleted() {
+    assertContextInADroppedValueCanBeDeleted("ByCard", "");
+  }
+
+  @Test
+  @ExpectedFailure(message = "cannot be deleted while")
+  void contextInADroppedComponentCanBeDeleted() {
+    assertContextInADroppedValueCanBeDeleted(
+        "ByCard.card", "record ByCard() implements Payment {}");
+  }
+
+  private void assertContextInADroppedValueCanBeDeleted(
+      String droppedName, String lastDeclaration) {
+    String cardId = ForcedRecoveries.findId("app.Card", "c", 1);
+    String declarations =
+        CARD.formatted("long")
+            + "interface Payment {} record Cash(int cents) implements Payment {}";
+    CompiledVersion last = compile("Payment payment;", declarations + lastDeclaration);
+    startCluster(
+        compile(
+            "Payment payment; public int fill() { payment = new ByCard(new Card(\"%s\")); return 0; }"
+                .formatted(cardId),
+            declarations + "record ByCard(Card card) implements Payment {}"),
+        1);
+
+    recoverWithout(1, () -> last.deploy(cluster, droppedName));
+
+    String deletion = "client.submit(Ref.of(Card.class, \"%s\"), Card::delete)".formatted(cardId);
+    Object outcome = cluster.await((CompletableFuture<?>) last.evaluate(cluster, deletion));
+    assertThat(outcome).as("outcome of the deletion").isInstanceOf(Outcome.Committed.class);
   }
 
   @ParameterizedTest
