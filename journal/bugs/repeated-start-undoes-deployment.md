@@ -4,8 +4,11 @@
 
 **Cause.** The command recorded a jar only once it had deployed it, so that a repetition retries a failure.
 
-**Fix.** It first records the jar with the number of the running version, and retries only while that version runs.
+**Fix.** It also records the jar that it attempts. A `deploy` of that jar marks the attempt as completed.
 
-**Cost.** One more read for each changed jar.
+**Failed attempt.** The first fix replaced the recorded jar by the attempt, and retried only while the same version ran. Another tester showed two regressions:
+the earlier jar then counted as changed, and a jar was skipped although it had never been deployed.
 
-**Test.** `DeploymentIT.refusedJarIsRetriedOnlyUntilAnotherDeployment`.
+**Limit.** `deploy` must use the descriptor in the cluster's directory, not a copy of it.
+
+**Test.** `StartedJarsTest`.

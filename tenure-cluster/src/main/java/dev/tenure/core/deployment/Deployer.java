@@ -51,15 +51,6 @@ public final class Deployer {
         .thenCompose(this::purgeDroppedState);
   }
 
-  /** Returns the version that the cluster runs. The future fails with an {@link IOException}. */
-  public CompletableFuture<ApplicationVersion> fetchVersion() {
-    return runEvent(
-            ApplicationKeys.PRIMARY_SHARD,
-            DeploymentEvents.encodeInstall(),
-            "cannot read the version of the application")
-        .thenApply(DeploymentStatus::version);
-  }
-
   private CompletableFuture<Void> stageOnOtherShards(byte[] payload) {
     CompletableFuture<?>[] chains =
         new CompletableFuture<?>[Math.clamp(MAX_STAGING_BYTES / payload.length, 1, shardCount)];

@@ -12,7 +12,6 @@ import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
-import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,9 +83,9 @@ final class ClusterStartCommand implements Callable<Integer> {
         LoopCount.requireStoredLoops(
             options.getLoopCount(), LoopDirectories.countDirectories(node.getDataDirectory()));
       }
-      Path digestFile = directory.resolve("application.sha256");
+      StartedJars jars = new StartedJars(directory);
       if (saved.isEmpty()) {
-        PrivateFiles.replaceFile(digestFile, bundle.getDigest());
+        jars.recordSuccess(bundle.getDigest());
       }
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {
@@ -95,7 +94,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         LocalCluster.open(directory, settings.withNodeOption("--shards", shardCount))
             .saveConfiguration();
       }
-      deployIfChanged(cluster, bundle, digestFile);
+      deployIfChanged(cluster, bundle, jars);
     }
     return ExitCode.OK;
   }
@@ -133,23 +132,18 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   /**
    * Deploys a jar that differs from the previous call's. Repeating a call thus undoes no {@code
-   * tenure deploy}. Until the deployment succeeds, {@code digestFile} also has the number of the
-   * version that it replaces, and it is repeated only while that version is current.
+   * tenure deploy}.
    */
-  private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, Path digestFile)
+  private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, StartedJars jars)
       throws IOException {
-    String previousRecord = PrivateFiles.isPresent(digestFile) ? Files.readString(digestFile) : "";
-    if (previousRecord.equals(bundle.getDigest())) {
+    if (!jars.needsDeployment(bundle.getDigest())) {
       return;
     }
+    jars.recordAttempt(bundle.getDigest());
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      String pendingRecord = bundle.getDigest() + " " + Deployments.fetchVersion(session).number();
-      if (previousRecord.equals(pendingRecord) || !previousRecord.startsWith(bundle.getDigest())) {
-        PrivateFiles.replaceFile(digestFile, pendingRecord);
-        DeployCommand.deployBundle(session, bundle, List.of());
-      }
+      DeployCommand.deployBundle(session, bundle, List.of());
     }
-    PrivateFiles.replaceFile(digestFile, bundle.getDigest());
+    jars.recordSuccess(bundle.getDigest());
   }
 
   /** Returns the founding options and the defaults of a new cluster. */

@@ -42,6 +42,8 @@ final class DeployCommand implements Callable<Integer> {
     try (AdminSession session = cluster.openAdminSession()) {
       deployBundle(session, bundle, droppedNames);
     }
+    new StartedJars(cluster.descriptorFile.resolveSibling("."))
+        .recordDeployCommand(bundle.getDigest());
     return ExitCode.OK;
   }
 

@@ -7,6 +7,7 @@ import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
@@ -39,15 +40,18 @@ public final class Deployments {
   /** Runs {@link Deployer#deployBundle} to its end. */
   public static ApplicationVersion deployBundle(
       AdminSession session, CodeBundle bundle, List<String> droppedNames) throws IOException {
-    ApplicationVersion version =
-        awaitVersion(createDeployer(session).deployBundle(bundle, droppedNames));
-    loadStoredVersion(session);
-    return version;
-  }
-
-  /** Runs {@link Deployer#fetchVersion} to its end. */
-  public static ApplicationVersion fetchVersion(AdminSession session) throws IOException {
-    return awaitVersion(createDeployer(session).fetchVersion());
+    ClusterMap map = session.awaitMap();
+    Deployer deployer =
+        new Deployer(
+            (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
+            map.getShardCount());
+    try {
+      ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
+      loadStoredVersion(session);
+      return version;
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
   }
 
   /**
@@ -60,21 +64,6 @@ public final class Deployments {
         DeploymentService.LOAD_COMMAND,
         AdminClient.NO_ARGUMENTS,
         LOAD_TIMEOUT);
-  }
-
-  private static Deployer createDeployer(AdminSession session) throws IOException {
-    return new Deployer(
-        (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
-        session.awaitMap().getShardCount());
-  }
-
-  private static ApplicationVersion awaitVersion(CompletableFuture<ApplicationVersion> future)
-      throws IOException {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-    }
   }
 
   private static CompletableFuture<AdminResult> sendToLeader(

@@ -65,16 +65,6 @@ class DeploymentIT {
     checkVersion(history, 2);
   }
 
-  @Test
-  void refusedJarIsRetriedOnlyUntilAnotherDeployment() throws Exception {
-    startCluster(Journal.class, 0);
-    startCluster(Scrapbook.class, 1);
-    assertThat(startCluster(Scrapbook.class, 1)).contains("the cluster keeps its version");
-    awaitExit(startDeployment(Logbook.class), 0);
-
-    assertThat(startCluster(Scrapbook.class, 0)).doesNotContain("application version");
-  }
-
   private void checkVersion(JournalHistory history, int expectedVersion) throws Exception {
     try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
       assertThat(history.sendEvent(client).join().getOrThrow()).isEqualTo(expectedVersion);
