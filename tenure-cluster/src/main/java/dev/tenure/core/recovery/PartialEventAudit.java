@@ -152,15 +152,22 @@ final class PartialEventAudit {
     for (int shard : lackingShards) {
       if (event.summary().shards().contains(shard)) {
         reportEvent(Damage.PARTIAL_EVENT, event, shard);
-      } else {
+      }
+      if (shard == event.attempt().shard()) {
         reportUnappliedParts(event);
       }
     }
   }
 
-  /** A participant aborts {@code event} if the decision was lost before it applied it. */
+  /**
+   * A participant aborts {@code event} if the decision was lost before it applied it. One that has
+   * lost it with the coordinator has an equal ring, too.
+   */
   private void reportUnappliedParts(Event event) throws IOException {
     for (int shard : event.summary().shards()) {
+      if (shard == event.attempt().shard()) {
+        continue;
+      }
       AppliedEvents applied = readAppliedEvents(new ShardPair(event.attempt().shard(), shard));
       if (!applied.events().contains(event)) {
         reportEvent(

@@ -126,6 +126,34 @@ class PartialEventTest {
         .startsWith("Shard 0 lost its part");
   }
 
+  @Test
+  void participantThatLosesAnEventWithItsCoordinatorIsReported() {
+    SimulatedCluster cluster = createBuilder(3).setNodeCount(9).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createChain(client);
+    cluster.runFor(Duration.ofSeconds(3));
+    List<SimulatedNode> survivors =
+        List.of(listReplicas(cluster, 0).getLast(), listReplicas(cluster, 1).getLast());
+    List<SimulatedNode> hosts =
+        cluster.getNodes().stream().filter(node -> node.getReplicaStatus(2) == null).toList();
+    survivors.forEach(SimulatedNode::crash);
+    client.call(owner, Purse::transferToLastDescendant);
+    cluster.runUntilSettled();
+    hosts.forEach(SimulatedNode::crash);
+    survivors.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode survivor : survivors) {
+      ReplicationHost replication = survivor.getNode().getReplicationHost();
+      survivor.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(reconcileShards(cluster))
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("Shard 0 lost its part"),
+            line -> assertThat(line).startsWith("Shard 1 lost its part"));
+  }
+
   /** Shard 1 loses its grant while the coordinator, which has staged no plan, awaits shard 2. */
   @Test
   void eventThatIsUndecidedDuringARecoverySurvivesWholeOrIsReported() {
