@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds the changes after which a stored static constant would be read as another one, or as a
- * copy.
+ * Finds the changes after which a stored or returned static constant would be read as another one,
+ * or as a copy.
  */
 final class ConstantCheck {
   private record Content(String className, long hash) {
@@ -74,17 +74,20 @@ final class ConstantCheck {
       if (isMoved || nextConstants.contains(constant)) {
         continue;
       }
+      StoredClass type = previous.findClass(constant.className());
+      boolean isStored = type == null || type.use() != StoredClass.Use.RESULT;
       if (equalCount > 0) {
         reportConstant(
             constant,
-            "was removed or changed, and its stored values could be read as another constant with equal content. If it was renamed, annotate it with @StoredAs.",
+            "was removed or changed, and could be read as another constant with equal content, in stored values and by older Java clients. If it was renamed, annotate it with @StoredAs.",
             problems);
-      } else if (isRemoved && classesWithNewConstants.contains(constant.className())) {
+      } else if (isStored && isRemoved && classesWithNewConstants.contains(constant.className())) {
         reportConstant(
             constant,
             "was removed, and its stored values would not be read as any new constant. If it was renamed, keep its content and annotate it with @StoredAs.",
             problems);
-      } else if (!isRemoved
+      } else if (isStored
+          && !isRemoved
           && previous.listPartClasses(constant.className()).stream()
               .anyMatch(className -> hasAddedFields(className, previous, next))) {
         reportConstant(
@@ -99,7 +102,7 @@ final class ConstantCheck {
       if (equalCount > 0 && !isMoved && !nextConstants.contains(constant)) {
         reportConstant(
             constant,
-            "of an earlier version has the content of a new or changed constant, as which its stored values could be read. If it was renamed, annotate it with @StoredAs.",
+            "of an earlier version has the content of a new or changed constant, as which it could be read in stored values and by older Java clients. If it was renamed, annotate it with @StoredAs.",
             problems);
       }
     }
@@ -137,6 +140,6 @@ final class ConstantCheck {
         constant.className(),
         constant.getDisplayName(),
         problem,
-        "If no stored value needs its identity");
+        "If no stored value or client needs its identity");
   }
 }

@@ -42,6 +42,7 @@ final class DescriptorBuilder {
   private final Collection<Class<?>> applicationClasses;
   private final CodeSurvey code;
   private final Map<Class<?>, StoredClass.Use> valueClasses = new LinkedHashMap<>();
+  private final Set<Class<?>> resultClasses = new LinkedHashSet<>();
   private final Set<TypeSurvey.Subtyping> subtypings = new LinkedHashSet<>();
   private final Map<Class<?>, StoredClass.KeyUse> keyUses = new HashMap<>();
   private final Set<Class<?>> sortedKeyClasses = new HashSet<>();
@@ -78,11 +79,21 @@ final class DescriptorBuilder {
             .toList(),
         calls,
         code.usesPriorityQueue(),
+        listConstants());
+  }
+
+  private List<StoredConstant> listConstants() {
+    List<StoredConstant> compared =
         StoredConstant.listConstants(
             schema.getCodecs(),
             valueClasses.keySet().stream()
                 .filter(type -> valueClasses.get(type) != StoredClass.Use.RESULT)
-                .toList()));
+                .toList());
+    return Stream.concat(
+            compared.stream(),
+            StoredConstant.listClientConstants(schema.getCodecs(), resultClasses).stream())
+        .distinct()
+        .toList();
   }
 
   private void surveyField(FieldModel field) {
@@ -108,6 +119,9 @@ final class DescriptorBuilder {
             valueClasses.merge(
                 valueClass, use, (first, second) -> Collections.max(List.of(first, second))));
     subtypings.addAll(survey.getSubtypings());
+    if (use == StoredClass.Use.RESULT) {
+      resultClasses.addAll(survey.listValueClasses());
+    }
   }
 
   /** Finds the keys at any depth of {@code type}, and of the type arguments of its contexts. */

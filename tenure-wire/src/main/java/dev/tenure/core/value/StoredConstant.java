@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A static constant whose identity stored values keep, as a deployment compares it.
+ * A static constant whose identity stored values or results keep, as a deployment compares it.
  *
  * @param className the stored name of its class
  * @param path the stored names of a class and its static field, and the indexes of any parts
@@ -38,6 +38,27 @@ public record StoredConstant(String className, String path, long contentHash) {
         .distinct()
         .filter(type -> LibraryConstants.supportsClass(type) && codecs.isComparedByIdentity(type))
         .forEach(types::add);
+    return describeConstants(codecs, types, paths);
+  }
+
+  /**
+   * Returns the constants that the immutable classes among {@code resultClasses} declare of
+   * themselves. A Java client decodes them as its own, and may compare them by identity.
+   */
+  public static List<StoredConstant> listClientConstants(
+      ValueCodecs codecs, Collection<Class<?>> resultClasses) {
+    return describeConstants(
+        codecs,
+        resultClasses.stream()
+            .filter(type ->
+                codecs.getExactCodec(ValueType.of(type)) instanceof StructCodec struct
+                    && !struct.hasMutableField())
+            .toList(),
+        new IdentityHashMap<>());
+  }
+
+  private static List<StoredConstant> describeConstants(
+      ValueCodecs codecs, Collection<Class<?>> types, IdentityHashMap<Object, String> paths) {
     return types.stream()
         .flatMap(type ->
             StaticConstants.findInstances(type, paths).entrySet().stream()

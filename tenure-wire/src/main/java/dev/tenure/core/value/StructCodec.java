@@ -76,6 +76,10 @@ final class StructCodec extends ValueCodec {
     return new RecordFactory(recordClass, List.copyOf(fields.keySet()));
   }
 
+  boolean hasMutableField() {
+    return hasMutableField;
+  }
+
   boolean hasIdentity() {
     return hasIdentity;
   }
