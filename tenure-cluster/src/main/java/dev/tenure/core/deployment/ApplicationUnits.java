@@ -28,7 +28,8 @@ final class ApplicationUnits {
   private final ContextUnits own;
 
   /**
-   * {@code running} is the current application if the stored descriptor is absent or has format 1.
+   * {@code running} is the current application if the stored descriptor is absent or has an earlier
+   * format.
    */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
     this.transaction = transaction;
@@ -201,7 +202,7 @@ final class ApplicationUnits {
 
   private SchemaDescriptor readDescriptor() {
     byte[] bytes = own.readUnit(ApplicationKeys.DESCRIPTOR);
-    if (bytes != null && !SchemaDescriptor.isFormatOne(bytes)) {
+    if (bytes != null && SchemaDescriptor.isCurrentFormat(bytes)) {
       return SchemaDescriptor.decode(bytes);
     } else if (running == null || !running.bundle().getDigest().equals(readVersion(own).digest())) {
       // The view changed since the running application was loaded.
@@ -211,6 +212,8 @@ final class ApplicationUnits {
     int versionNumber = readVersion(own).number();
     if (bytes == null && versionNumber == 1) {
       return declared;
+    } else if (bytes != null && !SchemaDescriptor.isFormatOne(bytes)) {
+      return SchemaDescriptor.decode(bytes).completeFormatTwo(declared);
     }
     return (bytes == null ? declared : SchemaDescriptor.decode(bytes))
         .completeFrom(declared, versionNumber);

@@ -144,9 +144,7 @@ final class DeploymentEvents {
     };
   }
 
-  /**
-   * Returns the current application if the descriptor is absent, or has the incomplete format 1.
-   */
+  /** Returns the current application if the descriptor is absent, or has an earlier format. */
   private @Nullable Application loadIfDescriptorIsIncomplete(StateView view) {
     Function<byte[], byte @Nullable []> readUnit =
         key -> view.readUnit(view.getCoordinatorShard(), SystemContexts.APPLICATION, key);
@@ -154,7 +152,7 @@ final class DeploymentEvents {
     byte[] version = readUnit.apply(ApplicationKeys.VERSION);
     if (view.getCoordinatorShard() != ApplicationKeys.PRIMARY_SHARD
         || version == null
-        || (descriptor != null && !SchemaDescriptor.isFormatOne(descriptor))) {
+        || (descriptor != null && SchemaDescriptor.isCurrentFormat(descriptor))) {
       return null;
     }
     VersionCode code = VersionCode.read(version, readUnit);

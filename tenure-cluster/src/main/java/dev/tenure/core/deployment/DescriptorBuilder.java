@@ -8,6 +8,7 @@ import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.StoredType;
 import dev.tenure.core.value.InvalidValueException;
+import dev.tenure.core.value.Sharing;
 import dev.tenure.core.value.StoredConstant;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.core.value.TypeSurvey;
@@ -46,6 +47,7 @@ final class DescriptorBuilder {
   private final Set<TypeSurvey.Subtyping> subtypings = new LinkedHashSet<>();
   private final Map<Class<?>, StoredClass.KeyUse> keyUses = new HashMap<>();
   private final Set<Class<?>> sortedKeyClasses = new HashSet<>();
+  private final Map<String, Sharing> sharingByClass = new HashMap<>();
   private final Set<ValueType> keyHolders = new HashSet<>();
 
   DescriptorBuilder(Schema schema, Collection<Class<?>> applicationClasses, CodeSurvey code) {
@@ -79,7 +81,8 @@ final class DescriptorBuilder {
             .toList(),
         calls,
         code.usesPriorityQueue(),
-        listConstants());
+        listConstants(),
+        sharingByClass);
   }
 
   private List<StoredConstant> listConstants() {
@@ -99,6 +102,8 @@ final class DescriptorBuilder {
   private void surveyField(FieldModel field) {
     surveyType(field.getCodec().getType(), StoredClass.Use.STATE);
     surveyKeys(field.getCodec().getType());
+    sharingByClass.putAll(
+        Sharing.classifyClasses(schema.getCodecs(), createSurvey(field.getCodec().getType())));
     if (field.getKind() == FieldKind.COLLECTION && field.getCollection().keyCodec().isSorted()) {
       sortedKeyClasses.addAll(field.getCollection().keyCodec().listValueClasses());
     }

@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.execution.VersionHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class FinishedPurges {
     this.history = history == null ? VersionHistory.EMPTY : VersionHistory.decode(history);
     this.descriptor =
         descriptor == null
-            ? new SchemaDescriptor(List.of(), List.of(), false, List.of())
+            ? new SchemaDescriptor(List.of(), List.of(), false, List.of(), Map.of())
             : SchemaDescriptor.decode(descriptor);
   }
 

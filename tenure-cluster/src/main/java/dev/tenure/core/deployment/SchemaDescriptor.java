@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.execution.FormerCall;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.value.Sharing;
 import dev.tenure.core.value.StoredConstant;
 import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SchemaDescriptor {
   /**
    * Format 1 has no calls, no drops, and only the classes in fields. Format 3 adds the former
-   * constants, and is written only if there are any.
+   * constants, those of results, and the {@link Sharing} of each class.
    */
   private static final int FORMAT_VERSION = 3;
 
@@ -55,6 +56,9 @@ final class SchemaDescriptor {
    */
   private final List<StoredConstant> formerConstants = new ArrayList<>();
 
+  /** By stored name, from the last version whose fields could hold each class. */
+  private final Map<String, Sharing> sharingByClass;
+
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
 
@@ -65,8 +69,10 @@ final class SchemaDescriptor {
       Collection<StoredClass> classes,
       Collection<StoredCall> calls,
       boolean usesPriorityQueue,
-      List<StoredConstant> constants) {
-    this.constants = constants;
+      List<StoredConstant> constants,
+      Map<String, Sharing> sharingByClass) {
+    this.sharingByClass = new TreeMap<>(sharingByClass);
+    this.constants = new ArrayList<>(constants);
     this.usesPriorityQueue = usesPriorityQueue;
     classes.forEach(type -> this.classes.put(type.storedName(), type));
     calls.forEach(call -> this.calls.put(call.getKey(), call));
@@ -87,13 +93,17 @@ final class SchemaDescriptor {
     return bytes[0] == 1;
   }
 
+  static boolean isCurrentFormat(byte[] bytes) {
+    return bytes[0] >= FORMAT_VERSION;
+  }
+
   static SchemaDescriptor decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     int formatVersion = reader.readFormatVersion("schema descriptor", FORMAT_VERSION);
     List<StoredClass> classes =
         reader.readList(input -> StoredClass.readFrom(input, formatVersion));
     if (formatVersion == 1) {
-      return new SchemaDescriptor(classes, List.of(), false, List.of());
+      return new SchemaDescriptor(classes, List.of(), false, List.of(), Map.of());
     }
     List<StoredCall> calls = reader.readList(StoredCall::readFrom);
     boolean usesPriorityQueue = reader.readBoolean();
@@ -102,29 +112,42 @@ final class SchemaDescriptor {
     List<StoredConstant> constants =
         reader.hasRemaining() ? reader.readList(StoredConstant::readFrom) : List.of();
     SchemaDescriptor descriptor =
-        new SchemaDescriptor(classes, calls, usesPriorityQueue, constants);
+        new SchemaDescriptor(classes, calls, usesPriorityQueue, constants, Map.of());
     descriptor.pendingDrops.addAll(pendingDrops);
     descriptor.erasedFields.addAll(erasedFields);
     if (formatVersion >= 3) {
       descriptor.formerConstants.addAll(reader.readList(StoredConstant::readFrom));
+      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+        descriptor.sharingByClass.put(reader.readString(), reader.readEnum(Sharing.values()));
+      }
     }
     return descriptor;
   }
 
   byte[] encode() {
-    ByteWriter writer =
-        new ByteWriter()
-            .writeByte(formerConstants.isEmpty() ? 2 : FORMAT_VERSION)
-            .writeList(classes.values(), StoredClass::writeTo)
-            .writeList(calls.values(), StoredCall::writeTo)
-            .writeBoolean(usesPriorityQueue)
-            .writeList(pendingDrops, Drop::writeTo)
-            .writeList(erasedFields, Drop::writeTo)
-            .writeList(constants, StoredConstant::writeTo);
-    if (!formerConstants.isEmpty()) {
-      writer.writeList(formerConstants, StoredConstant::writeTo);
-    }
-    return writer.toByteArray();
+    return new ByteWriter()
+        .writeByte(FORMAT_VERSION)
+        .writeList(classes.values(), StoredClass::writeTo)
+        .writeList(calls.values(), StoredCall::writeTo)
+        .writeBoolean(usesPriorityQueue)
+        .writeList(pendingDrops, Drop::writeTo)
+        .writeList(erasedFields, Drop::writeTo)
+        .writeList(constants, StoredConstant::writeTo)
+        .writeList(formerConstants, StoredConstant::writeTo)
+        .writeList(
+            sharingByClass.entrySet(),
+            (entry, output) -> output.writeString(entry.getKey()).writeEnum(entry.getValue()))
+        .toByteArray();
+  }
+
+  /** Adds what format 2 lacks from the descriptor of the {@code running} application. */
+  SchemaDescriptor completeFormatTwo(SchemaDescriptor running) {
+    Set<String> paths = constants.stream().map(StoredConstant::path).collect(Collectors.toSet());
+    running.constants.stream()
+        .filter(constant -> !paths.contains(constant.path()))
+        .forEach(constants::add);
+    sharingByClass.putAll(running.sharingByClass);
+    return this;
   }
 
   /**
@@ -140,7 +163,8 @@ final class SchemaDescriptor {
             running.classes.values(),
             Stream.concat(running.calls.values().stream(), followUps).toList(),
             running.usesPriorityQueue,
-            running.constants);
+            running.constants,
+            running.sharingByClass);
     completed.mergeClasses(this, new DroppedNames(List.of(), this));
     return completed;
   }
@@ -157,13 +181,16 @@ final class SchemaDescriptor {
     Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
     ConstantCheck.checkConstants(this, next, problems);
+    SharingCheck.checkSharing(this, next, problems);
     CallCheck callCheck = new CallCheck(this, next, problems);
     SchemaDescriptor evolved =
         new SchemaDescriptor(
             next.classes.values(),
             next.calls.values(),
             usesPriorityQueue || next.usesPriorityQueue,
-            next.constants);
+            next.constants,
+            next.sharingByClass);
+    sharingByClass.forEach(evolved.sharingByClass::putIfAbsent);
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
@@ -212,7 +239,7 @@ final class SchemaDescriptor {
             .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
             .toList();
     SchemaDescriptor purged =
-        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, constants);
+        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, constants, sharingByClass);
     purged.erasedFields.addAll(erasedFields);
     purged.formerConstants.addAll(formerConstants);
     pendingDrops.stream()
@@ -286,6 +313,10 @@ final class SchemaDescriptor {
 
   List<StoredConstant> getFormerConstants() {
     return formerConstants;
+  }
+
+  Map<String, Sharing> getSharingByClass() {
+    return sharingByClass;
   }
 
   List<Drop> getPendingDrops() {

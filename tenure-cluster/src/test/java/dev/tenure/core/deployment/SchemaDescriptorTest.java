@@ -301,6 +301,23 @@ class SchemaDescriptorTest {
         .doesNotThrowAnyException();
   }
 
+  @StoredAs("Price")
+  static class MutablePrice {
+    long cents;
+  }
+
+  @Test
+  void formatTwoTakesTheSharingOfTheRunningVersion() {
+    SchemaDescriptor running = describe(Table.class, Price.class);
+    byte[] bytes = running.encode();
+    // Format 2 is a prefix of format 3.
+    bytes[0] = 2;
+    SchemaDescriptor upgraded = SchemaDescriptor.decode(bytes).completeFormatTwo(running);
+
+    assertThatThrownBy(() -> evolve(upgraded, Table.class, MutablePrice.class))
+        .hasMessageContaining("Price became mutable");
+  }
+
   private static SchemaDescriptor describe(Class<?>... classes) {
     return new DescriptorBuilder(
             Schema.of(List.of(classes)), List.of(classes), new CodeSurvey(List.of()))

@@ -28,7 +28,7 @@ class ChangedComparisonsTest {
     CompiledVersion second = compileVersion(STATE + COMPARISON);
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, "copyStatus");
-    second.deploy(cluster, "@identity");
+    second.deploy(cluster, "identity");
 
     assertThat(second.call(cluster, "isFrozen")).isEqualTo(true);
   }

@@ -100,7 +100,8 @@ class DroppedStateTest {
         compile(
             members + "public String read() { return sellerNote.text; }",
             declarations.replaceFirst("String text;", ""));
-    third.deploy(cluster);
+    // Without a field, a Note could be shared.
+    third.deploy(cluster, "app.Seller$Note");
     assertThat(third.call(cluster, "read")).isEqualTo("kept");
   }
 

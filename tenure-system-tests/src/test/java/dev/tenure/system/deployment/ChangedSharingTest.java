@@ -1,0 +1,123 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deployments after which an object in several locations would be observable as copies. */
+class ChangedSharingTest {
+  private static final String IMMUTABLE =
+      "static class Price { final int cents; Price(int cents) { this.cents = cents; } }";
+  private static final String MUTABLE =
+      "static class Price { int cents; Price(int cents) { this.cents = cents; } }";
+  private static final String FIELDS = "Price first = new Price(1), second = first;";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {IMMUTABLE, "record Price(int cents) {}"})
+  void nonFinalFieldNeedsConfirmation(String declaration) {
+    SimulatedCluster cluster = compileVersion(declaration + FIELDS).startCluster(1);
+    CompiledVersion mutable =
+        compileVersion(
+            MUTABLE
+                + FIELDS
+                + "public String raisePrice() { return ++first.cents + \" \" + second.cents; }");
+
+    assertThat(mutable.tryDeploy(cluster)).contains("became mutable", "--drop Price.");
+
+    mutable.deploy(cluster, "Price");
+    assertThat(mutable.call(cluster, "raisePrice")).isEqualTo("2 1");
+    compileVersion(MUTABLE + FIELDS).deploy(cluster);
+    compileVersion(declaration + FIELDS).deploy(cluster);
+    assertThat(mutable.tryDeploy(cluster)).contains("became mutable");
+  }
+
+  @Test
+  void addedNonFinalFieldOfASuperclassNeedsConfirmation() {
+    SimulatedCluster cluster = compileVersion(IMMUTABLE + FIELDS).startCluster(1);
+    String extended =
+        "static class Noted { String note; }"
+            + IMMUTABLE.replace("class Price", "class Price extends Noted");
+
+    assertThat(compileVersion(extended + FIELDS).tryDeploy(cluster))
+        .contains("Price became mutable");
+  }
+
+  @Test
+  void removedClassThatIsAddedAgainAsMutableNeedsConfirmation() {
+    SimulatedCluster cluster = compileVersion(IMMUTABLE + FIELDS).startCluster(1);
+    compileVersion("").deploy(cluster);
+
+    assertThat(compileVersion(MUTABLE + "Price first, second;").tryDeploy(cluster))
+        .contains("Price became mutable");
+  }
+
+  @Test
+  void classThatNoFieldStoresCanBecomeMutable() {
+    String method = "public Price copyPrice(Price price) { return price; }";
+
+    compileVersion(MUTABLE + method).deploy(compileVersion(IMMUTABLE + method).startCluster(1));
+  }
+
+  @Test
+  void eventThatReadsASharedHolderTwiceIsRejectedAfterConfirmation() {
+    String members =
+        """
+        static class Offer { final Price price = new Price(1); }
+        Offer first = new Offer(), second = first;
+        public int sumPrices() { return first.price.cents + second.price.cents; }
+        """;
+    CompiledVersion first = compileVersion(IMMUTABLE + members);
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(MUTABLE + members).deploy(cluster, "Price");
+
+    assertThatThrownBy(() -> first.call(cluster, "sumPrices"))
+        .hasMessageContaining("one mutable Price is stored both in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "record Price(int cents) {}" + FIELDS,
+        "Instant first = Instant.ofEpochSecond(7), second = first;",
+        "Object first = Instant.ofEpochSecond(7), second = first;"
+      })
+  void firstIdentityComparisonNeedsConfirmation(String members) {
+    CompiledVersion first = compileVersion(members);
+    SimulatedCluster cluster = first.startCluster(1);
+    CompiledVersion comparing =
+        compileVersion(
+            members
+                + "public boolean isSame() { return first == second; } public void shareValue() { second = first; }");
+
+    assertThat(comparing.tryDeploy(cluster)).contains("--drop identity");
+
+    comparing.deploy(cluster, "identity");
+    assertThat(comparing.call(cluster, "isSame")).isEqualTo(false);
+    comparing.call(cluster, "shareValue");
+    comparing.deploy(cluster);
+    assertThat(comparing.call(cluster, "isSame")).isEqualTo(true);
+    first.deploy(cluster);
+    assertThat(comparing.tryDeploy(cluster)).contains("--drop identity");
+  }
+
+  @Test
+  void recordThatBecomesAClassWithInheritedEqualsNeedsConfirmation() {
+    SimulatedCluster cluster =
+        compileVersion("record Price(int cents) {}" + FIELDS).startCluster(1);
+
+    assertThat(compileVersion(IMMUTABLE + FIELDS).tryDeploy(cluster))
+        .contains("app.Account$Price", "--drop identity");
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}
