@@ -10,4 +10,6 @@
 
 **Rejected.** A threshold near 9 s at the deadline would retry for ever an endless run that always starts late. A later deadline would break the bound on an event's duration on which `Recipients` relies.
 
+**Superseded.** Those endless retries were reproduced, and a long try's [deadline is now renewed](long-follow-up-misses-in-every-try.md) instead.
+
 **Test.** `LongFollowUpTest`: `repeatedRunWithinTheTimeLimitTakesEffect`, with `repeatedRunBeyondTheTimeLimitBecomesADeadLetter` as its control. The first version read a context that was already cached, and reproduced nothing.

@@ -162,7 +162,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
         Header.Resident.ofNewContext(
             contextClass.model.getId(),
             contextClass.initialLevel,
-            input.timeUs(),
+            input.getCreationTimeUs(),
             input.randomSeed());
     ContextInstance instance =
         new ContextInstance(this, contextClass, transaction.createContext(header), object);

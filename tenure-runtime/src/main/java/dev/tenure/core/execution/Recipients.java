@@ -30,7 +30,7 @@ final class Recipients {
   /** Each of two clocks may differ from the reference, in opposite directions. */
   private static final long MAX_CLOCK_DIFFERENCE_MS = 2 * ClusterClock.MAX_SKEW_US / 1_000;
 
-  /** A creation time is taken when the event starts, which may commit until its deadline. */
+  /** How long after {@link EventInput#getCreationTimeUs} the creating event may commit. */
   private static final long MAX_CREATION_DELAY_MS = 10_000;
 
   private final ApplicationCatalog catalog;

@@ -12,6 +12,7 @@ import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextKey;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -30,11 +31,8 @@ final class FollowUpHandDowns {
   private static final int MAX_COUNT_PER_CONTEXT = 32;
   private static final int MAX_COUNT = 1_024;
 
-  /**
-   * Lets the other shard's own refusal arrive, which says whether the code overran. A run that
-   * started late delays it by up to half a timeout.
-   */
-  private static final long TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS * 3 / 2 + 1_000_000_000;
+  /** Lets the other shard's own refusal arrive, which says whether the code overran. */
+  private static final long TIMEOUT_MARGIN_NS = 1_000_000_000;
 
   /** Learns, once, that a hand-down has ended. The status is NOT_LEADER if it was taken back. */
   interface Listener {
@@ -111,8 +109,12 @@ final class FollowUpHandDowns {
     ShardLinks links = leader.getLinks();
     for (Entry entry : List.copyOf(entries.values())) {
       int shard = entry.shard();
-      String reason =
-          links.findHandDownRefusal(shard, entry.sentNs(), entry.sentNs() + TIMEOUT_NS, nowNs);
+      long durationNs =
+          entry.message().followUpStepBudget() == EventInput.MAX_FOLLOW_UP_STEPS
+              ? EventInput.MAX_FOLLOW_UP_DURATION_NS
+              : EventSpec.MAX_TIMEOUT_NS;
+      long deadlineNs = entry.sentNs() + durationNs + TIMEOUT_MARGIN_NS;
+      String reason = links.findHandDownRefusal(shard, entry.sentNs(), deadlineNs, nowNs);
       if (reason != null) {
         endHandDown(entry, EventOutcome.createRefusal(reason), false);
       } else if (entry.retryTimer().pollDue(links, shard, nowNs)) {

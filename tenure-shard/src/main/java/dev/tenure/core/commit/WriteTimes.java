@@ -2,6 +2,7 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.run.EventInput;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.ClaimCursor;
@@ -32,7 +33,7 @@ final class WriteTimes {
   private static final int BUCKET_MASK = (1 << BUCKET_BITS) - 1;
 
   /** No running event is older, so a floor of this age invalidates none. */
-  private static final long MAX_AGE_US = 10_000_000;
+  private static final long MAX_AGE_US = EventInput.MAX_FOLLOW_UP_DURATION_NS / 1_000;
 
   /** The key of the logged unit, and of the entry for the last write to any unit of a context. */
   private static final byte[] ANY_UNIT = {};

@@ -17,6 +17,7 @@ import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.unit.ContextClaims;
@@ -40,6 +41,9 @@ final class Event implements Attempt.Listener, RunningEvent {
   /** An event that writes moves to exclusive admission after this many stale plans. */
   private static final int MAX_STALE_PLANS = 16;
 
+  /** A long follow-up with this many stale plans lacks access, not time, and frees its slot. */
+  private static final int MAX_STALE_PLANS_FOR_RENEWAL = 4;
+
   /** Plans that follow each other on the loop nest on the stack, so every so many are deferred. */
   private static final int MAX_NESTED_PLANS = 8;
 
@@ -54,6 +58,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private final Consumer<EventEnd> onEnd;
   private final EventTrace trace;
   private final long startedNs;
+  private long deadlineNs;
   private Planner planner;
   private boolean isSilenceCheckScheduled;
   private boolean isExclusive;
@@ -97,6 +102,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     this.spec = spec;
     this.trace = trace;
     this.startedNs = leader.getNowNs();
+    this.deadlineNs = spec.deadlineNs();
     this.onEnd = onEnd;
     this.planner = new Planner(events, spec, Set.of(), this);
     this.isExclusive = spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION);
@@ -108,13 +114,12 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   void start() {
-    if (leader.getNowNs() - spec.deadlineNs() >= 0) {
+    if (leader.getNowNs() - deadlineNs >= 0) {
       refuseEvent("deadline exceeded before the event could start");
     } else if (isExclusive && admission == null && spec.queuesAtDominator()) {
       leader.incrementCounter("event.exclusive_admissions");
       trace.enterPhase(Phase.WAITING);
-      admission =
-          new ExclusiveAdmission(events.coordinator, spec.deadlineNs(), this, this::planEvent);
+      admission = new ExclusiveAdmission(events.coordinator, deadlineNs, this, this::planEvent);
       planner.findAdmissionClaim(admission::awaitTurn);
       skipTurnIfSilent(admission);
     } else {
@@ -171,8 +176,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   /**
    * Ends a follow-up whose run was aborted at its time limit with {@code result}. A stale view may
-   * be the cause, so that is an overrun only if the reads are valid. The event's deadline has
-   * passed, so the attempt that validates them has no effect.
+   * be the cause, so that is an overrun only if the reads are valid.
    */
   void validateOverrun(RunResult result) {
     if (result instanceof RunResult.Incomplete) {
@@ -318,7 +322,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   @Override
   public boolean isPlanningOnTime() {
-    return planner.isRepetitionOnTime();
+    return planner.isRepetitionOnTime(deadlineNs);
   }
 
   @Override
@@ -333,8 +337,8 @@ final class Event implements Attempt.Listener, RunningEvent {
         if (EventOutcome.isTooLarge(reason) && !planner.isFinished()) {
           attempt = startAttempt();
           validateSizeRefusal(reason);
-        } else {
-          refuseAfterMeasuringRun(explainRefusal(reason));
+        } else if (!tryRenewDeadline()) {
+          refuseEvent(explainRefusal(reason));
         }
       }
       case ACCESS_LOST -> restartEvent();
@@ -394,13 +398,26 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
-  private void refuseAfterMeasuringRun(String reason) {
-    if (planner.tryDeferRefusal(reason)) {
-      // The new attempt prepares nothing. It only reports the end of the term.
-      replaceExpiredAttempt(Demand.SHARED_RANK);
-    } else {
-      refuseEvent(reason);
+  /**
+   * Continues a long follow-up whose deadline has passed during a run. Another try would have a new
+   * time and seed, and so new cache misses, and no more CPU. All access is given up.
+   */
+  private boolean tryRenewDeadline() {
+    long nextDeadlineNs = leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS;
+    if (!spec.isLongFollowUp()
+        || planner.isFinished()
+        || !planner.hasWorkerTask()
+        || stalePlanCount >= MAX_STALE_PLANS_FOR_RENEWAL
+        || nextDeadlineNs - startedNs > EventInput.MAX_FOLLOW_UP_DURATION_NS) {
+      return false;
     }
+    deadlineNs = nextDeadlineNs;
+    if (admission != null) {
+      admission.skipTurn();
+    }
+    attempt.abortAttempt();
+    attempt = startAttempt();
+    return true;
   }
 
   private void replaceExpiredAttempt(long rank) {
@@ -437,9 +454,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
     Attempt started =
         events.coordinator.startAttempt(
-            hasRank() ? planner.computeRank(isExclusive) : Demand.SHARED_RANK,
-            spec.deadlineNs(),
-            this);
+            hasRank() ? planner.computeRank(isExclusive) : Demand.SHARED_RANK, deadlineNs, this);
     events.reportAttempt(started, spec);
     return started;
   }

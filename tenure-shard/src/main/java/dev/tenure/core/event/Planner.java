@@ -71,6 +71,9 @@ final class Planner implements Fetcher.Listener {
   /** A shorter run gets enough time from the doubling of an attempt's stuck timeout. */
   private static final long MIN_LONG_RUN_NS = 200_000_000;
 
+  /** Leaves the events that wait for a repeated run's access time to meet their deadlines. */
+  private static final long MAX_REPETITION_NS = 4_500_000_000L;
+
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Event listener;
@@ -84,6 +87,7 @@ final class Planner implements Fetcher.Listener {
   private boolean hasWorkerTask;
   private volatile boolean isOnWorker;
   private long workerTimeNs;
+  private long totalWorkerTimeNs;
 
   // The worker writes these before isOnWorker.
   private long workerStartNs;
@@ -95,7 +99,6 @@ final class Planner implements Fetcher.Listener {
   private long plannedRunEndNs;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
-  private @Nullable String deferredRefusalReason;
   private Set<Integer> fetchedShards = Set.of();
   private int homeFetchCount;
   private int fetchCount;
@@ -226,37 +229,30 @@ final class Planner implements Fetcher.Listener {
   }
 
   /**
-   * Returns whether a worker has executed the current run of a follow-up for the time limit. A long
-   * follow-up's run must also have failed to abort, since its reads are validated otherwise.
+   * Returns whether the runs of a follow-up's short try have together taken half its timeout, so
+   * that it needs a long try. A run of a long try must have reached the time limit and then failed
+   * to abort, since its reads are validated otherwise.
    */
   boolean hasReachedTimeLimit() {
-    return isOnWorker
-        && getChargedTimeNs()
-            >= EventSpec.MAX_TIMEOUT_NS + (spec.isLongFollowUp() ? ABORT_TIMEOUT_NS : 0);
+    return spec.isLongFollowUp()
+        ? isOnWorker && getChargedTimeNs() >= EventSpec.MAX_TIMEOUT_NS + ABORT_TIMEOUT_NS
+        : totalWorkerTimeNs >= EventSpec.MAX_TIMEOUT_NS / 2;
   }
 
   /**
    * Returns whether a worker repeats a long run that has time to finish, for less than twice its
    * last duration. It would starve if it gave up its access meanwhile.
    */
-  boolean isRepetitionOnTime() {
+  boolean isRepetitionOnTime(long deadlineNs) {
+    long availableNs = Math.min(deadlineNs - plannedRunEndNs, MAX_REPETITION_NS);
     return hasWorkerTask
         && plannedRunNs > 0
-        && plannedRunNs < spec.deadlineNs() - plannedRunEndNs
-        && events.leader.getNowNs() - plannedRunEndNs < 2 * plannedRunNs;
+        && plannedRunNs < availableNs
+        && events.leader.getNowNs() - plannedRunEndNs < Math.min(2 * plannedRunNs, availableNs);
   }
 
-  /**
-   * Returns true if a follow-up's run has used half its time limit. It may have started late, so
-   * the event's deadline does not show that it is too long. This planner then refuses the event for
-   * {@code reason} when the run ends or reaches the limit.
-   */
-  boolean tryDeferRefusal(String reason) {
-    if (!isOnWorker || workerTimeNs < EventSpec.MAX_TIMEOUT_NS / 2 || hasReachedTimeLimit()) {
-      return false;
-    }
-    deferredRefusalReason = reason;
-    return true;
+  boolean hasWorkerTask() {
+    return hasWorkerTask;
   }
 
   boolean isWaitingForWorker() {
@@ -318,15 +314,17 @@ final class Planner implements Fetcher.Listener {
         WORKER_SAMPLE_INTERVAL_NS,
         () -> {
           if (!isFinished && runView.equals(view)) {
-            workerTimeNs += isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
+            long sampleNs = isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
+            workerTimeNs += sampleNs;
+            totalWorkerTimeNs += sampleNs;
             if (isOnWorker
                 && spec.isLongFollowUp()
                 && getChargedTimeNs() >= EventSpec.MAX_TIMEOUT_NS) {
               runView.abandonRun();
               events.leader.getEnvironment().workers().onTaskAbandoned(task);
             }
-            if (deferredRefusalReason != null && hasReachedTimeLimit()) {
-              listener.refuseEvent(deferredRefusalReason);
+            if (spec.isLongFollowUp() && hasReachedTimeLimit()) {
+              listener.refuseEvent(EventOutcome.OVERRUN_REASON);
             } else {
               measureWorkerTime(runView, task);
             }
@@ -339,12 +337,6 @@ final class Planner implements Fetcher.Listener {
     return spec.isLongFollowUp()
         ? Math.clamp(cpuTimer.getAsLong(), workerTimeNs / MAX_CPU_SLOWDOWN, workerTimeNs)
         : workerTimeNs;
-  }
-
-  /** Returns whether a follow-up's last run was too long to be repeated before the deadline. */
-  private boolean lacksTimeToRepeatRun() {
-    return workerTimeNs > 0
-        && workerTimeNs + WORKER_SAMPLE_INTERVAL_NS > spec.deadlineNs() - events.leader.getNowNs();
   }
 
   private boolean isOnEventLoop() {
@@ -414,10 +406,6 @@ final class Planner implements Fetcher.Listener {
       listener.validateOverrun(result);
       return;
     }
-    if (deferredRefusalReason != null) {
-      listener.refuseEvent(deferredRefusalReason);
-      return;
-    }
     if (runView.hasOptionalRead()) {
       listener.onOptionalRead();
     }
@@ -462,9 +450,7 @@ final class Planner implements Fetcher.Listener {
     int homeShard = runView.getRoutingShard();
     if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
       listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
-    } else if (spec.isFollowUp()
-        && reads.size() == 1
-        && (++fetchCount > MAX_FOLLOW_UP_FETCHES || lacksTimeToRepeatRun())) {
+    } else if (spec.isFollowUp() && reads.size() == 1 && ++fetchCount > MAX_FOLLOW_UP_FETCHES) {
       reads.forEach(
           (shard, shardReads) -> listener.onRemoteHome(shard, shardReads.getFirst().context()));
     }

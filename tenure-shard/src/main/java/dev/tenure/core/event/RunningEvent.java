@@ -19,8 +19,8 @@ public interface RunningEvent {
   boolean hasRank();
 
   /**
-   * Returns whether its code exhausted the step budget, or one run lasted the maximum timeout. In a
-   * follow-up's long try, the reads of that run must also be valid.
+   * Returns whether its code exhausted the step budget or reached its time limit. In a follow-up's
+   * long try, the reads of that run must also be valid.
    */
   boolean hasOverrun();
 

@@ -25,6 +25,9 @@ public record EventInput(
   /** A follow-up that exhausts this step budget becomes a dead letter. */
   public static final long MAX_FOLLOW_UP_STEPS = 100_000_000;
 
+  /** How long a follow-up's try with that step budget may last, with its renewed deadlines. */
+  public static final long MAX_FOLLOW_UP_DURATION_NS = 300_000_000_000L;
+
   /** Creates the input of a short run on the event loop, or of a long one on a worker. */
   public EventInput(
       Origin origin,
@@ -45,6 +48,13 @@ public record EventInput(
 
   public Instant getTime() {
     return Instant.EPOCH.plus(timeUs, ChronoUnit.MICROS);
+  }
+
+  /** Returns the creation time of new contexts, which precedes their commit by under 10 s. */
+  public long getCreationTimeUs() {
+    return origin == Origin.FOLLOW_UP && stepBudget == MAX_FOLLOW_UP_STEPS
+        ? timeUs + MAX_FOLLOW_UP_DURATION_NS / 1_000
+        : timeUs;
   }
 
   /** Who asked for the event. */
