@@ -6,6 +6,9 @@
 
 **Fix.** It takes no further unit after 4,096 members. In a unit with more, it first turns that many at a time into `Ref`s, which own nothing.
 
+**Limit.** A dropped component of a record is still removed from a whole unit in one event. The first fix split that too. A tester noted, by reading, that re-encoding can merge map entries,
+whose values would then have become `Ref`s in a field that is still read.
+
 **Cost.** Such a unit is written once for each 4,096 members.
 
 **Test.** `DroppedMembersTest`, which counts events, since the simulator's runs share the heap of the test.

@@ -156,10 +156,6 @@ public final class StatePurge {
   /** Returns false if it has released only some of the members that {@code unit} must give up. */
   private boolean purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
     Unit purged = field == null ? null : Members.disownContexts(unit, droppedSubtypeIds::contains);
-    if (field != null && purged != null && Drop.hasDroppedMembers(field, catalog.getDrops())) {
-      ContextInstance holder = table.getInstance(context.getKey());
-      purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
-    }
     Set<ContextKey> removedMembers = new LinkedHashSet<>();
     Members.findMembers(unit.value(), removedMembers::add);
     if (purged != null) {
@@ -171,6 +167,12 @@ public final class StatePurge {
           Members.disownMembers(
               unit,
               removedMembers.stream().limit(MAX_MEMBERS_PER_EVENT).collect(Collectors.toSet()));
+    } else if (field != null
+        && purged != null
+        && Drop.hasDroppedMembers(field, catalog.getDrops())) {
+      // Re-encoding can merge map entries, whose values must stay decodable, so it has no parts.
+      ContextInstance holder = table.getInstance(context.getKey());
+      purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
     }
     replaceUnit(context, unit, purged);
     return isComplete;
