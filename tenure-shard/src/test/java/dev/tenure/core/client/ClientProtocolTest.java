@@ -302,6 +302,17 @@ class ClientProtocolTest {
   }
 
   @Test
+  void resentRequestAsksForItsOutcomeWhileALargeReplyIsArriving() {
+    submitEvent();
+    cluster.runFor(600);
+    cluster.isReceivingLargeReply = true;
+    cluster.runFor(6_000);
+
+    assertThat(cluster.sent).hasSize(3);
+    assertThat(cluster.getRequest(2).kind()).isEqualTo(Kind.TIMED_OUT);
+  }
+
+  @Test
   void keyedCallDoesNotShareTheExpiryOfAnOlderLookUp() {
     submitKeyedEvent("key");
     cluster.replyLogged(0, Reply.Status.COMMITTED);

@@ -217,6 +217,11 @@ final class PendingRequest {
     return copyCount > 1;
   }
 
+  /** Returns whether the large replies to its copies may together outlast its timeout. */
+  boolean isOverdueAfterResend(long nowNs) {
+    return hasSeveralCopies() && !hasExternalId() && isPastDeadline(nowNs);
+  }
+
   boolean isVersionQuery() {
     return submission != null && VersionPin.isQuery(submission.payload());
   }

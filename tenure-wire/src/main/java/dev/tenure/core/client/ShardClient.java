@@ -341,8 +341,8 @@ final class ShardClient {
         return;
       }
       // A second copy would make the client ignore the unlogged reply that it is receiving.
-      if (request.isMisdirected()
-          || (!contact.isReceivingReply() && budget.tryAcquirePermit(nowNs))) {
+      boolean mayResend = !contact.isReceivingReply() || request.isOverdueAfterResend(nowNs);
+      if (request.isMisdirected() || (mayResend && budget.tryAcquirePermit(nowNs))) {
         counters.increment("client.resent_requests");
         request.increaseBackoff();
         contact.sendRequest(request.createCopy(nowNs));
