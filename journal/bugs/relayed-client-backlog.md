@@ -14,4 +14,7 @@ From 16 MiB, the relay drops replies over 4 KiB. Relayed replies are fragmented 
 And a client did not notice that a large reply was arriving through its relay, so it resent the request. An independent tester saw 2 or 3 of 8 to 10 reads of 3 MB refused for that, at 6 to 10 Mbit/s.
 Checking only the current relay left a read `unknown`, so the client checks every relay that it has used for the node. `RelayBacklogTest` has both omissions.
 
+**Still open.** The tester's case passed once. In another run two of five reads ended `unknown`, probably because a resend before the first fragment doubles the reply.
+A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused. No test shows that.
+
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

@@ -15,6 +15,6 @@
 
 **Cost.** One more byte in a heartbeat, and a new wire version.
 
-**Still open.** The other timeouts of the first run are those of [starved nodes](starved-nodes-depose-leaders.md).
+**Still open.** The real load was not repeated after the fix. The other timeouts of the first run are those of [starved nodes](starved-nodes-depose-leaders.md).
 
 **Test.** `PlannedStopTest`.
