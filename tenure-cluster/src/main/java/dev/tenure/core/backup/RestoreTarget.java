@@ -2,6 +2,7 @@ package dev.tenure.core.backup;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.RestoreMarker;
+import dev.tenure.core.commit.SystemKeyMigration;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
@@ -86,6 +87,7 @@ final class RestoreTarget {
   }
 
   private void deleteSomeUnits() {
+    SystemKeyMigration.migrateKeys(log);
     int keyBytes = 0;
     for (ContextKey context : store.getContexts()) {
       while (!context.equals(SystemContexts.RESTORE) && store.getByteCount(context) > 0) {

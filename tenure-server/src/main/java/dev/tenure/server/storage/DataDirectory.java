@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,10 +23,13 @@ import java.util.stream.Stream;
  */
 public final class DataDirectory implements Closeable {
   private static final Pattern FORMAT_FILE_PATTERN = Pattern.compile("format-[0-9]+");
-  private static final String FORMAT_FILE = "format-2";
-  private static final String PREVIOUS_FORMAT_FILE = "format-1";
+  private static final String FORMAT_FILE = "format-3";
+  private static final List<String> PREVIOUS_FORMAT_FILES = List.of("format-1", "format-2");
   private static final Set<String> INTERNAL_FILES =
-      Set.of(FORMAT_FILE, PREVIOUS_FORMAT_FILE, DirectoryMonitor.HEARTBEAT_FILE);
+      Stream.concat(
+              Stream.of(FORMAT_FILE, DirectoryMonitor.HEARTBEAT_FILE),
+              PREVIOUS_FORMAT_FILES.stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   private final Path path;
   private final List<FileChannel> locks = new ArrayList<>();
@@ -39,11 +43,13 @@ public final class DataDirectory implements Closeable {
       if (FORMAT_FILE_PATTERN.matcher(name).matches()) {
         throw new IOException(
             "the data directory %s has %s, and this version reads only %s and %s"
-                .formatted(path, name, PREVIOUS_FORMAT_FILE, FORMAT_FILE));
+                .formatted(path, name, String.join(", ", PREVIOUS_FORMAT_FILES), FORMAT_FILE));
       }
     }
-    if (PrivateFiles.isPresent(resolveFile(PREVIOUS_FORMAT_FILE))) {
-      lockFile(PREVIOUS_FORMAT_FILE, path);
+    for (String name : PREVIOUS_FORMAT_FILES) {
+      if (PrivateFiles.isPresent(resolveFile(name))) {
+        lockFile(name, path);
+      }
     }
     if (locks.isEmpty() || PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
       lockFile(FORMAT_FILE, path);
@@ -54,12 +60,14 @@ public final class DataDirectory implements Closeable {
 
   /** Closes the directory to earlier versions. It must precede the first write. */
   public void upgradeFormat() throws IOException {
-    Path previousFile = resolveFile(PREVIOUS_FORMAT_FILE);
-    if (PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
-      Files.deleteIfExists(previousFile);
-    } else {
-      // A rename keeps the lock.
-      Files.move(previousFile, resolveFile(FORMAT_FILE), StandardCopyOption.ATOMIC_MOVE);
+    for (String name : PREVIOUS_FORMAT_FILES) {
+      Path previousFile = resolveFile(name);
+      if (PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
+        Files.deleteIfExists(previousFile);
+      } else if (PrivateFiles.isPresent(previousFile)) {
+        // A rename keeps the lock.
+        Files.move(previousFile, resolveFile(FORMAT_FILE), StandardCopyOption.ATOMIC_MOVE);
+      }
     }
     syncEntries();
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   /** What happens to the directory of a running node. */
@@ -117,14 +118,15 @@ class DataDirectoryTest {
     assertThat(monitor.findLoss(_ -> {})).contains("other content");
   }
 
-  @Test
-  void changesTheFormatOnlyWhenAsked() throws IOException {
-    Files.createFile(parent.resolve("format-1"));
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1", "format-2"})
+  void changesTheFormatOnlyWhenAsked(String formatFile) throws IOException {
+    Files.createFile(parent.resolve(formatFile));
     Files.createFile(parent.resolve("format-notes.txt"));
     try (DataDirectory directory = new DataDirectory(parent)) {
-      assertThat(parent.toFile().list()).containsOnly("format-1", "format-notes.txt");
+      assertThat(parent.toFile().list()).containsOnly(formatFile, "format-notes.txt");
       directory.upgradeFormat();
-      assertThat(parent.toFile().list()).containsOnly("format-2", "format-notes.txt");
+      assertThat(parent.toFile().list()).containsOnly("format-3", "format-notes.txt");
     }
   }
 

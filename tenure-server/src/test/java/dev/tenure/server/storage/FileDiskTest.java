@@ -178,10 +178,11 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-3"));
+    Files.createFile(directory.resolve("format-4"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
-        .withMessageContaining("has format-3, and this version reads only format-1 and format-2");
+        .withMessageContaining(
+            "has format-4, and this version reads only format-1, format-2 and format-3");
   }
 
   private void createSegment() throws Exception {

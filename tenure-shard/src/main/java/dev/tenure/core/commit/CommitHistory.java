@@ -20,6 +20,11 @@ import java.util.List;
  * while one of its shards awaits the recovery.
  */
 public final class CommitHistory {
+  /**
+   * Precedes a ring id that would start with {@link UnitKeys#MAX}. No integer has this encoding.
+   */
+  static final byte[] ESCAPE_PREFIX = {(byte) 0x80, 0};
+
   private static final int MAX_SLOTS_PER_SHARD = 8_192;
   private static final int MAX_SLOTS_PER_RING = 1_024;
 
@@ -91,6 +96,9 @@ public final class CommitHistory {
   }
 
   private static ByteWriter writeRingId(ByteWriter writer, int coordinator, int participant) {
+    if (coordinator > 0x7F && (coordinator & 0x7F) == 0x7F) {
+      writer.writeRaw(ESCAPE_PREFIX);
+    }
     return writer.writeVarInt(coordinator).writeVarInt(participant);
   }
 }

@@ -12,6 +12,7 @@ import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.commit.SystemKeyMigration;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
@@ -283,6 +284,7 @@ public final class ShardHost {
       if (RestoreMarker.readFrom(log.getStore()).isFenced()) {
         return;
       }
+      SystemKeyMigration.migrateKeys(log);
       if (RecoveryMarker.isFenced(log.getStore(), term)) {
         fencedLeaders.put(shard, new ShardLeader(ShardHost.this, shard, term, log));
         return;

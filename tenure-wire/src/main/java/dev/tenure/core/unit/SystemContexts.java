@@ -52,7 +52,12 @@ public final class SystemContexts {
 
   /** Returns the key of {@code context} in {@link #DELETIONS}, which it shares with other ids. */
   public static byte[] createDeletionKey(ContextKey context) {
-    return CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1);
+    return prefixDeletionKey(CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1));
+  }
+
+  /** Format 2 used {@code suffix} alone as the key, although it exceeds {@link UnitKeys#MAX}. */
+  public static byte[] prefixDeletionKey(byte[] suffix) {
+    return UnitKeys.concatenate(UnitKeys.createEntryPrefix(0), suffix);
   }
 
   /**
