@@ -374,7 +374,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     RemotePart silent = parts.findSilentPart(nowNs);
     if (silent != null
         && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
-      return ShardLinks.describeUnreachable(silent.shard);
+      return leader.getLinks().describeUnreachable(silent.shard);
     }
     if (nowNs - deadlineNs >= 0) {
       return "deadline exceeded while "

@@ -190,7 +190,7 @@ public final class Fetcher {
     silentCounts.forEach(this::endRoundIfPartial);
     for (PendingFetch pending : unreachable) {
       if (pending.round().pendingCount > 0) {
-        pending.round().listener.onFetchFailed(ShardLinks.describeUnreachable(pending.shard()));
+        pending.round().listener.onFetchFailed(links.describeUnreachable(pending.shard()));
       }
     }
     return !fetches.isEmpty();

@@ -80,7 +80,11 @@ public final class ShardLinks {
     Link link = links[shard];
     return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
         ? describeUnreachable(shard)
-        : "overloaded: shard " + shard + " receives more prepares than it can answer";
+        : describeOverload(shard);
+  }
+
+  private static String describeOverload(int shard) {
+    return "overloaded: shard " + shard + " receives more prepares than it can answer";
   }
 
   /**
@@ -191,8 +195,11 @@ public final class ShardLinks {
     return link.answeredUpToNs >= dueNs || link.blindResends.tryAcquirePermit(nowNs);
   }
 
-  public static String describeUnreachable(int shard) {
-    return "no majority: shard " + shard + " has no reachable leader";
+  /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */
+  public String describeUnreachable(int shard) {
+    return router.isLeaderAnswering(shard)
+        ? describeOverload(shard)
+        : "no majority: shard " + shard + " has no reachable leader";
   }
 
   public Address getLeader(int shard) {

@@ -595,7 +595,7 @@ final class Event implements Attempt.Listener, RunningEvent {
             return;
           }
           if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
-            refuseEvent(ShardLinks.describeUnreachable(shard));
+            refuseEvent(links.describeUnreachable(shard));
           } else if (isOverdue) {
             refuseEvent(links.describeBacklog(shard));
           } else if (!tryHandDown(next)) {

@@ -245,6 +245,11 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   @Override
+  public boolean isLeaderAnswering(int shard) {
+    return !isLeaderMissing(shard) && !isMajorityLost(shard, getRoute(shard).searchStartNs);
+  }
+
+  @Override
   public boolean isLeaderMissing(int shard) {
     Route route = getRoute(shard);
     return route.nextQuery != null

@@ -60,6 +60,11 @@ public interface ShardRouter {
     return false;
   }
 
+  /** Returns whether the leader of a suspected {@code shard} is known to answer queries. */
+  default boolean isLeaderAnswering(int shard) {
+    return false;
+  }
+
   /**
    * Returns how long the leader of {@code shard} has recently taken to answer a query, if that
    * shows a backlog of messages at either end, or else 0. A late answer is then no sign of a loss.
