@@ -12,6 +12,7 @@ that map or an earlier one listed the node, so it reports itself as draining.
 **Rejected.** Listing removed nodes in the map misses those drained before the recovery. Letting the node delete its replicas at once is unsafe, since a lost map may have made them voters again.
 
 **Limit.** A node that took part in an assignment which the recovery lost, and was then drained while down, still becomes active. So does any after a recovery by an earlier version.
+`DrainedNodeRejoinTest` shows the first as an expected failure. It stops all other nodes for the recovery, since the survivor otherwise learns the later map.
 
 **Cost.** A lost node that the recovered map never had must be added again. So must one whose replicas had not yet received their assignments. A recovered map has format 3; all others keep format 2.
 

@@ -8,6 +8,7 @@
 
 **Limit.** A dropped component of a record is still removed from a whole unit in one event. The first fix split that too. A tester noted, by reading, that re-encoding can merge map entries,
 whose values would then have become `Ref`s in a field that is still read.
+With 220,000 members, that event exceeds the limit of 500,000 accesses. `DroppedMembersTest` shows that as an expected failure.
 
 **Cost.** Such a unit is written once for each 4,096 members.
 

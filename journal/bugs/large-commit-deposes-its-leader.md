@@ -26,6 +26,7 @@ Elections in single runs of five events of 400,000 to 490,000 entries, on three 
 **Cost.** No other write of the shard commits during the slices, as before.
 
 **Remaining.** Several passes over a plan's contexts are still one task. Creating 50,000 contexts blocked the loop for 114 ms, and for 336 ms beside the spinning threads, which caused two elections.
+`LargeCreationTest` shows one such pass, the request for access, as an expected failure.
 A leader that is deposed for another reason still undoes its writes in one task.
 
 **Rejected.** Sharing the open entry with later events, whose writes could exceed an entry's size. Logging the plan as a prepare, which would write everything twice.

@@ -15,6 +15,7 @@ And a client did not notice that a large reply was arriving through its relay, s
 Checking only the current relay left a read `unknown`, so the client checks every relay that it has used for the node. `RelayBacklogTest` has both omissions.
 
 **Still open.** The tester's case passed once. In another run two of five reads ended `unknown`, probably because a resend before the first fragment doubles the reply.
-A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused. No test shows that.
+A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused. `SlowRelayedReadTest` shows the refusal as an expected failure.
+In the simulator, a new client's first read of 3 MB at 6 Mbit/s was also refused without a relay. That was not tried on real processes.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

@@ -7,6 +7,7 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
@@ -19,8 +20,22 @@ import org.junit.jupiter.api.Test;
 class DrainedNodeRejoinTest {
   @Test
   void drainedNodeThatMissedAMetadataRecoveryStaysRemoved() {
+    assertDrainedNodeStaysRemoved(/* seed= */ 1, /* isAssignmentLost= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(message = "active members after the restart")
+  void drainedNodeWithALostAssignmentStaysRemoved() {
+    // The node rejoins only under some schedules.
+    for (int seed = 1; seed <= 20; seed++) {
+      assertDrainedNodeStaysRemoved(seed, /* isAssignmentLost= */ true);
+    }
+  }
+
+  private static void assertDrainedNodeStaysRemoved(long seed, boolean isAssignmentLost) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Vertex.class))
+            .setSeed(seed)
             .setNodeCount(6)
             .configureNodes(config -> config.setShardCount(2).setBalancerEnabled(false))
             .start();
@@ -30,14 +45,37 @@ class DrainedNodeRejoinTest {
             .filter(node -> node.getReplicaStatus(ClusterMap.METADATA_SHARD) != null)
             .toList();
     SimulatedNode survivor = metadataNodes.getLast();
-    List<SimulatedNode> lostNodes = metadataNodes.subList(0, 2);
     SimulatedNode drainedNode =
         cluster.getNodes().stream()
             .filter(node -> !metadataNodes.contains(node))
             .findFirst()
             .orElseThrow();
+    // Any running node would give the survivor the map with the assignment.
+    List<SimulatedNode> lostNodes =
+        isAssignmentLost
+            ? cluster.getNodes().stream()
+                .filter(node -> !node.equals(survivor) && !node.equals(drainedNode))
+                .toList()
+            : metadataNodes.subList(0, 2);
+    if (isAssignmentLost) {
+      survivor.crash();
+      int shard = drainedNode.getReplicaStatus(0) != null ? 0 : 1;
+      SimulatedNode source =
+          cluster.getNodes().stream()
+              .filter(node -> node.getReplicaStatus(shard) != null && !node.equals(drainedNode))
+              .findFirst()
+              .orElseThrow();
+      MapEditCommands.commitEdit(
+          cluster,
+          new MapEditRequest.MoveReplica(
+              shard, source.getAddress(), metadataNodes.getFirst().getAddress()));
+      cluster.runFor(Duration.ofSeconds(3));
+    }
     drainedNode.crash();
     lostNodes.forEach(SimulatedNode::crash);
+    if (isAssignmentLost) {
+      survivor.restart();
+    }
     cluster.runFor(Duration.ofSeconds(3));
     ReplicationHost replication = survivor.getNode().getReplicationHost();
     survivor.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));

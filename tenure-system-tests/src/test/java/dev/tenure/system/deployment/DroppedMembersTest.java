@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,11 +42,7 @@ class DroppedMembersTest {
   void membersAreReleasedInSeveralEvents(int ownerCount, String droppedName) {
     CompiledVersion first =
         compileVersion(FIELD + FILL, "record ByCard(Card card) implements Payment {}");
-    SimulatedCluster cluster =
-        SimulatedCluster.builder(() -> ApplicationJars.createRunner(first.getBundle()))
-            .setNodeCount(1)
-            .configureNodes(config -> config.setShardCount(1))
-            .start();
+    SimulatedCluster cluster = startCluster(first);
     for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
       String owner =
           (batchIndex < ownerCount
@@ -76,6 +74,36 @@ class DroppedMembersTest {
                 .count())
         .as("number of owned contexts")
         .isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "deploying again erases it:\nthe event accesses more than")
+  void droppedComponentWithManyMembersInOneUnitIsPurged() {
+    String field = "Wallet wallet;";
+    String addCards =
+        """
+        public int addCards(int cardCount) {
+          ArrayList<Card> cards = wallet == null ? new ArrayList<>() : new ArrayList<>(wallet.cards());
+          while (cards.size() < cardCount) { cards.add(new Card(Integer.toString(cards.size(), 36))); }
+          wallet = new Wallet(List.copyOf(cards));
+          return 0;
+        }
+        """;
+    CompiledVersion first = compileVersion(field + addCards, "record Wallet(List<Card> cards) {}");
+    SimulatedCluster cluster = startCluster(first);
+    first.evaluate(cluster, "client.create(Account::new, \"a\")");
+    for (int cardCount = 44_000; cardCount <= 220_000; cardCount += 44_000) {
+      first.call(cluster, "addCards, " + cardCount);
+    }
+
+    compileVersion(field, "record Wallet() {}").deploy(cluster, "Wallet.cards");
+  }
+
+  private static SimulatedCluster startCluster(CompiledVersion version) {
+    return SimulatedCluster.builder(() -> ApplicationJars.createRunner(version.getBundle()))
+        .setNodeCount(1)
+        .configureNodes(config -> config.setShardCount(1))
+        .start();
   }
 
   private static long countWorkerRuns(SimulatedCluster cluster) {

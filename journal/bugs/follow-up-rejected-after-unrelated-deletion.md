@@ -1,0 +1,10 @@
+# A valid follow-up becomes a dead letter after an unrelated deletion
+
+**Found by** an independent tester, who saw 1,748 such dead letters under load, with no node fault. Their targets were new and had never been deleted.
+
+**Cause.** This is the cost of [an earlier fix](follow-up-without-incarnation-reaches-successor.md). A follow-up that is sent while its target's shard is silent stores no incarnation.
+For a context younger than 12 s, `Recipients.isAddressed` then relies on the time of the last deletion, which all ids with the same deletion key share. A retry gives the same result.
+
+**Still open.** No further fix was attempted. Accepting the follow-up would let it reach a context that reused the id, and a record for each deleted id would grow without bound.
+
+**Test.** `SharedDeletionKeyTest`, an expected failure. With another deletion key, the follow-up is delivered.

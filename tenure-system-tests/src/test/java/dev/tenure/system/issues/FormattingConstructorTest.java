@@ -1,0 +1,75 @@
+package dev.tenure.system.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.TenureTest;
+import org.junit.jupiter.api.Test;
+
+/** A Java client's arguments whose constructors reject their own output. */
+@TenureTest(FormattingConstructorTest.Contact.class)
+class FormattingConstructorTest {
+  public record PhoneRecord(String number) {
+    public PhoneRecord {
+      number = formatNumber(number);
+    }
+
+    static String formatNumber(String number) {
+      if (number.length() != 7) {
+        throw new IllegalArgumentException("expected 7 digits, got " + number);
+      }
+      return number.substring(0, 3) + "-" + number.substring(3);
+    }
+  }
+
+  public static final class PhoneObject {
+    final String number;
+
+    public PhoneObject(String number) {
+      this.number = PhoneRecord.formatNumber(number);
+    }
+  }
+
+  @Context
+  public static class Contact {
+    @Id final String id;
+
+    public Contact(String id) {
+      this.id = id;
+    }
+
+    public String readRecord(PhoneRecord phone) {
+      return phone.number();
+    }
+
+    public String readObject(PhoneObject phone) {
+      return phone.number;
+    }
+  }
+
+  private final TenureClient client;
+  private final Ref<Contact> contact;
+
+  FormattingConstructorTest(SimulatedCluster cluster) {
+    client = cluster.getClient();
+    contact = client.create(Contact::new, "contact");
+  }
+
+  @Test
+  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
+  void recordIsAcceptedAsTheClientConstructedIt() {
+    assertThat(client.call(contact, Contact::readRecord, new PhoneRecord("5551234")))
+        .isEqualTo("555-1234");
+  }
+
+  @Test
+  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
+  void plainObjectIsAcceptedAsTheClientConstructedIt() {
+    assertThat(client.call(contact, Contact::readObject, new PhoneObject("5551234")))
+        .isEqualTo("555-1234");
+  }
+}
