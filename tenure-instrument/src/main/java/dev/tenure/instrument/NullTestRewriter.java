@@ -10,10 +10,12 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Calls {@link NullTestHooks} before each instruction that tests an operand for null. */
 final class NullTestRewriter {
@@ -107,18 +109,26 @@ final class NullTestRewriter {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         Kind kind = kindsByTest.get(instruction);
         if (kind != null) {
-          method.instructions.insertBefore(instruction, callHook(kind).build());
+          method.instructions.insertBefore(instruction, callHook(kind, instruction).build());
         }
       }
     }
   }
 
-  private static CodeBuilder callHook(Kind kind) {
+  private static CodeBuilder callHook(Kind kind, AbstractInsnNode test) {
     CodeBuilder code = new CodeBuilder();
     return switch (kind) {
       case LAST_OPERAND -> code.call(NullTestHooks.class, "hideUnassigned");
-      case FIRST_OF_TWO_OPERANDS ->
-          code.add(Opcodes.SWAP).call(NullTestHooks.class, "hideUnassigned").add(Opcodes.SWAP);
+      case FIRST_OF_TWO_OPERANDS -> {
+        code.add(Opcodes.SWAP).call(NullTestHooks.class, "hideUnassigned");
+        if (test instanceof InvokeDynamicInsnNode site) {
+          // A switch's call site takes the declared type of its selector.
+          code.add(
+              new TypeInsnNode(
+                  Opcodes.CHECKCAST, Type.getArgumentTypes(site.desc)[0].getInternalName()));
+        }
+        yield code.add(Opcodes.SWAP);
+      }
       case COMPARISON ->
           code.add(Opcodes.SWAP).add(Opcodes.DUP_X1).call(NullTestHooks.class, "unifyNullOperands");
       case MAPPER_RESULT -> code.call(NullTestHooks.class, "wrapMapper");
