@@ -4,6 +4,11 @@
 
 **Cause.** A version that could not observe the identity of a class did not store the ids of its constants.
 
-**Fix.** Every version writes and reads them. **Cost.** About 10 bytes for each stored constant.
+**Failed attempt.** Every version stored and read the ids. Another tester showed that this exposed applications without any `==` to [changes of stored values](changed-constant-changes-stored-values.md),
+and pushed a board of 600 by 600 constants over the size limit. It was undone, except in results, where a client may compare by identity.
 
-**Test.** `ChangedComparisonsTest.constantKeepsItsIdentityBeforeTheFirstComparison`.
+**Fix.** The deployment that adds the first comparison is refused without `--drop identity`.
+
+**Cost.** That confirmation, and about 10 bytes for each constant in a result.
+
+**Tests.** `ChangedComparisonsTest.firstComparisonOfAStoredConstantNeedsConfirmation` and `StoredConstantContentTest.constantsThatAreNeverComparedByIdentityStoreNoIds`.

@@ -23,14 +23,13 @@ class ChangedComparisonsTest {
   @TempDir Path directory;
 
   @Test
-  void constantKeepsItsIdentityBeforeTheFirstComparison() {
+  void firstComparisonOfAStoredConstantNeedsConfirmation() {
     CompiledVersion first = compileVersion(STATE);
     CompiledVersion second = compileVersion(STATE + COMPARISON);
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, "copyStatus");
-    second.deploy(cluster, "identity");
 
-    assertThat(second.call(cluster, "isFrozen")).isEqualTo(true);
+    assertThat(second.tryDeploy(cluster)).asString().contains("--drop", "identity");
   }
 
   @Test

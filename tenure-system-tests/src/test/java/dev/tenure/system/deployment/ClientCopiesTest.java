@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.client.UnreadableResultException;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,19 @@ class ClientCopiesTest {
 
     assertThatThrownBy(() -> first.call(cluster, "getCents, new Account.Amount(101)"))
         .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("update the client");
+  }
+
+  @Test
+  @ExpectedFailure(message = "Expecting code to raise a throwable")
+  void argumentThatBothConstructorsChangeBelowTheirThresholdsIsRejected() {
+    String members =
+        "public record Total(long euros) { public Total { if (euros >= %d) euros -= %d; } } public long getEuros(Total total) { return total.euros(); }";
+    CompiledVersion first = compileVersion(members.formatted(100, 10));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(80, 15)).deploy(cluster);
+
+    assertThatThrownBy(() -> first.call(cluster, "getEuros, new Account.Total(100)"))
         .hasMessageContaining("update the client");
   }
 
@@ -166,6 +180,27 @@ class ClientCopiesTest {
                 .singleElement()
                 .asString()
                 .contains("with a comparator cannot be returned"));
+  }
+
+  @Test
+  void argumentThatTheClientCannotCopyGetsTheDefaultOfAnAddedComponent() {
+    String members =
+        """
+        public record Message(SortedMap<String, String> headers %s) {
+          public Message { Objects.requireNonNull(headers); %s }
+        }
+        public String formatMessage(Message message) { return message.toString(); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted("", ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(", String label", "if (label == null) label = \"none\";"))
+        .deploy(cluster);
+
+    assertThat(
+            first.evaluate(
+                cluster,
+                "client.call(Ref.of(Account.class, \"a\"), Account::formatMessage, new Account.Message(new java.util.TreeMap<>(String.CASE_INSENSITIVE_ORDER)))"))
+        .isEqualTo("Message[headers={}, label=none]");
   }
 
   @Test

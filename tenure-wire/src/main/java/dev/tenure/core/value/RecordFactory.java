@@ -116,7 +116,10 @@ public final class RecordFactory {
     }
     sent.restoreContent();
     byte[][] before = ConstructorProbe.encodeValues(values, members, resolver);
-    if (Arrays.deepEquals(before, after)) {
+    if (Arrays.deepEquals(before, after)
+        || (clientChangeHash == ConstructorProbe.UNKNOWN_CHANGES
+            && ConstructorProbe.hashChanges(before, after, members, metadata.presentIndexes::get)
+                == ConstructorProbe.NO_CHANGES)) {
       return record;
     }
     // An absent component is either a default value, or one that the client's class lacks.

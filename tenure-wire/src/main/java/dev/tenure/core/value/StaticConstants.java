@@ -83,55 +83,64 @@ final class StaticConstants {
     return paths;
   }
 
-  boolean isEmpty() {
-    return constants.isEmpty();
-  }
-
   long getId(Object object) {
-    return isEmpty()
-        ? ObjectIdentities.NO_ID
-        : idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
+    return idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
   }
 
   /**
-   * Returns a constant whose members are {@code values}: the one with {@code id}, else the only
-   * one. A key, which has no id, takes the first.
+   * Returns a constant whose members are {@code values}: the one with the id in {@code metadata},
+   * else the only one. A key, which has no id, takes the first.
+   *
+   * @param isStored whether a node wrote and reads the value, so that no part of it may change
    */
-  @Nullable Object findConstant(long id, @Nullable Object[] values) {
-    Object named = constantsById.get(id);
-    if (named != null && hasContent(named, values)) {
+  @Nullable Object findConstant(
+      StructMembers.Metadata metadata, @Nullable Object[] values, boolean isStored) {
+    if (metadata.objectId == ObjectIdentities.NO_ID) {
+      return constants.stream()
+          .filter(other -> Arrays.deepEquals(members.getValues(other), values))
+          .findFirst()
+          .orElse(null);
+    }
+    Object named = constantsById.get(metadata.objectId);
+    if (named != null && hasContent(named, values, isStored)) {
       return named;
     }
+    // Unknown members are retained by object, so two stored constants must not become one.
+    if (isStored && metadata.hasUnknownMembers) {
+      return null;
+    }
     List<Object> candidates =
-        constants.stream()
-            .filter(other ->
-                id == ObjectIdentities.NO_ID ? hasValues(other, values) : hasContent(other, values))
-            .limit(id == ObjectIdentities.NO_ID ? 1 : 2)
-            .toList();
+        constants.stream().filter(other -> hasContent(other, values, isStored)).limit(2).toList();
     return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 
-  private boolean hasValues(Object constant, @Nullable Object[] values) {
-    return Arrays.deepEquals(members.getValues(constant), values);
-  }
-
-  /**
-   * Like {@link #hasValues}, and compares the encodings of parts that may inherit {@code equals}.
-   */
-  private boolean hasContent(Object constant, @Nullable Object[] values) {
+  private boolean hasContent(Object constant, @Nullable Object[] values, boolean isStored) {
     @Nullable Object[] constantValues = members.getValues(constant);
     return members.listMembers().stream()
         .allMatch(member ->
-            isSameContent(member.codec(), constantValues[member.index()], values[member.index()]));
+            isSameContent(
+                member.codec(), constantValues[member.index()], values[member.index()], isStored));
   }
 
+  /**
+   * An application's {@code equals} can ignore fields, and a canonical encoding omits the identity
+   * of parts. So a stored value that is encoded differently must pass both. A client knows no ids
+   * of parts.
+   */
   private static boolean isSameContent(
-      ValueCodec codec, @Nullable Object first, @Nullable Object second) {
+      ValueCodec codec, @Nullable Object first, @Nullable Object second, boolean isStored) {
+    boolean isEqual = Objects.deepEquals(first, second);
+    if (isEqual && !isStored) {
+      return true;
+    }
     try {
-      return Objects.deepEquals(first, second)
-          || Arrays.equals(
-              CanonicalValues.canonicalizeValues(codec.encode(first, Trees.NO_CONTEXTS)),
-              CanonicalValues.canonicalizeValues(codec.encode(second, Trees.NO_CONTEXTS)));
+      byte[] firstBytes = codec.encode(first, Trees.NO_CONTEXTS);
+      byte[] secondBytes = codec.encode(second, Trees.NO_CONTEXTS);
+      return Arrays.equals(firstBytes, secondBytes)
+          || ((isEqual || !isStored)
+              && Arrays.equals(
+                  CanonicalValues.canonicalizeValues(firstBytes),
+                  CanonicalValues.canonicalizeValues(secondBytes)));
     } catch (InvalidValueException | IllegalStateException _) {
       // The constant's part is no value, or the decoded part holds a context.
       return false;

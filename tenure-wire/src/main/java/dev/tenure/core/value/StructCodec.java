@@ -157,11 +157,7 @@ final class StructCodec extends ValueCodec {
     }
     boolean needsClientHash =
         reader.isClientInput && recordFactory != null && !recordFactory.isConstructorTrivial();
-    if (isRewritten
-        && !hasIdentity
-        && computedIndexes.isEmpty()
-        && !needsClientHash
-        && (hasMutableField || getConstants().isEmpty())) {
+    if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsClientHash) {
       @Nullable Object[] values = getMembers().readMembers(reader);
       if (recordFactory == null) {
         return createPlainObject(values, reader);
@@ -174,7 +170,8 @@ final class StructCodec extends ValueCodec {
     @Nullable Object[] values = getMembers().readMembers(reader, null, metadata);
     // A key has no object id, since equal keys have the same bytes.
     if (!hasMutableField && (metadata.objectId < 0 || (reader.isKey && hasIdentity))) {
-      Object constant = getConstants().findConstant(metadata.objectId, values);
+      Object constant =
+          getConstants().findConstant(metadata, values, isRewritten && !reader.isClientInput);
       if (constant != null) {
         return constant;
       }
@@ -216,10 +213,11 @@ final class StructCodec extends ValueCodec {
   }
 
   private long findObjectId(Object value, ValueWriter writer) {
-    if (hasMutableField) {
+    // Neither a client nor a node knows whether the other compares the class by identity.
+    if (hasMutableField
+        || (isRewritten && !hasIdentity && (writer.isStoredState || writer.isArgument))) {
       return ObjectIdentities.NO_ID;
     }
-    // A constant always has its id, since the node or a later version may compare it by identity.
     long constantId = getConstants().getId(value);
     return constantId == ObjectIdentities.NO_ID && hasIdentity
         ? writer.registerShareable(value)

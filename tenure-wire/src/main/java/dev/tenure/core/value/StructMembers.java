@@ -25,6 +25,7 @@ final class StructMembers {
   static final class Metadata {
     final BitSet presentIndexes = new BitSet();
     long objectId = ObjectIdentities.NO_ID;
+    boolean hasUnknownMembers;
 
     /** See {@link ConstructorProbe}. A client shares no object, so it is sent as a positive id. */
     long probeResult;
@@ -171,6 +172,9 @@ final class StructMembers {
         }
       } else {
         reader.readUnknownMember(id);
+        if (metadata != null) {
+          metadata.hasUnknownMembers = true;
+        }
       }
     }
     return values;

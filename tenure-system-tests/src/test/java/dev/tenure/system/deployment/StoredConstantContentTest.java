@@ -1,0 +1,101 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A version that changes a constant does not change the values that were stored from it. */
+class StoredConstantContentTest {
+  private static final String COMPARISON =
+      "public boolean isSame(Object first, Object second) { return first == second; }";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", COMPARISON})
+  void partKeepsTheFieldThatItsEqualsIgnores(String comparison) {
+    String members =
+        """
+        record Product(String code, int price) {
+          public boolean equals(Object other) { return other instanceof Product that && code.equals(that.code); }
+          public int hashCode() { return code.hashCode(); }
+        }
+        record Contract(Product product) { static final Contract STANDARD = new Contract(new Product("basic", %d)); }
+        Contract contract = Contract.STANDARD;
+        public int getPrice() { return contract.product().price(); }
+        """;
+    SimulatedCluster cluster = compileVersion(members.formatted(1000) + comparison).startCluster(1);
+    CompiledVersion second = compileVersion(members.formatted(1500) + comparison);
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "getPrice")).isEqualTo(1000);
+  }
+
+  @Test
+  void partStaysTheConstantThatWasStored() {
+    String members =
+        """
+        static final class Access { static final Access PRIVATE = new Access(), PUBLIC = new Access(); }
+        record Settings(Access access) { static final Settings DEFAULT = new Settings(Access.%s); }
+        Settings settings = Settings.DEFAULT;
+        public boolean isPrivate() { return settings.access() == Access.PRIVATE; }
+        """;
+    SimulatedCluster cluster =
+        compileVersion(members.formatted("PRIVATE") + COMPARISON).startCluster(1);
+    CompiledVersion second = compileVersion(members.formatted("PUBLIC") + COMPARISON);
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "isPrivate")).isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", COMPARISON})
+  void removedComponentReappearsAfterARead(String comparison) {
+    CompiledVersion first =
+        compileVersion(
+            """
+            record Contract(String code, int months) {
+              static final Contract YEAR = new Contract("basic", 12), TWO_YEARS = new Contract("basic", 24);
+            }
+            ArrayList<Contract> contracts = new ArrayList<>(List.of(Contract.YEAR, Contract.TWO_YEARS));
+            public List<Integer> listMonths() { return contracts.stream().map(Contract::months).toList(); }
+            """
+                + comparison);
+    CompiledVersion second =
+        compileVersion(
+            """
+            record Contract(String code) { static final Contract YEAR = new Contract("basic"); }
+            ArrayList<Contract> contracts = new ArrayList<>();
+            public List<Integer> listMonths() { return contracts.stream().map(contract -> 0).toList(); }
+            """
+                + comparison);
+    SimulatedCluster cluster = first.startCluster(1);
+    second.deploy(cluster);
+    second.call(cluster, "listMonths");
+    first.deploy(cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.YEAR"});
+
+    assertThat(first.call(cluster, "listMonths")).hasToString("[12, 24]");
+  }
+
+  @Test
+  void constantsThatAreNeverComparedByIdentityStoreNoIds() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            record Cell(String label) { static final Cell EMPTY = new Cell(null); }
+            Cell[] cells;
+            public int fillCells() { Arrays.fill(cells = new Cell[400_000], Cell.EMPTY); return cells.length; }
+            """);
+
+    assertThat(version.call(version.startCluster(1), "fillCells")).isEqualTo(400_000);
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}
