@@ -2,9 +2,7 @@ package dev.tenure.server.local;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
-import dev.tenure.core.unit.Digests;
 import dev.tenure.server.security.CredentialsGenerator;
-import dev.tenure.server.storage.BootMarker;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
 import dev.tenure.transport.PrivateFiles;
@@ -14,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -205,13 +202,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startProcesses(List<LocalNode> stoppedNodes, JvmSizing sizing) throws IOException {
     try {
-      rotateTokensIfRelocated();
-      String markerOwner = digestNodeToken();
       for (LocalNode node : stoppedNodes) {
         if (node.isRunning()) {
           throw new IllegalStateException(node + " is already running");
         }
-        BootMarker.assignOwner(node.getAddress(), markerOwner);
         node.launchProcess(settings, sizing, createClusterArguments(node));
       }
     } finally {
@@ -320,23 +314,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Writes the descriptor and the launch settings, and new tokens after a {@link Relocation}. */
   public void saveConfiguration() throws IOException {
-    rotateTokensIfRelocated();
-    getDescriptor().write(getDescriptorFile());
-    PrivateFiles.replaceFile(
-        directory.resolve(SETTINGS_FILE), JsonMapper.shared().writeValueAsString(settings));
-  }
-
-  private void rotateTokensIfRelocated() throws IOException {
     for (Role role : relocation.listRolesToRotate()) {
       CredentialsGenerator.replaceToken(getCredentialsDirectory(), role);
     }
     relocation = Relocation.NONE;
-  }
-
-  /** The result differs between this cluster and its copies, which have the same addresses. */
-  private String digestNodeToken() throws IOException {
-    byte[] token =
-        Files.readAllBytes(getCredentialsDirectory().resolve(Role.NODE.getTokenFileName()));
-    return HexFormat.of().formatHex(Digests.createDigest().digest(token));
+    getDescriptor().write(getDescriptorFile());
+    PrivateFiles.replaceFile(
+        directory.resolve(SETTINGS_FILE), JsonMapper.shared().writeValueAsString(settings));
   }
 }

@@ -2,7 +2,6 @@ package dev.tenure.server.storage;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
-import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,23 +37,6 @@ public final class BootMarker implements Closeable {
   public static void delete(Address address) throws IOException {
     for (int loop = 0; loop < Address.MAX_LOOP_COUNT; loop++) {
       Files.deleteIfExists(getPath(address.withLoop(loop)));
-    }
-  }
-
-  /**
-   * Records that the next node at {@code address} belongs to {@code owner}, and deletes the markers
-   * if they belong to another one. It does nothing while a node runs at {@code address}.
-   */
-  public static void assignOwner(Address address, String owner) throws IOException {
-    Path ownerFile = RuntimeDirectory.resolveFile("owner-" + address);
-    try (FileChannel marker = PrivateFiles.openOrCreateFile(getPath(address))) {
-      if (marker.tryLock() == null) {
-        return;
-      }
-      if (PrivateFiles.isPresent(ownerFile) && !Files.readString(ownerFile).equals(owner)) {
-        delete(address);
-      }
-      PrivateFiles.replaceFile(ownerFile, owner);
     }
   }
 

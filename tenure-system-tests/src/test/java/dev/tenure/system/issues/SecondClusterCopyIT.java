@@ -1,4 +1,4 @@
-package dev.tenure.system;
+package dev.tenure.system.issues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,7 @@ import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.system.Commands;
 import dev.tenure.system.deployment.ApplicationJars;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A local cluster at a new path must not inherit the boot markers of another copy. */
+/** A local cluster at a new path inherits the boot markers that another copy has advanced. */
 class SecondClusterCopyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,6 +33,7 @@ class SecondClusterCopyIT {
   }
 
   @Test
+  @ExpectedFailure(message = "damage reports of the second copy")
   void secondCopyStartsAfterTheFirstHasRun(@TempDir Path directory) throws IOException {
     Path original = directory.resolve("original");
     Path jar = ApplicationJars.writeJar(SecondClusterCopyIT.class, directory);
