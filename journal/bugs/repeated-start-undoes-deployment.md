@@ -12,3 +12,5 @@ the earlier jar then counted as changed, and a jar was skipped although it had n
 **Limit.** `deploy` must use the descriptor in the cluster's directory, not a copy of it.
 
 **Test.** `StartedJarsTest`.
+
+**A third regression.** Another tester found that a start with the completed jar did not supersede the earlier jar, so a rollback by `cluster start` deployed nothing. It now does (`startWithTheCompletedJarAllowsARollback`).

@@ -137,6 +137,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, StartedJars jars)
       throws IOException {
     if (!jars.needsDeployment(bundle.getDigest())) {
+      jars.recordSkippedStart(bundle.getDigest());
       return;
     }
     jars.recordAttempt(bundle.getDigest());

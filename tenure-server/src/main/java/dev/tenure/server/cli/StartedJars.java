@@ -36,6 +36,13 @@ final class StartedJars {
     Files.deleteIfExists(completedFile);
   }
 
+  /** A start with the jar that {@code tenure deploy} has completed supersedes the earlier jar. */
+  void recordSkippedStart(String digest) throws IOException {
+    if (containsDigest(completedFile, digest)) {
+      recordSuccess(digest);
+    }
+  }
+
   /** Writes nothing unless {@code digest} is that of a failed attempt. */
   void recordDeployCommand(String digest) throws IOException {
     if (containsDigest(pendingFile, digest)) {

@@ -37,6 +37,15 @@ class StartedJarsTest {
   }
 
   @Test
+  void startWithTheCompletedJarAllowsARollback() throws IOException {
+    jars.recordDeployCommand("v2");
+    jars.recordSkippedStart("v2");
+
+    assertThat(jars.needsDeployment("v1")).isTrue();
+    assertThat(jars.needsDeployment("v2")).isFalse();
+  }
+
+  @Test
   void successfulStartSupersedesEarlierJars() throws IOException {
     jars.recordDeployCommand("v2");
     jars.recordSuccess("v3");
