@@ -99,6 +99,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 
 - [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
 - [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
+- [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
 - [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
 - [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
 - [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
@@ -107,6 +108,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
 - [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
 - [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
+- [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
 - [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
 - [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
 - [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
@@ -115,25 +117,33 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
 - [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
 - [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md)
+- [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
+- [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
 - [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
+- [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
 - [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
 - [A benchmark's check passed without the events, and refusals lowered its latency](bugs/benchmark-check-misses-lost-events.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
-- [A client refuses requests after its round trip rises above 500 ms (open)](bugs/increased-round-trip-causes-refusals.md)
+- [A client refuses requests after its round trip rises above 500 ms](bugs/increased-round-trip-causes-refusals.md)
 - [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
 - [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
+- [A collection in a generic result loses its class, or is rejected](bugs/generic-result-loses-collection-class.md)
 - [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
 - [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
 - [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md)
+- [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md)
+- [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
 - [A deployment that narrowed a sorted type merged tied contexts](bugs/narrowed-wrapper-loses-elements.md)
+- [A deployment turned a shared object into copies](bugs/deployment-splits-shared-object.md)
 - [A deposit committed to a context whose constructor had thrown](bugs/failed-constructor-keeps-id.md)
 - [A directory of an unreleased build fails with a decoding error](bugs/unreleased-map-layout.md)
+- [A directory that was replaced by a quick copy lost later writes](bugs/quickly-copied-directory-goes-unnoticed.md)
 - [A directory that was replaced during its check went unnoticed](bugs/replaced-directory-goes-unnoticed.md)
 - [A dominator refresh that walked every path](bugs/dominator-walk-of-every-path.md)
 - [A dropped field returns when a final field reuses its name](bugs/dropped-final-field-returns.md)
@@ -141,7 +151,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A failed `stat` passed for an absent file](bugs/failed-stat-passes-for-absent-file.md)
 - [A file is synced through another descriptor than the one that wrote it](bugs/sync-through-another-descriptor.md)
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
-- [A follow-up that reaches its time limit on a stale cache is a dead letter](bugs/time-limit-on-a-stale-cache.md)
+- [A follow-up that reached its time limit on a stale cache became a dead letter](bugs/time-limit-on-a-stale-cache.md)
 - [A follow-up was handed away from its target, and failed there](bugs/follow-up-handed-away-from-its-target.md)
 - [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md)
 - [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md)
@@ -150,6 +160,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
+- [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md)
 - [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
@@ -158,10 +169,12 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
 - [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
+- [A long follow-up missed the cache in every try](bugs/long-follow-up-misses-in-every-try.md)
 - [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
 - [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
 - [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
 - [A look-up returns the outcome of a later call with its expired key](bugs/look-up-gets-outcome-of-later-call.md)
+- [A map was unreadable once a deployment removed the last `==` of its keys](bugs/removed-comparison-makes-a-map-unreadable.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
@@ -174,18 +187,26 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
+- [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
 - [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
 - [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
 - [A refused start of an old copy makes the current directory look old](bugs/old-copy-discredits-current-directory.md)
+- [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md)
 - [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
+- [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md)
+- [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md)
 - [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
 - [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
+- [A repetition in the last seconds of its key is looked up as refused](bugs/late-repetition-is-called-refused.md)
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
+- [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
+- [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
+- [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
 - [A sorted set of contexts loses elements on its way to a Java client](bugs/sorted-contexts-in-result-lose-elements.md)
@@ -194,6 +215,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
 - [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
 - [A stored array lost its class](bugs/array-loses-its-class.md)
+- [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
@@ -207,27 +229,43 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
 - [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
 - [A valid follow-up became a dead letter](bugs/late-overrun-makes-a-dead-letter.md)
+- [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md)
+- [A view of another field was unreadable after `SortedMap` became `NavigableMap`](bugs/narrowed-view-is-unreadable.md)
 - [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
+- [After `recover`, contexts in a dropped subtype or component stay owned](bugs/recovery-revives-contexts-in-dropped-values.md)
 - [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
+- [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
 - [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
+- [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
 - [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
 - [An element was lost from a list that had just been assigned](bugs/add-to-assigned-list-lost.md)
 - [An event across shards survives `recover` in part, and nothing lists it](bugs/partial-events-after-recovery.md)
+- [An event commits in part after `recover` has listed the partial ones](bugs/event-commits-after-the-audit.md)
+- [An event of one second starved beside five writes a second](bugs/long-run-starves-beside-writes.md)
+- [An event was refused as too large from a stale cache](bugs/size-refusal-from-a-stale-cache.md)
 - [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
 - [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
 - [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
+- [An HTTP endpoint behind a relay cannot load a deployment](bugs/schema-download-at-cut-link.md)
 - [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
+- [An immediate retry runs twice after its client was paused](bugs/retry-after-client-pause-runs-twice.md)
 - [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
 - [An import into a full cluster neither ended nor reported anything](bugs/import-into-a-full-cluster.md)
 - [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
+- [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
+- [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
+- [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
+- [Assigning an unassigned collection stored null](bugs/copied-unassigned-collection-is-null.md)
 - [Backup and restore fail on a slow link](bugs/commands-on-slow-link.md)
+- [Bulk writes starved an unrelated event that read the time](bugs/bulk-writes-advance-unrelated-times.md)
 - [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
 - [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md)
+- [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
 - [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md)
@@ -255,10 +293,13 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
 - [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
 - [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
+- [No backup of a recovered cluster could be restored](bugs/backup-after-recovery-cannot-be-restored.md)
 - [One cut link refuses half of the events](bugs/cut-link-refuses-events.md)
 - [One field that could not be returned zeroed every field of an exception](bugs/one-field-zeroes-an-exception.md)
 - [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
+- [One large event deposed its leader](bugs/large-commit-deposes-its-leader.md)
 - [One stack overflow made later events fail](bugs/stack-overflow-poisons-later-events.md)
+- [Other clients' CPU load turned a follow-up into a dead letter](bugs/cpu-load-makes-a-dead-letter.md)
 - [Pipelined HTTPS requests get no answer](bugs/pipelined-https-requests-get-no-answer.md)
 - [Polling a deque in a loop over it skipped elements](bugs/deque-iteration-ends-early.md)
 - [Reading a sorted set dropped a member](bugs/read-drops-sorted-member.md)
@@ -270,29 +311,34 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
+- [Scalar keys and strings do not keep their exact identity (open)](bugs/scalar-key-loses-identity.md)
 - [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
+- [Snapshots dropped the deletion times, and a restore hung its nodes](bugs/system-keys-above-every-scan.md)
 - [Snapshots outgrow the data](bugs/snapshots-follow-a-queue.md)
 - [Some keys that 0.1.0 stored could not be read](bugs/released-keys-are-unreadable.md)
-- [Some null tests miss an unassigned collection field (open)](bugs/null-tests-miss-unassigned-collection.md)
+- [Some null tests missed an unassigned collection field](bugs/null-tests-miss-unassigned-collection.md)
 - [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
+- [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
 - [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
+- [The days `MTWTF` were imported without Thursday](bugs/repeated-day-letter-drops-a-day.md)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
 - [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
 - [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
 - [The load generator's dry run sent no event](bugs/dry-run-sends-no-event.md)
 - [The look-up of an unsent keyed request stays unknown](bugs/unsent-keyed-request-stays-unknown.md)
-- [The manual did not say that assigning an unassigned collection stores null](bugs/copied-unassigned-collection-is-null.md)
+- [The manual omitted a case in which `deploy` asks for confirmation](bugs/confirmation-for-constants-in-results-is-undocumented.md)
 - [The runtime called methods of a `HashMap` subclass](bugs/runtime-calls-hash-map-subclass.md)
 - [The status page stays green while its node is paused](bugs/status-page-stays-green.md)
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
 - [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
+- [Two versions of a record's constructor both deduct a discount (open)](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)

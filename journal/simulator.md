@@ -88,3 +88,8 @@ shard without a leader, and could lose an acknowledged event. See [cluster-map-a
 
 **One false alarm.** Replicas differed in 16 of 200 `registration` seeds. The checker compared them while the leader had
 writes that it appends lazily. It now waits until no log has grown for 200 ms.
+
+## A seed that exhausted the checker
+
+With the product code of 5425cd4, seeds 1 to 40,000 of the four workloads passed, except seed 34727 of `graph`: the checker found no serial order within 2,000,000 states.
+With a limit of 40,000,000 it found one, so that history is serializable too.
