@@ -341,7 +341,13 @@ final class Event implements Attempt.Listener, RunningEvent {
           refuseEvent(explainRefusal(reason));
         }
       }
-      case ACCESS_LOST -> restartEvent();
+      case ACCESS_LOST -> {
+        if (isValidatingOverrun) {
+          refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
+        } else {
+          restartEvent();
+        }
+      }
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
     }
   }

@@ -12,6 +12,7 @@ import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -93,6 +94,35 @@ class StaleTimeLimitTest {
     assertThat(cluster.listDeadLetters())
         .extracting(DeadLetter::reason)
         .containsExactly("the event's code ran until its deadline");
+  }
+
+  @Test
+  void accessThatIsLostWhileAnOverrunIsValidatedCausesNoDeadLetter() {
+    SimulatedNode node = cluster.awaitLeader(0);
+    Ref<Job> job = client.create(Job::new, findId(shard -> shard == 0));
+    String remoteId = findId(shard -> !cluster.awaitLeader(shard).equals(node));
+    SimulatedNode remoteLeader =
+        cluster.awaitLeader(client.getHashShard(Ref.of(Job.class, remoteId)));
+    client.call(job, Job::scheduleLoop, remoteId);
+    startWorkerRun(node, Duration.ofSeconds(1));
+    startWorkerRun(node, Duration.ofSeconds(1));
+    startWorkerRun(node, Duration.ofSeconds(10));
+    node.setWorkerDuration(Duration.ofMillis(1));
+    PacketFilter filter =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.Confirm);
+    cluster.runUntil(() -> !filter.getPackets().isEmpty(), "the overrun's reads are granted");
+
+    remoteLeader.crash();
+    cluster.await(client.submitCreate(Job::new, remoteId)).getOrThrow();
+    filter.stopCapture();
+    remoteLeader.restart();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getCounters()).containsKey("coordinator.lost_read_grants");
+    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+    assertThat(client.call(job, Job::getRunCount)).isOne();
   }
 
   private void assertNoDeadLetter(Duration staleRunDuration) {
