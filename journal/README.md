@@ -149,6 +149,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A dropped field returns when a final field reuses its name](bugs/dropped-final-field-returns.md)
 - [A dropped subtype left its ownership edges](bugs/dropped-subtype-keeps-its-edges.md)
 - [A failed `stat` passed for an absent file](bugs/failed-stat-passes-for-absent-file.md)
+- [A failover during an overrun's validation made a dead letter of a valid run](bugs/failover-during-an-overrun-makes-a-dead-letter.md)
 - [A file is synced through another descriptor than the one that wrote it](bugs/sync-through-another-descriptor.md)
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
 - [A follow-up that reached its time limit on a stale cache became a dead letter](bugs/time-limit-on-a-stale-cache.md)
@@ -165,6 +166,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
 - [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
+- [A keyed HTTP call that a deployment overtakes after 3.5 s ends unknown](bugs/overtaken-keyed-call-ends-unknown.md)
 - [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
@@ -298,6 +300,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [One field that could not be returned zeroed every field of an exception](bugs/one-field-zeroes-an-exception.md)
 - [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
 - [One large event deposed its leader](bugs/large-commit-deposes-its-leader.md)
+- [One long read gets writes of an unrelated context refused](bugs/long-read-gets-unrelated-writes-refused.md)
 - [One stack overflow made later events fail](bugs/stack-overflow-poisons-later-events.md)
 - [Other clients' CPU load turned a follow-up into a dead letter](bugs/cpu-load-makes-a-dead-letter.md)
 - [Pipelined HTTPS requests get no answer](bugs/pipelined-https-requests-get-no-answer.md)

@@ -16,6 +16,8 @@ Checking only the current relay left a read `unknown`, so the client checks ever
 
 **Still open.** The tester's case passed once. In another run two of five reads ended `unknown`, probably because a resend before the first fragment doubles the reply.
 A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused. `SlowRelayedReadTest` shows the refusal as an expected failure.
-In the simulator, a new client's first read of 3 MB at 6 Mbit/s was also refused without a relay. That was not tried on real processes.
+In the simulator, a new client's first read of 3 MB at 6 Mbit/s was also refused without a relay.
+An independent tester found that asking after 6 s also gets a direct client's reads refused at 3.5 Mbit/s: 6 of 10, against none before. The change stays, since an `unknown` is worse than a refusal.
+Writes with such results ended `unknown` on those links before and after it.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

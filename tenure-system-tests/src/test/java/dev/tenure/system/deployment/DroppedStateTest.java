@@ -101,6 +101,7 @@ class DroppedStateTest {
             members + "public String read() { return sellerNote.text; }",
             declarations.replaceFirst("String text;", ""));
     // Without a field, a Note could be shared.
+    assertThat(third.tryDeploy(cluster)).contains("Note became mutable");
     third.deploy(cluster, "app.Seller$Note");
     assertThat(third.call(cluster, "read")).isEqualTo("kept");
   }
