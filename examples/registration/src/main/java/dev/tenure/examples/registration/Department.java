@@ -34,6 +34,7 @@ public class Department {
    */
   private final List<Listing> blockedSections = new ArrayList<>();
 
+  private int departureCount;
   private boolean isImporting;
 
   public Department(String id, String name, int quotaLimit) {
@@ -76,6 +77,11 @@ public class Department {
       page.add(studentId);
     }
     return page;
+  }
+
+  /** Returns a number that rises whenever a student leaves the department. */
+  public int getDepartureCount() {
+    return departureCount;
   }
 
   /** Creates a course with its sections, unless the department has it already. */
@@ -169,6 +175,7 @@ public class Department {
 
   void removeStudent(String studentId) {
     students.remove(studentId);
+    departureCount++;
   }
 
   void crossListSection(Section section) {

@@ -47,6 +47,7 @@ public class Section {
   /** The seats that the course and the quota hold for this section's offers. */
   private int heldSeatCount;
 
+  private int capacityVersion;
   private boolean isImporting;
 
   Section(Listing listing, int capacity, boolean isImporting) {
@@ -69,6 +70,11 @@ public class Section {
     return new Seats(roster.size(), unreservedCapacity + offers.size());
   }
 
+  /** Returns a number that every {@link #setCapacity} raises. */
+  public int getCapacityVersion() {
+    return capacityVersion;
+  }
+
   public List<String> getRoster() {
     CatalogImport.requireComplete(isImporting);
     return Ids.sortIds(roster);
@@ -87,6 +93,7 @@ public class Section {
       throw new RegistrationException(Reason.BELOW_ENROLLMENT);
     }
     unreservedCapacity = capacity - offers.size();
+    capacityVersion++;
     while (roster.size() > unreservedCapacity) {
       revokeNewestOffer();
     }

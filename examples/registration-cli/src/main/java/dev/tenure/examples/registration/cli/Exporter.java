@@ -22,14 +22,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 
 /**
  * Reads the whole state back from a cluster, by walking down from the university. Each context is
- * read by its own event, so the files agree with each other only if nothing writes meanwhile.
+ * read by its own event, so the export reads a {@link VersionedState} before and after everything
+ * else, and fails unless the two are equal.
  */
 final class Exporter {
+  /**
+   * The values that never return to an earlier one, since they have a version or only grow. Every
+   * event that changes a roster, a counter or a capacity changes one of them too. Two equal
+   * readings therefore prove that no exported value changed between them.
+   */
+  private record VersionedState(
+      List<String> courseIds,
+      Map<String, Integer> capacityVersions,
+      Map<String, List<String>> crossListings,
+      Map<String, Student.Schedule> schedules,
+      Map<String, Integer> departureCounts) {}
+
   static final List<String> STUDENT_COLUMNS =
       List.of("student_id", "version", "department_ids", "section_ids");
   static final List<String> SECTION_COLUMNS =
@@ -78,25 +92,48 @@ final class Exporter {
       }
       writeFiles();
       output.publishFiles();
+    } catch (CompletionException e) {
+      // The cluster rejects the call of a method that its application lacks with this class.
+      if (e.getCause() instanceof IllegalArgumentException cause) {
+        throw new InputException(
+            cause.getMessage() + "; run 'tenure deploy' with this version's registration.jar", e);
+      }
+      throw e;
     }
   }
 
   private void writeFiles() throws IOException {
+    VersionedState state = readVersionedState();
+    writeFile(
+        "departments.csv",
+        callEach(Quota.class, state.departureCounts().keySet(), Quota::getUsed),
+        (id, used) -> List.of(id, used));
+    writeFile(
+        "courses.csv",
+        callEach(Course.class, state.courseIds(), Course::getEnrolled),
+        (id, enrolled) -> List.of(id, enrolled));
+    exportSections(state.capacityVersions().keySet());
+    if (!readVersionedState().equals(state)) {
+      throw new IOException(
+          "the state changed during the export, so no file was written; stop the clients that"
+              + " write and export again, or restore a backup into another cluster and export that");
+    }
+    exportStudents(state.schedules());
+    exportCrossListings(state.crossListings());
+  }
+
+  private VersionedState readVersionedState() {
     List<String> departmentIds = listDepartmentIds();
     List<String> courseIds =
         listMemberIds(Department.class, departmentIds, Department::getCourseIds);
     List<String> sectionIds = listMemberIds(Course.class, courseIds, Course::getSectionIds);
-    writeFile(
-        "departments.csv",
-        callEach(Quota.class, departmentIds, Quota::getUsed),
-        (id, used) -> List.of(id, used));
-    writeFile(
-        "courses.csv",
-        callEach(Course.class, courseIds, Course::getEnrolled),
-        (id, enrolled) -> List.of(id, enrolled));
-    exportSections(sectionIds);
-    exportStudents(listStudentIds(departmentIds));
-    exportCrossListings(departmentIds);
+    return new VersionedState(
+        courseIds,
+        callEach(Section.class, sectionIds, Section::getCapacityVersion),
+        callEach(Department.class, departmentIds, Department::getCrossListedSectionIds),
+        callEach(Student.class, listStudentIds(departmentIds), Student::getSchedule),
+        // These follow listStudentIds, which can miss a student who changes departments meanwhile.
+        callEach(Department.class, departmentIds, Department::getDepartureCount));
   }
 
   /** Throws {@link InputException} unless the catalog is complete. */
@@ -117,9 +154,8 @@ final class Exporter {
   }
 
   /** The file exists only if some section is cross-listed. */
-  private void exportCrossListings(List<String> departmentIds) throws IOException {
-    Map<String, List<String>> sectionIdsByDepartment =
-        callEach(Department.class, departmentIds, Department::getCrossListedSectionIds);
+  private void exportCrossListings(Map<String, List<String>> crossListings) throws IOException {
+    Map<String, List<String>> sectionIdsByDepartment = new HashMap<>(crossListings);
     sectionIdsByDepartment.values().removeIf(List::isEmpty);
     if (!sectionIdsByDepartment.isEmpty()) {
       writeFile(
@@ -129,7 +165,7 @@ final class Exporter {
     }
   }
 
-  private void exportSections(List<String> sectionIds) throws IOException {
+  private void exportSections(Collection<String> sectionIds) throws IOException {
     Map<String, List<String>> rosters = callEach(Section.class, sectionIds, Section::getRoster);
     writeFile(
         "sections.csv",
@@ -142,10 +178,10 @@ final class Exporter {
                 String.join(" ", requireNonNull(rosters.get(id)))));
   }
 
-  private void exportStudents(Set<String> studentIds) throws IOException {
+  private void exportStudents(Map<String, Student.Schedule> schedules) throws IOException {
     writeFile(
         "students.csv",
-        callEach(Student.class, studentIds, Student::getSchedule),
+        schedules,
         (id, schedule) ->
             List.of(
                 id,

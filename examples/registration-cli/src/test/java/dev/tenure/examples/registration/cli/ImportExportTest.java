@@ -31,6 +31,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,7 @@ class ImportExportTest {
   /** Runs each request to its end at once, and fails after {@code remainingCount} of them. */
   private final class InterruptibleConnection implements Connection {
     private int remainingCount;
+    private Consumer<String> onTargetId = _ -> {};
     private Runnable interruption =
         () -> {
           throw new CancellationException();
@@ -71,6 +73,7 @@ class ImportExportTest {
       if (remainingCount-- == 0) {
         interruption.run();
       }
+      onTargetId.accept(submission.routingContext().getId());
       CompletableFuture<Completion> completion = new CompletableFuture<>();
       cluster.getClients().getFirst().submit(submission, completion::complete);
       callback.accept(cluster.await(completion));
@@ -267,6 +270,70 @@ class ImportExportTest {
   }
 
   @Test
+  void exportDuringAWriteHasOneStateOrFails() throws IOException {
+    importCatalog(Integer.MAX_VALUE);
+    InterruptibleConnection countingConnection = new InterruptibleConnection(Integer.MAX_VALUE);
+    exportState(countingConnection);
+    int requestCount = Integer.MAX_VALUE - countingConnection.remainingCount;
+    int failureCount = 0;
+    for (int index = 0; index < requestCount; index++) {
+      List<String> earlierFiles = readExportedFiles();
+      InterruptibleConnection connection = new InterruptibleConnection(index);
+      connection.interruption = this::toggleEnrollment;
+      try {
+        exportState(connection);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContainingAll("changed during the export", "stop the clients");
+        assertThat(readExportedFiles()).isEqualTo(earlierFiles);
+        failureCount++;
+      }
+      List<String> files = readExportedFiles();
+      exportState();
+      assertThat(files).isIn(earlierFiles, readExportedFiles());
+    }
+    assertThat(failureCount).isPositive();
+  }
+
+  /** Every read finds a capacity of 6, although no two sections ever have it together. */
+  @Test
+  void exportDetectsCapacitiesThatChangeBack() {
+    importCatalog(Integer.MAX_VALUE);
+    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    List<String> sectionIds = List.of("logic-1", "optics-1");
+    connection.onTargetId =
+        id -> {
+          if (sectionIds.contains(id)) {
+            sectionIds.forEach(sectionId -> setCapacity(sectionId, 5));
+            setCapacity(id, 6);
+          }
+        };
+
+    assertThatThrownBy(() -> exportState(connection)).hasMessageContaining("changed during");
+    assertThat(exportDirectory).isEmptyDirectory();
+  }
+
+  /** Student s3 is always in the department that is not being read. */
+  @Test
+  void exportDetectsAStudentWhomNoDepartmentLists() {
+    importCatalog(Integer.MAX_VALUE);
+    TenureClient client = cluster.getClient();
+    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    connection.onTargetId =
+        id -> {
+          Student.Schedule schedule =
+              client.call(Ref.of(Student.class, "s3"), Student::getSchedule);
+          if (schedule.departmentIds().contains(id)) {
+            Department other = asDepartment(id.equals("math") ? "physics" : "math");
+            client.call(UNIVERSITY, University::joinDepartment, asStudent("s3"), other);
+            client.call(UNIVERSITY, University::leaveDepartment, asStudent("s3"), asDepartment(id));
+          }
+        };
+
+    assertThatThrownBy(() -> exportState(connection)).hasMessageContaining("changed during");
+    assertThat(exportDirectory).isEmptyDirectory();
+  }
+
+  @Test
   void checkerAcceptsAnEnrollmentOnlyWithItsCrossListing() throws IOException {
     importCatalog(Integer.MAX_VALUE);
     Ref<University> university = Ref.of(University.class, "gullwing");
@@ -357,7 +424,31 @@ class ImportExportTest {
   }
 
   private void exportState() throws IOException {
-    new Exporter(new TenureClient(new InterruptibleConnection(Integer.MAX_VALUE)), exportDirectory)
-        .exportState();
+    exportState(new InterruptibleConnection(Integer.MAX_VALUE));
+  }
+
+  private void exportState(Connection connection) throws IOException {
+    new Exporter(new TenureClient(connection), exportDirectory).exportState();
+  }
+
+  private List<String> readExportedFiles() throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (Path file : CsvTable.listFiles(exportDirectory).stream().sorted().toList()) {
+      texts.add(Files.readString(file));
+    }
+    return texts;
+  }
+
+  private void setCapacity(String sectionId, int capacity) {
+    cluster.getClient().call(Ref.of(Section.class, sectionId), Section::setCapacity, capacity);
+  }
+
+  private void toggleEnrollment() {
+    TenureClient client = cluster.getClient();
+    if (client.call(Ref.of(Section.class, "logic-1"), Section::getRoster).isEmpty()) {
+      client.call(UNIVERSITY, University::enroll, asStudent("s3"), asSection("logic-1"));
+    } else {
+      client.call(UNIVERSITY, University::drop, asStudent("s3"), asSection("logic-1"));
+    }
   }
 }
