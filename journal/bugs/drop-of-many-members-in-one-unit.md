@@ -6,10 +6,10 @@
 
 **Fix.** It takes no further unit after 4,096 members. In a unit with more, it first turns that many at a time into `Ref`s, which own nothing.
 
-**Limit.** A dropped component of a record is still removed from a whole unit in one event. The first fix split that too. A tester noted, by reading, that re-encoding can merge map entries,
-whose values would then have become `Ref`s in a field that is still read.
-With 220,000 members, that event exceeds the limit of 500,000 accesses. `DroppedMembersTest` shows that as an expected failure.
+**A second form.** A dropped component of a record was still removed from a whole unit in one event, which exceeded the limit of 500,000 accesses with 220,000 members.
+The first fix had split that too. A tester noted, by reading, that re-encoding can merge map entries, whose values would then have become `Ref`s in a field that is still read.
+The purge now decodes each partly released unit before it writes it, and uses one event only if that fails.
 
-**Cost.** Such a unit is written once for each 4,096 members.
+**Cost.** Such a unit is written once for each 4,096 members, and decoded twice if a component is dropped.
 
 **Test.** `DroppedMembersTest`, which counts events, since the simulator's runs share the heap of the test.

@@ -2,21 +2,16 @@ package dev.tenure.core.execution;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.codec.MalformedDataException;
-import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.ClassModel;
-import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Members;
-import dev.tenure.core.value.ValueCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -156,26 +151,36 @@ public final class StatePurge {
   /** Returns false if it has released only some of the members that {@code unit} must give up. */
   private boolean purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
     Unit purged = field == null ? null : Members.disownContexts(unit, droppedSubtypeIds::contains);
+    Unit partial = disownFirstBatch(unit, purged);
+    if (partial == null
+        && field != null
+        && purged != null
+        && Drop.hasDroppedMembers(field, catalog.getDrops())) {
+      FieldReencoder reencoder = new FieldReencoder(field, table.getInstance(context.getKey()));
+      purged = reencoder.removeDroppedMembers(purged);
+      partial = disownFirstBatch(unit, purged);
+      if (partial != null && !reencoder.isDecodable(partial)) {
+        partial = null;
+      }
+    }
+    replaceUnit(context, unit, partial == null ? purged : partial);
+    return partial == null;
+  }
+
+  /**
+   * Returns {@code unit} with {@code Ref}s in place of {@link #MAX_MEMBERS_PER_EVENT} members that
+   * {@code purged} lacks, or null if it lacks no more than that.
+   */
+  private static @Nullable Unit disownFirstBatch(Unit unit, @Nullable Unit purged) {
     Set<ContextKey> removedMembers = new LinkedHashSet<>();
     Members.findMembers(unit.value(), removedMembers::add);
     if (purged != null) {
       Members.findMembers(purged.value(), removedMembers::remove);
     }
-    boolean isComplete = removedMembers.size() <= MAX_MEMBERS_PER_EVENT;
-    if (!isComplete) {
-      purged =
-          Members.disownMembers(
-              unit,
-              removedMembers.stream().limit(MAX_MEMBERS_PER_EVENT).collect(Collectors.toSet()));
-    } else if (field != null
-        && purged != null
-        && Drop.hasDroppedMembers(field, catalog.getDrops())) {
-      // Re-encoding can merge map entries, whose values must stay decodable, so it has no parts.
-      ContextInstance holder = table.getInstance(context.getKey());
-      purged = new Unit(purged.key(), removeDroppedMembers(purged.value(), field, holder));
-    }
-    replaceUnit(context, unit, purged);
-    return isComplete;
+    return removedMembers.size() <= MAX_MEMBERS_PER_EVENT
+        ? null
+        : Members.disownMembers(
+            unit, removedMembers.stream().limit(MAX_MEMBERS_PER_EVENT).collect(Collectors.toSet()));
   }
 
   /**
@@ -206,20 +211,6 @@ public final class StatePurge {
                     .forEach(_ -> graph.removeReference(context, entry.getKey())));
   }
 
-  private static byte[] removeDroppedMembers(
-      byte[] value, FieldModel field, ContextInstance holder) {
-    ValueCodec codec =
-        field.getKind() == FieldKind.COLLECTION
-            ? CollectionField.readEntryCodec(field, holder)
-            : field.getCodec();
-    try {
-      return codec.reencodeFirstValue(value, holder);
-    } catch (MalformedDataException | InvalidValueException _) {
-      // No event can read the value, and a dropped member's name is never used again.
-      return value;
-    }
-  }
-
   private boolean isClassDropped(int classId) {
     return catalog.getDrops().stream()
         .anyMatch(drop -> drop.kind() == Drop.Kind.CLASS && drop.classId() == classId);
@@ -245,10 +236,7 @@ public final class StatePurge {
         model == null ? new FieldModel[0] : catalog.getContextClass(classId).fields) {
       if (Drop.hasDroppedMembers(field, catalog.getDrops())
           || (field.mayHoldContexts() && !droppedSubtypeIds.isEmpty())) {
-        ranges.add(
-            field.getKind() == FieldKind.COLLECTION
-                ? createRange(UnitKeys.createEntryPrefix(field.getId()), field)
-                : createRange(field.getUnitKey(), field));
+        ranges.add(createRange(FieldReencoder.getValuePrefix(field), field));
       }
     }
     ranges.sort(Comparator.comparing(range -> range.keys().from(), UnitKeys.ORDER));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.UnitKeys;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -61,6 +60,10 @@ class DroppedMembersTest {
     // Staging, the switch and the end of the purge take three runs.
     assertThat(countWorkerRuns(cluster) - initialRunCount)
         .isGreaterThanOrEqualTo(3 + 30_000 / 5_000);
+    assertNoContextIsOwned(cluster);
+  }
+
+  private static void assertNoContextIsOwned(SimulatedCluster cluster) {
     cluster.runUntilSettled();
     cluster.checkInvariants();
     UnitStore store = cluster.awaitLeader(0).getShardHost().getStore(0);
@@ -77,7 +80,6 @@ class DroppedMembersTest {
   }
 
   @Test
-  @ExpectedFailure(message = "deploying again erases it:\nthe event accesses more than")
   void droppedComponentWithManyMembersInOneUnitIsPurged() {
     String field = "Wallet wallet;";
     String addCards =
@@ -97,6 +99,8 @@ class DroppedMembersTest {
     }
 
     compileVersion(field, "record Wallet() {}").deploy(cluster, "Wallet.cards");
+
+    assertNoContextIsOwned(cluster);
   }
 
   private static SimulatedCluster startCluster(CompiledVersion version) {
