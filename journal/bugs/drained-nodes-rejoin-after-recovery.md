@@ -11,9 +11,9 @@ that map or an earlier one listed the node, so it reports itself as draining.
 
 **Rejected.** Listing removed nodes in the map misses those drained before the recovery. Letting the node delete its replicas at once is unsafe, since a lost map may have made them voters again.
 
-**Limit.** A node that took part in an assignment which the recovery lost, and was then drained while down, still becomes active. So does any after a recovery by an earlier version.
-`DrainedNodeRejoinTest` shows the first as an expected failure. It stops all other nodes for the recovery, since the survivor otherwise learns the later map.
+**A third form.** A node that took part in an assignment which the recovery lost, and was then drained while down, still became active. The recorded version now rises to the current one whenever a node that does not answer leaves such a map.
+An exact list of the nodes that were removed since the recovery would have needed another format. The test stops all other nodes for the recovery, since the survivor otherwise learns the later map.
 
-**Cost.** A lost node that the recovered map never had must be added again. So must one whose replicas had not yet received their assignments. A recovered map has format 3; all others keep format 2.
+**Cost.** A lost node that the recovered map never had must be added again. So must one whose replicas had not yet received their assignments, or that returns only after another node was drained while down. A recovered map has format 3; all others keep format 2.
 
 **Tests.** `MetadataRecoveryTest.lostNodesThatWereDrainedLeaveAgainWhenTheyReturn`, `DrainedNodeRejoinTest` and `ClusterMapFormatTest`.

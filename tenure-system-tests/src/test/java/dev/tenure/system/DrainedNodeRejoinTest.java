@@ -7,7 +7,6 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
@@ -24,7 +23,6 @@ class DrainedNodeRejoinTest {
   }
 
   @Test
-  @ExpectedFailure(message = "active members after the restart")
   void drainedNodeWithALostAssignmentStaysRemoved() {
     // The node rejoins only under some schedules.
     for (int seed = 1; seed <= 20; seed++) {

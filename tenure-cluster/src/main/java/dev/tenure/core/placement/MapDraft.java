@@ -185,6 +185,9 @@ final class MapDraft {
 
   void removeMember(Member member) {
     map = map.withMembers(map.members().stream().filter(other -> !other.equals(member)).toList());
+    if (member.address().loop() == 0 && !view.isResponsive(member.address())) {
+      map = map.withUnacknowledgedRemoval();
+    }
     counters.increment("placement.members_removed");
   }
 

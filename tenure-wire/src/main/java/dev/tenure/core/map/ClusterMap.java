@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicationFactor the replicas per shard, once the cluster has that many active members
  * @param assignments that of the metadata group, followed by those of shards 0, 1 and so on
  * @param recoveredVersion the version from which the last forced recovery of the metadata group
- *     continued, or 0 if none is recorded
+ *     continued, or that of a later {@link #withUnacknowledgedRemoval}; 0 if none is recorded. An
+ *     unlisted node whose assignments are no later counts as drained
  */
 public record ClusterMap(
     long clusterId,
@@ -194,6 +195,17 @@ public record ClusterMap(
             assignment.replicas().contains(leader)
                 ? assignment.withPreferredLeader(leader)
                 : assignment);
+  }
+
+  /**
+   * Returns the map that records the removal of a node that does not answer. Its logs can have
+   * assignments that a recovery of the metadata group lost, which must not make it active again.
+   */
+  public ClusterMap withUnacknowledgedRemoval() {
+    return getMetadataGeneration() == 0
+        ? this
+        : new ClusterMap(
+            clusterId, version, policy, replicationFactor, members, assignments, version);
   }
 
   private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
