@@ -10,7 +10,7 @@
 **Rejected.** Taking that number from the audit's scan. Its pages are not atomic, so it misses an owner that moves between two serving shards, and the repair would delete a valid edge. Each owner is counted again, in one task.
 
 **Limits.** An edge is only reported if its owner has over 8 MiB or is moving, or if its member's shard was not recovered. Dominators are not refreshed.
-`UnrecoveredMemberTest` shows as an expected failure that a member on an unrecovered shard cannot be deleted.
+Such a member can still be deleted, since [a deletion verifies its edges](recovery-revives-contexts-in-dropped-values.md).
 
 **Cost.** Up to two more commands to each shard, and two to the member's, for each 1,024 such edges.
 

@@ -8,7 +8,7 @@
 A purge that is still pending is left to the next deployment, which also removes the edges between shards.
 
 **Cost.** About 10 bytes of history for each dropped name, and up to two passes over the recovered shard. Dominators are not refreshed.
-Dropped members and subtypes of values are not erased again: no version can read them, but the contexts in them stay owned.
+Dropped members and subtypes of values are not erased again: no version can read them, and the contexts in them [can be deleted](recovery-revives-contexts-in-dropped-values.md).
 
 **Rejected.** Comparing the two versions' erased fields, which misses a name that is dropped twice. Running the purge event, which needs a serving shard, and would erase the new field's values.
 

@@ -206,7 +206,7 @@ public final class Node {
       services.start();
       hasJoined = true;
     } else {
-      services.getPlacement().updateMap(map);
+      services.updateMap(map);
     }
   }
 

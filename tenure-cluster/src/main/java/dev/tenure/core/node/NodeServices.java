@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that depend on its cluster, and so exist only once it has a map. */
@@ -80,8 +81,21 @@ final class NodeServices implements ReplicationHost.Listener {
     routing.setBusyPredicate(placement::wasRecentlyBusy);
     routing.setUnreachableNodeListener(placement::relayClientComplaint);
     routing.getRouter().setSuspicionListener(placement::suspectNode);
+    recordRecoveries(getMap());
     replication.start();
     placement.start();
+  }
+
+  void updateMap(ClusterMap map) {
+    recordRecoveries(map);
+    placement.updateMap(map);
+  }
+
+  private void recordRecoveries(ClusterMap map) {
+    if (IntStream.range(0, map.getShardCount())
+        .anyMatch(shard -> map.getAssignment(shard).generation() > 0)) {
+      shards.recordRecoveredShard();
+    }
   }
 
   ClusterMap getMap() {

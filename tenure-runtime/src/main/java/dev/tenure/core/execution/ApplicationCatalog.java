@@ -1,6 +1,7 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.ContextNotFoundException;
+import dev.tenure.OwnershipException;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.ownership.ContextCatalog;
@@ -30,6 +31,7 @@ final class ApplicationCatalog implements ContextCatalog {
   private final Schema schema;
   private final MethodLookup methods;
   private final List<Drop> drops;
+  private final List<Drop> dropsOfAllVersions;
   private final IdTable<ContextClass> classesById;
   private final RegionalRulesListener rulesListener;
   private final String[] initializerRuleIds;
@@ -41,6 +43,7 @@ final class ApplicationCatalog implements ContextCatalog {
     this.schema = code.getSchema();
     this.methods = new MethodLookup(this, history.formerCalls());
     this.drops = history.drops();
+    this.dropsOfAllVersions = history.purges().stream().map(VersionHistory.Purge::drop).toList();
     ClassLevels levels = new ClassLevels(schema.getClasses());
     Map<Integer, ContextClass> classes = new HashMap<>();
     for (ClassModel model : schema.getClasses()) {
@@ -71,6 +74,11 @@ final class ApplicationCatalog implements ContextCatalog {
 
   List<Drop> getDrops() {
     return drops;
+  }
+
+  /** Unlike {@link #getDrops}, includes those whose purge finished before this version. */
+  List<Drop> getDropsOfAllVersions() {
+    return dropsOfAllVersions;
   }
 
   ContextClass getContextClass(int classId) {
@@ -115,6 +123,14 @@ final class ApplicationCatalog implements ContextCatalog {
 
   ContextNotFoundException createNotFoundException(ContextKey context) {
     return new ContextNotFoundException(describeContext(context) + " does not exist");
+  }
+
+  OwnershipException createStillOwnedException(ContextKey member, ContextKey owner) {
+    return new OwnershipException(
+        describeContext(member)
+            + " cannot be deleted while "
+            + describeContext(owner)
+            + " holds it. Remove it from all its owners, in this event or an earlier one.");
   }
 
   ContextKey parseContextKey(String name) {

@@ -1,6 +1,5 @@
 package dev.tenure.core.execution;
 
-import dev.tenure.OwnershipException;
 import dev.tenure.core.ownership.DominatorRefresh;
 import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.transaction.ContextUnits;
@@ -14,17 +13,20 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /** The work that follows a run's last ownership change: deletions, dominators and placement. */
 final class GraphCompletion {
   private final ApplicationCatalog catalog;
+  private final ContextTable table;
   private final Transaction transaction;
   private final OwnershipGraph graph;
   private final Set<ContextUnits> deleted = new LinkedHashSet<>();
 
   GraphCompletion(ApplicationCatalog catalog, ContextTable table) {
     this.catalog = catalog;
+    this.table = table;
     this.transaction = table.getTransaction();
     this.graph = table.beginGraphChange();
     for (int index = 0; index < table.getInstances().getCount(); index++) {
@@ -44,7 +46,7 @@ final class GraphCompletion {
     Map<ContextUnits, List<Unit>> contents = new LinkedHashMap<>();
     transaction.forEachBatchingMisses(
         deleted, context -> contents.put(context, releaseMembers(context)));
-    contents.forEach(this::requireNoOwner);
+    listRecordedOwners(contents).forEach(this::requireStaleEdges);
     SystemEvents.sendDominatorTasks(
         new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
     contents.forEach(this::deleteUnits);
@@ -60,16 +62,32 @@ final class GraphCompletion {
     return units;
   }
 
-  private void requireNoOwner(ContextUnits context, List<Unit> units) {
-    for (Unit unit : units) {
-      // An owner that is deleted too may have removed its edge since the scan.
-      if (UnitKeys.hasPrefix(unit.key(), UnitKeys.OWNERS) && context.isUnitPresent(unit.key())) {
-        throw new OwnershipException(
-            catalog.describeContext(context.getKey())
-                + " cannot be deleted while "
-                + catalog.describeContext(UnitKeys.parseOwnerKey(unit.key()))
-                + " holds it. Remove it from all its owners, in this event or an earlier one.");
+  /** Returns, by owner, the deleted contexts that still record an edge from it. */
+  private static Map<ContextKey, SequencedSet<ContextKey>> listRecordedOwners(
+      Map<ContextUnits, List<Unit>> contents) {
+    Map<ContextKey, SequencedSet<ContextKey>> membersByOwner = new LinkedHashMap<>();
+    contents.forEach((context, units) -> {
+      for (Unit unit : units) {
+        // An owner that is deleted too may have removed its edge since the scan.
+        if (UnitKeys.hasPrefix(unit.key(), UnitKeys.OWNERS) && context.isUnitPresent(unit.key())) {
+          membersByOwner
+              .computeIfAbsent(UnitKeys.parseOwnerKey(unit.key()), _ -> new LinkedHashSet<>())
+              .add(context.getKey());
+        }
       }
+    });
+    return membersByOwner;
+  }
+
+  /** Rejects the event unless no field of {@code ownerKey} holds any of {@code members}. */
+  private void requireStaleEdges(ContextKey ownerKey, SequencedSet<ContextKey> members) {
+    if (!transaction.getView().mayHaveStaleEdges()) {
+      throw catalog.createStillOwnedException(members.getFirst(), ownerKey);
+    }
+    ContextUnits owner = transaction.openContext(ownerKey);
+    owner.claimHeader();
+    if (owner.isResident() && !deleted.contains(owner)) {
+      new EdgeVerifier(table, owner, members).requireNoReference();
     }
   }
 

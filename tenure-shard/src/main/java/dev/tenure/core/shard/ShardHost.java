@@ -113,6 +113,11 @@ public final class ShardHost {
     return stateMachine;
   }
 
+  /** See {@link NodeState#recordRecoveredShard}. */
+  public void recordRecoveredShard() {
+    nodeState.recordRecoveredShard();
+  }
+
   /** Forgets a replica that has been removed, and so no longer leads. */
   public void removeShard(int shard) {
     UnitStore removed = stores.remove(shard);

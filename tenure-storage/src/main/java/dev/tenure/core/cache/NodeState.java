@@ -12,6 +12,7 @@ public final class NodeState {
   private final UnitCache cache;
   private final boolean isPlacedByOwnership;
   private volatile int[] ledShards = {};
+  private volatile boolean hasRecoveredShard;
 
   public NodeState(int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes) {
     this(shardCount, isPlacedByOwnership, cacheCapacityBytes, StoreLayout.DEFAULT);
@@ -46,6 +47,15 @@ public final class NodeState {
 
   @Nullable UnitStore getLedStore(int shard) {
     return ledStores.get(shard);
+  }
+
+  /** Records that some shard of the cluster has had a forced recovery. */
+  public void recordRecoveredShard() {
+    hasRecoveredShard = true;
+  }
+
+  boolean hasRecoveredShard() {
+    return hasRecoveredShard;
   }
 
   boolean isPlacedByOwnership() {

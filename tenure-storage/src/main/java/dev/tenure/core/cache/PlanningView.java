@@ -9,6 +9,7 @@ import dev.tenure.core.store.TableCursor;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
@@ -69,6 +70,15 @@ public final class PlanningView implements StateView {
   @Override
   public boolean isPlacedByOwnership() {
     return state.isPlacedByOwnership();
+  }
+
+  /** A backup does not record whether its cluster was recovered, so any restore counts. */
+  @Override
+  public boolean mayHaveStaleEdges() {
+    return state.hasRecoveredShard()
+        || !scanUnits(
+                coordinatorShard, SystemContexts.RESTORE, UnitKeys.MIN, UnitKeys.MAX, false, 1)
+            .isEmpty();
   }
 
   @Override

@@ -31,6 +31,14 @@ public interface StateView {
   boolean isPlacedByOwnership();
 
   /**
+   * Returns whether the state may descend from a forced recovery, which can leave an ownership edge
+   * without a reference in its owner's fields. Never misses.
+   */
+  default boolean mayHaveStaleEdges() {
+    return false;
+  }
+
+  /**
    * Returns the home shard of {@code context}, or its hash shard if it does not exist. Validating
    * the header there validates the answer, so a forward takes no claim. If the header that is then
    * read is a forward, or is absent anywhere but at the hash shard, the run returns {@link

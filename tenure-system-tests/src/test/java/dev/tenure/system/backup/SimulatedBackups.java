@@ -16,7 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 
 /** Starts, backs up and restores simulated clusters. */
-final class SimulatedBackups {
+public final class SimulatedBackups {
   static final int SHARD_COUNT = 6;
 
   private SimulatedBackups() {}
@@ -36,7 +36,7 @@ final class SimulatedBackups {
     return startCluster(Journal.class, nodeCount, seed);
   }
 
-  static byte[] takeBackup(SimulatedCluster cluster, ClusterConnection connection)
+  public static byte[] takeBackup(SimulatedCluster cluster, ClusterConnection connection)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     BackupHeader header =
@@ -51,8 +51,8 @@ final class SimulatedBackups {
     return output.toByteArray();
   }
 
-  static void restoreBackup(SimulatedCluster cluster, ClusterConnection connection, byte[] backup)
-      throws IOException {
+  public static void restoreBackup(
+      SimulatedCluster cluster, ClusterConnection connection, byte[] backup) throws IOException {
     SimulatedNode node = cluster.awaitLeader(0);
     new RestoreClient(connection, verifyBackup(backup), createId(cluster))
         .restoreBackup(node.getNode().getMap());

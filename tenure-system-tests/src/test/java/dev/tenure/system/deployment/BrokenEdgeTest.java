@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A recovery loses random changes of an ownership graph, and is compared with the checker. */
@@ -29,15 +30,7 @@ class BrokenEdgeTest {
     int brokenCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       GraphWorkload workload = new GraphWorkload();
-      PlacementPolicy placement =
-          seed % 2 == 0 ? PlacementPolicy.SCATTER : PlacementPolicy.OWNERSHIP;
-      SimulatedCluster cluster =
-          SimulatedCluster.builder(ApplicationLoader.loadClasses(workload.getApplicationClass()))
-              .setSeed(seed)
-              .setNodeCount(6)
-              .configureNodes(config ->
-                  config.setShardCount(2).setBalancerEnabled(false).setPlacement(placement))
-              .start();
+      SimulatedCluster cluster = startCluster(workload, seed);
       SplittableRandom random = new SplittableRandom(seed);
       workload.createContexts(cluster.getClient(), random);
       Runnable events =
@@ -61,6 +54,39 @@ class BrokenEdgeTest {
       }
     }
     assertThat(brokenCount).isBetween(1, SEED_COUNT - 1);
+  }
+
+  /** After a recovery, each deletion of an owned context is verified against its owners' fields. */
+  @Test
+  void concurrentDeletionsAfterALosslessRecoveryKeepTheGraphIntact() {
+    for (int seed = 0; seed < 10; seed++) {
+      GraphWorkload workload = new GraphWorkload();
+      SimulatedCluster cluster = startCluster(workload, seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      workload.createContexts(cluster.getClient(), random);
+      ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+
+      for (int round = 0; round < 100; round++) {
+        Stream.generate(
+                () -> workload.submitCommand(cluster.getClient(), workload.generateCommand(random)))
+            .limit(8)
+            .toList()
+            .forEach(cluster::await);
+      }
+
+      cluster.runUntilSettled();
+      cluster.checkInvariants();
+    }
+  }
+
+  private static SimulatedCluster startCluster(GraphWorkload workload, int seed) {
+    PlacementPolicy placement = seed % 2 == 0 ? PlacementPolicy.SCATTER : PlacementPolicy.OWNERSHIP;
+    return SimulatedCluster.builder(ApplicationLoader.loadClasses(workload.getApplicationClass()))
+        .setSeed(seed)
+        .setNodeCount(6)
+        .configureNodes(
+            config -> config.setShardCount(2).setBalancerEnabled(false).setPlacement(placement))
+        .start();
   }
 
   /** The audit scans the shards in the order 1, 2, 0, so it never sees the owner. */

@@ -1,14 +1,15 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.OwnershipException;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard is recovered from a replica that has missed the purge of dropped state. */
@@ -175,13 +177,11 @@ class RecoveredDropTest {
   }
 
   @Test
-  @ExpectedFailure(message = "cannot be deleted while")
   void contextInADroppedSubtypeCanBeDeleted() {
     assertContextInADroppedValueCanBeDeleted("ByCard", "");
   }
 
   @Test
-  @ExpectedFailure(message = "cannot be deleted while")
   void contextInADroppedComponentCanBeDeleted() {
     assertContextInADroppedValueCanBeDeleted(
         "ByCard.card", "record ByCard() implements Payment {}");
@@ -206,6 +206,71 @@ class RecoveredDropTest {
     String deletion = "client.submit(Ref.of(Card.class, \"%s\"), Card::delete)".formatted(cardId);
     Object outcome = cluster.await((CompletableFuture<?>) last.evaluate(cluster, deletion));
     assertThat(outcome).as("outcome of the deletion").isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** The last version has no pending drop, and a context that reuses the id keeps its edge. */
+  @ParameterizedTest
+  @CsvSource({"ByCard, Set, HashSet", "ByCard, List, ArrayList", "ByCard.card, List, ArrayList"})
+  void contextInADroppedValueCanBeDeletedOnlyWithoutOtherReferences(
+      String droppedName, String collectionType, String collectionClass) {
+    String cardId = ForcedRecoveries.findId("app.Card", "c", 1);
+    String declarations =
+        CARD.formatted("long")
+            + "interface Payment {} record Kept(Card card) implements Payment {}";
+    String members =
+        """
+        final %s<Payment> payments = new %s<>(); Kept kept;
+        public int keep() { kept = new Kept(new Card("%s")); return 0; }
+        public int release() { kept = null; return 0; }
+        public int clear() { payments.clear(); return 0; }
+        """
+            .formatted(collectionType, collectionClass, cardId);
+    startCluster(
+        compile(
+            members
+                + "public int fill() { keep(); payments.add(new ByCard(kept.card())); return 0; }",
+            declarations + "record ByCard(Card card) implements Payment {}"),
+        1);
+    String lastDeclarations =
+        declarations
+            + (droppedName.equals("ByCard") ? "" : "record ByCard() implements Payment {}");
+    CompiledVersion last = compile(members + "int count;", lastDeclarations);
+    recoverWithout(
+        1,
+        () -> {
+          compile(members, lastDeclarations).deploy(cluster, droppedName);
+          last.deploy(cluster);
+        });
+    String deletion = "client.call(Ref.of(Card.class, \"%s\"), Card::delete)".formatted(cardId);
+
+    assertThatThrownBy(() -> last.evaluate(cluster, deletion))
+        .isInstanceOf(OwnershipException.class);
+    callAccount(last, "release");
+    last.evaluate(cluster, deletion);
+    callAccount(last, "keep");
+    callAccount(last, "clear");
+
+    assertThatThrownBy(() -> last.evaluate(cluster, deletion))
+        .isInstanceOf(OwnershipException.class);
+    cluster.runUntilSettled();
+    cluster.checkInvariants();
+  }
+
+  @Test
+  void contextInADroppedAndARemainingComponentCannotBeDeleted() {
+    CompiledVersion last =
+        compile("Pair pair;", CARD.formatted("long") + "record Pair(Object first) {}");
+    startCluster(
+        compile(
+            "Pair pair; public int fill() { Card card = new Card(\"c\"); pair = new Pair(card, card); return 0; }",
+            CARD.formatted("long") + "record Pair(Object first, Card second) {}"),
+        1);
+
+    recoverWithout(1, () -> last.deploy(cluster, "Pair.second"));
+
+    assertThatThrownBy(
+            () -> last.evaluate(cluster, "client.call(Ref.of(Card.class, \"c\"), Card::delete)"))
+        .isInstanceOf(OwnershipException.class);
   }
 
   @ParameterizedTest

@@ -1,18 +1,28 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.OwnershipException;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.map.PlacementPolicy;
-import dev.tenure.system.issues.ExpectedFailure;
+import dev.tenure.system.backup.SimulatedBackups;
+import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A recovery loses an owner's reference to a member whose shard is not recovered. */
 class UnrecoveredMemberTest {
+  private static final String ACCOUNT_ID_LITERAL =
+      '"' + ForcedRecoveries.findId("app.Account", "a", 1) + '"';
+  private static final String CARD_ID_LITERAL =
+      '"' + ForcedRecoveries.findId("app.Card", "c", 0) + '"';
   private static final String CARD =
       """
       @Context class Card {
@@ -23,33 +33,118 @@ class UnrecoveredMemberTest {
       """;
   private static final String MEMBERS =
       """
-      Card card;
+      Card card; Card copy;
+      public int copyCard() { copy = card; return 0; }
       public int addCard(String cardId) { card = new Card(cardId); return 0; }
       public boolean hasCard() { return card != null; }
       """;
 
   @Test
-  @ExpectedFailure(message = "cannot be deleted while")
   void memberThatItsOwnerHasLostCanBeDeleted(@TempDir Path directory) {
     CompiledVersion version = new CompiledVersion(directory, "", MEMBERS, CARD);
-    SimulatedCluster cluster =
-        ForcedRecoveries.createBuilder(version.getBundle())
-            .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
-            .start();
-    String accountId = ForcedRecoveries.findId("app.Account", "a", 1);
-    String cardId = ForcedRecoveries.findId("app.Card", "c", 0);
-    version.evaluate(cluster, "client.create(Account::new, \"%s\")".formatted(accountId));
-    String account = "Ref.of(Account.class, \"%s\")".formatted(accountId);
-    String addition = "client.call(%s, Account::addCard, \"%s\")".formatted(account, cardId);
+    SimulatedCluster cluster = startCluster(version);
 
     ForcedRecoveries.recoverWithout(
-        cluster, 1, /* isSurvivorEmpty= */ false, () -> version.evaluate(cluster, addition));
+        cluster,
+        1,
+        /* isSurvivorEmpty= */ false,
+        () -> callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL));
 
-    assertThat(version.evaluate(cluster, "client.call(%s, Account::hasCard)".formatted(account)))
-        .isEqualTo(false);
+    assertThat(callAccount(version, cluster, "hasCard")).isEqualTo(false);
+    assertThat(deleteCard(version, cluster)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void memberOfALostOwnerCanBeDeleted(@TempDir Path directory) {
+    CompiledVersion version = new CompiledVersion(directory, "", MEMBERS, CARD);
+    SimulatedCluster cluster = startCluster(version);
+
+    ForcedRecoveries.recoverWithout(
+        cluster,
+        1,
+        /* isSurvivorEmpty= */ true,
+        () -> callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL));
+
+    assertThat(deleteCard(version, cluster)).isInstanceOf(Outcome.Committed.class);
+    cluster.runUntilSettled();
+    cluster.checkInvariants();
+  }
+
+  @Test
+  void staleEdgeInABackupDoesNotPreventTheDeletion(@TempDir Path directory) throws IOException {
+    CompiledVersion version = new CompiledVersion(directory, "", MEMBERS, CARD);
+    SimulatedCluster cluster = startCluster(version);
+    ForcedRecoveries.recoverWithout(
+        cluster,
+        1,
+        /* isSurvivorEmpty= */ false,
+        () -> callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL));
+    byte[] backup = SimulatedBackups.takeBackup(cluster, new AdminConnection(cluster));
+    SimulatedCluster restored = startEmptyCluster(version);
+
+    SimulatedBackups.restoreBackup(restored, new AdminConnection(restored), backup);
+
+    assertThat(deleteCard(version, restored)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** The member records two references, of which the owner has lost one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Object other; | other = card; | other = null;",
+        "final Set<Card> other = new HashSet<>(); | other.add(card); | other.clear();",
+        "final List<Card> other = new ArrayList<>(); | while (other.size() < 50_000) { other.add(null); } other.add(card); | other.removeLast();"
+      })
+  void remainingReferencePreventsTheDeletion(
+      String field, String addition, String removal, @TempDir Path directory) {
+    String methods =
+        """
+        public int addOther() { %s return 0; }
+        public int removeOther() { %s return 0; }
+        public int removeCard() { card = null; return 0; }
+        """
+            .formatted(addition, removal);
+    CompiledVersion version = new CompiledVersion(directory, "", MEMBERS + field + methods, CARD);
+    SimulatedCluster cluster = startCluster(version);
+    callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
+    callAccount(version, cluster, "addOther");
+    ForcedRecoveries.recoverWithout(
+        cluster, 1, /* isSurvivorEmpty= */ false, () -> callAccount(version, cluster, "copyCard"));
+    callAccount(version, cluster, "removeCard");
+
+    assertThatThrownBy(deleteCard(version, cluster)::getOrThrow)
+        .isInstanceOf(OwnershipException.class);
+
+    callAccount(version, cluster, "removeOther");
+    assertThat(deleteCard(version, cluster)).isInstanceOf(Outcome.Committed.class);
+    cluster.runUntilSettled();
+    cluster.checkInvariants();
+  }
+
+  private static SimulatedCluster startEmptyCluster(CompiledVersion version) {
+    return ForcedRecoveries.createBuilder(version.getBundle())
+        .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
+        .start();
+  }
+
+  private static SimulatedCluster startCluster(CompiledVersion version) {
+    SimulatedCluster cluster = startEmptyCluster(version);
+    version.evaluate(cluster, "client.create(Account::new, %s)".formatted(ACCOUNT_ID_LITERAL));
+    return cluster;
+  }
+
+  private static Object callAccount(
+      CompiledVersion version, SimulatedCluster cluster, String methodAndArguments) {
+    return version.evaluate(
+        cluster,
+        "client.call(Ref.of(Account.class, %s), Account::%s)"
+            .formatted(ACCOUNT_ID_LITERAL, methodAndArguments));
+  }
+
+  private static Outcome<?> deleteCard(CompiledVersion version, SimulatedCluster cluster) {
     String deletion =
-        "client.submit(Ref.of(Card.class, \"%s\"), Card::deleteCard)".formatted(cardId);
-    Object outcome = cluster.await((CompletableFuture<?>) version.evaluate(cluster, deletion));
-    assertThat(outcome).as("outcome of the deletion").isInstanceOf(Outcome.Committed.class);
+        "client.submit(Ref.of(Card.class, %s), Card::deleteCard)".formatted(CARD_ID_LITERAL);
+    return (Outcome<?>) cluster.await((CompletableFuture<?>) version.evaluate(cluster, deletion));
   }
 }

@@ -60,13 +60,22 @@ public final class Members {
    * decode it.
    */
   public static Unit disownContexts(Unit unit, IntPredicate isDropped) {
+    return disownContexts(unit, isDropped, Set.of());
+  }
+
+  /** Like {@link #disownMembers}, but also changes the key of a collection's entry. */
+  public static Unit disownMembersInKeyAndValue(Unit unit, Set<ContextKey> members) {
+    return disownContexts(unit, _ -> false, members);
+  }
+
+  private static Unit disownContexts(Unit unit, IntPredicate isDropped, Set<ContextKey> members) {
     int keyOffset = UnitKeys.ENTRY_PREFIX_LENGTH;
     boolean hasKey =
         UnitKeys.hasPrefix(unit.key(), UnitKeys.ENTRIES)
             && unit.key()[keyOffset] != Tag.ORDERED_KEY;
     return new Unit(
-        hasKey ? disownContexts(unit.key(), keyOffset, isDropped, Set.of()) : unit.key(),
-        disownContexts(unit.value(), 0, isDropped, Set.of()));
+        hasKey ? disownContexts(unit.key(), keyOffset, isDropped, members) : unit.key(),
+        disownContexts(unit.value(), 0, isDropped, members));
   }
 
   /** Returns {@code unit} with a {@code Ref} in place of each of {@code members} in its value. */

@@ -115,7 +115,7 @@ public final class ValueCodecs {
   }
 
   /** Returns the built-in or application class with {@code id}, if any. */
-  @Nullable Class<?> findClass(int id) {
+  public @Nullable Class<?> findClass(int id) {
     Class<?> builtIn = BuiltInClasses.findClass(id);
     return builtIn != null ? builtIn : catalog.findClass(id);
   }
