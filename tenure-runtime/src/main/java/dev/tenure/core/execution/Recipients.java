@@ -12,6 +12,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * So does one of format 1, which has no incarnations.
  */
 final class Recipients {
-  /** Each of two clocks may differ from the reference, in opposite directions. */
-  private static final long MAX_CLOCK_DIFFERENCE_MS = 2 * ClusterClock.MAX_SKEW_US / 1_000;
-
   /** How long after {@link EventInput#getCreationTimeUs} the creating event may commit. */
   private static final long MAX_CREATION_DELAY_MS = 10_000;
 
@@ -74,7 +72,8 @@ final class Recipients {
       } else if (units.isResident()) {
         throw new ContextNotFoundException(
             catalog.describeContext(recipient.context())
-                + " was created after this follow-up was sent to an earlier context with its id");
+                + (recipient.incarnation() == null ? " may have been" : " was")
+                + " created after this follow-up was sent to an earlier context with its id");
       }
     }
     return true;
@@ -84,18 +83,36 @@ final class Recipients {
     if (recipient.incarnation() != null) {
       return recipient.incarnation() == header.incarnation();
     }
-    long earliestSentMs = recipient.sentMs() - MAX_CLOCK_DIFFERENCE_MS;
-    if (!header.hasCreationTime()
-        || header.getCreationTimeUs() / 1_000 + MAX_CREATION_DELAY_MS < earliestSentMs) {
+    long earliestSentMs = recipient.sentMs() - ClusterClock.MAX_DIFFERENCE_MS;
+    long latestCreatedMs = header.getCreationTimeUs() / 1_000 + MAX_CREATION_DELAY_MS;
+    if (!header.hasCreationTime() || latestCreatedMs < earliestSentMs) {
       return true;
     }
     // The id may have been unused, or the context new, so a reuse also takes a later deletion.
-    int hashShard = recipient.context().getHashShard(transaction.getView().getShardCount());
-    byte[] deletionTime =
-        transaction
-            .openSystemContext(hashShard, SystemContexts.DELETIONS)
-            .readUnit(SystemContexts.createDeletionKey(recipient.context()));
-    return deletionTime == null || CounterCodec.decode(deletionTime) < earliestSentMs;
+    return !mayHaveBeenDeleted(recipient.context(), earliestSentMs, latestCreatedMs);
+  }
+
+  /**
+   * Returns whether the id of {@code context}, which has existed since {@code createdMs} at the
+   * latest, may have been deleted since {@code sentMs}.
+   */
+  private boolean mayHaveBeenDeleted(ContextKey context, long sentMs, long createdMs) {
+    int hashShard = context.getHashShard(transaction.getView().getShardCount());
+    ContextUnits deletions = transaction.openSystemContext(hashShard, SystemContexts.DELETIONS);
+    byte[] tombstone = deletions.readUnit(SystemContexts.createTombstoneKey(context));
+    if (tombstone != null) {
+      return CounterCodec.decode(tombstone) >= sentMs;
+    }
+    for (TombstoneRetention retention : TombstoneRetention.values()) {
+      if (createdMs - retention.getDurationMs() >= sentMs) {
+        byte[] sharedTime =
+            deletions.readUnit(SystemContexts.createDeletionKey(context, retention));
+        if (sharedTime != null && CounterCodec.decode(sharedTime) >= sentMs) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the recipient for {@code context}, or none if it does not exist. */

@@ -8,7 +8,6 @@ import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +30,7 @@ final class ShardUnits {
   private final ShardLog log;
   private final GuardValidator validator;
   private final WriteTimes writeTimes;
+  private final Tombstones tombstones;
   private final ClaimCursor claim = new ClaimCursor();
   private List<Correction> corrections = new ArrayList<>();
 
@@ -42,6 +42,7 @@ final class ShardUnits {
     this.log = log;
     this.validator = validator;
     this.writeTimes = new WriteTimes(log);
+    this.tombstones = new Tombstones(leader, log);
   }
 
   /**
@@ -130,11 +131,6 @@ final class ShardUnits {
       } else if (mayShareCounters(claims)) {
         writeUnits(claims, claims.getStart(), claims.getEnd(), EffectFilter.ADDITIONS);
       }
-      if (claims.hasEffect()
-          && !claims.context().isSystem()
-          && claim.moveToFirst(claims).getEffectTag() == EffectTag.DELETE) {
-        recordDeletion(claims.context());
-      }
     }
     if (isSliced) {
       log.deferWrites(new SlicedCommit(leader, demand, onApplied));
@@ -167,6 +163,9 @@ final class ShardUnits {
     if (claims.hasEffect()) {
       writeUnits(claims, start, end, filter);
     }
+    if (start == claims.getStart() && Tombstones.deletesHeader(claims, claim)) {
+      tombstones.recordDeletion(claims.context());
+    }
     if (end == claims.getEnd() && claims.context().equals(SystemContexts.OUTBOX)) {
       leader.getHooks().onOutboxChanged(claims.claims());
     }
@@ -197,18 +196,6 @@ final class ShardUnits {
       } else if (effect == EffectTag.DELETE) {
         log.writeUnit(context, data, keyOffset, keyLength, null, 0, 0);
       }
-    }
-  }
-
-  /** Needs no access, since the time only grows, and is written before any reuse of the id. */
-  private void recordDeletion(ContextKey context) {
-    if (context.getHashShard(leader.getLinks().getShardCount()) != leader.getShard()) {
-      return;
-    }
-    byte[] key = SystemContexts.createDeletionKey(context);
-    long nowMs = leader.getEnvironment().clock().getTimeUs() / 1_000;
-    if (nowMs > CounterCodec.decode(log.getStore().getValue(SystemContexts.DELETIONS, key))) {
-      log.writeUnit(SystemContexts.DELETIONS, key, CounterCodec.encode(nowMs));
     }
   }
 }

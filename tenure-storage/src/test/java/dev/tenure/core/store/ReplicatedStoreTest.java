@@ -10,6 +10,7 @@ import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.UnitKeys;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -95,7 +96,9 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
   void snapshotsAndScansIncludeEveryDeletionTime() {
     leader.onLeadershipAcquired(this, 1);
     for (int index = 0; index < 50_000; index++) {
-      byte[] key = SystemContexts.createDeletionKey(new ContextKey(1000, "c" + index));
+      byte[] key =
+          SystemContexts.createDeletionKey(
+              new ContextKey(1000, "c" + index), TombstoneRetention.NONE);
       log.writeUnit(SystemContexts.DELETIONS, key, CounterCodec.encode(1));
     }
     commitWrites();

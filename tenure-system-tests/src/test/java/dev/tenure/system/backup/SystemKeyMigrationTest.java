@@ -12,6 +12,7 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -81,7 +82,9 @@ class SystemKeyMigrationTest {
   private static void checkTime(SimulatedCluster cluster, long expectedMs) {
     cluster.runUntilSettled();
     assertThat(listStores(cluster))
-        .map(store -> store.getValue(DELETIONS, SystemContexts.createDeletionKey(CONTEXT)))
+        .map(store ->
+            store.getValue(
+                DELETIONS, SystemContexts.createDeletionKey(CONTEXT, TombstoneRetention.NONE)))
         .map(CounterCodec::decode)
         .containsOnly(expectedMs);
   }

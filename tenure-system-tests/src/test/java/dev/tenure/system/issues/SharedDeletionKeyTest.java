@@ -10,16 +10,18 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.simulation.PacketFilter;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Ids with the same deletion key share one stored time of their last deletion. */
+/** Ids with the same deletion key share one time of deletion after their tombstones expire. */
 class SharedDeletionKeyTest {
   @Context
   public static class Counter {
@@ -28,6 +30,10 @@ class SharedDeletionKeyTest {
 
     public Counter(String id) {
       this.id = id;
+    }
+
+    public void scheduleIncrement(Ref<Counter> target) {
+      var _ = Tenure.scheduleEvent(Duration.ofHours(1), target, Counter::incrementCount);
     }
 
     public void sendIncrement(Ref<Counter> target) {
@@ -58,35 +64,78 @@ class SharedDeletionKeyTest {
   }
 
   @Test
-  @ExpectedFailure(message = "sent to an earlier context with its id")
   void followUpIsDeliveredAfterADeletionWithTheSameKey() {
     assertDeliveryAfterDeletion(/* isKeyShared= */ true);
   }
 
-  private void assertDeliveryAfterDeletion(boolean isKeyShared) {
-    Ref<Counter> sender =
-        createCounter(ref -> !cluster.awaitLeader(ref).equals(cluster.awaitLeader(target)));
-    Ref<Counter> unrelated =
-        createCounter(ref ->
-            getHashShard(ref) == getHashShard(target)
-                && Arrays.equals(createDeletionKey(ref), createDeletionKey(target)) == isKeyShared);
+  @Test
+  @ExpectedFailure(message = "sent to an earlier context with its id")
+  void timerForAnUnusedIdIsDeliveredAfterATombstoneWithTheSameKeyExpires() {
+    Ref<Counter> sender = createSender();
+    Ref<Counter> unusedId = findUnrelatedRef(/* isKeyShared= */ true);
+    PacketFilter filter = holdCommitMessages();
+    client.call(sender, Counter::scheduleIncrement, unusedId);
+    client.call(target, Counter::deleteCounter);
+    filter.releasePackets();
+    cluster.advanceClock(Duration.ofMinutes(11));
+    cluster.runFor(Duration.ofSeconds(20));
+    client.create(Counter::new, unusedId.getId());
+    cluster.advanceClock(Duration.ofHours(1));
 
-    PacketFilter filter =
-        cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
+    assertDelivery(unusedId);
+  }
+
+  @Test
+  @ExpectedFailure(message = "sent to an earlier context with its id")
+  void followUpIsDeliveredToAContextThatHasJustReusedItsId() {
+    Ref<Counter> sender = createSender();
+    client.call(target, Counter::deleteCounter);
+    client.create(Counter::new, target.getId());
+    PacketFilter filter = holdCommitMessages();
+    client.call(sender, Counter::sendIncrement, target);
+    filter.releasePackets();
+
+    assertDelivery(target);
+  }
+
+  private void assertDeliveryAfterDeletion(boolean isKeyShared) {
+    Ref<Counter> sender = createSender();
+    Ref<Counter> unrelated = client.create(Counter::new, findUnrelatedRef(isKeyShared).getId());
+
+    PacketFilter filter = holdCommitMessages();
     client.call(sender, Counter::sendIncrement, target);
     client.call(unrelated, Counter::deleteCounter);
     filter.releasePackets();
 
-    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
-    assertThat(client.call(target, Counter::getCount)).isEqualTo(1);
+    assertDelivery(target);
   }
 
-  private Ref<Counter> createCounter(Predicate<Ref<Counter>> predicate) {
+  private void assertDelivery(Ref<Counter> recipient) {
+    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+    assertThat(client.call(recipient, Counter::getCount)).isEqualTo(1);
+  }
+
+  private PacketFilter holdCommitMessages() {
+    return cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
+  }
+
+  private Ref<Counter> createSender() {
+    return client.create(
+        Counter::new,
+        findRef(ref -> !cluster.awaitLeader(ref).equals(cluster.awaitLeader(target))).getId());
+  }
+
+  private Ref<Counter> findUnrelatedRef(boolean isKeyShared) {
+    return findRef(ref ->
+        getHashShard(ref) == getHashShard(target)
+            && Arrays.equals(createDeletionKey(ref), createDeletionKey(target)) == isKeyShared);
+  }
+
+  private static Ref<Counter> findRef(Predicate<Ref<Counter>> predicate) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> Ref.of(Counter.class, "counter" + index))
         .filter(predicate)
         .findFirst()
-        .map(ref -> client.create(Counter::new, ref.getId()))
         .orElseThrow();
   }
 
@@ -95,6 +144,7 @@ class SharedDeletionKeyTest {
   }
 
   private static byte[] createDeletionKey(Ref<Counter> ref) {
-    return SystemContexts.createDeletionKey(StoredNames.getContextKey(ref));
+    return SystemContexts.createDeletionKey(
+        StoredNames.getContextKey(ref), TombstoneRetention.NONE);
   }
 }

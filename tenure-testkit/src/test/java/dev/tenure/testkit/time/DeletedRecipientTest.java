@@ -13,6 +13,7 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
@@ -221,7 +222,8 @@ class DeletedRecipientTest extends RecorderScenario {
   }
 
   private static byte[] createDeletionKey(Ref<Recorder> context) {
-    return SystemContexts.createDeletionKey(StoredNames.getContextKey(context));
+    return SystemContexts.createDeletionKey(
+        StoredNames.getContextKey(context), TombstoneRetention.NONE);
   }
 
   private byte[] createFormat1Header(ContextKey context) {

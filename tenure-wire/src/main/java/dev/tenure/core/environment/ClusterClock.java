@@ -22,6 +22,9 @@ public final class ClusterClock {
 
   public static final long MAX_SKEW_US = 1_000_000;
 
+  /** Each of two clocks may differ from the reference, in opposite directions. */
+  public static final long MAX_DIFFERENCE_MS = 2 * MAX_SKEW_US / 1_000;
+
   /** A reading with a longer round trip is ignored, since its delay would pass for skew. */
   private static final long MAX_ROUND_TRIP_US = 500_000;
 

@@ -37,8 +37,9 @@ public final class SystemContexts {
   public static final ContextKey LATEST_TIME = new ContextKey(20, "");
 
   /**
-   * Has a unit at the {@link #createDeletionKey} of each id of this hash shard that was deleted:
-   * the time in ms of the last such deletion, as a counter.
+   * When the ids of this hash shard were last deleted, as counters in ms. An id has a
+   * <i>tombstone</i> at its {@link #createTombstoneKey}. When that expires, it raises the time at
+   * the id's {@link #createDeletionKey}.
    */
   public static final ContextKey DELETIONS = new ContextKey(21, "");
 
@@ -51,13 +52,24 @@ public final class SystemContexts {
   private SystemContexts() {}
 
   /** Returns the key of {@code context} in {@link #DELETIONS}, which it shares with other ids. */
-  public static byte[] createDeletionKey(ContextKey context) {
-    return prefixDeletionKey(CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1));
+  public static byte[] createDeletionKey(ContextKey context, TombstoneRetention retention) {
+    return UnitKeys.concatenate(
+        retention.createKeyPrefix(),
+        CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1));
+  }
+
+  public static byte[] createTombstoneKey(ContextKey context) {
+    return UnitKeys.concatenate(createTombstonePrefix(), context.encode());
+  }
+
+  /** Returns a prefix that differs from that of every {@link TombstoneRetention}. */
+  public static byte[] createTombstonePrefix() {
+    return UnitKeys.createEntryPrefix(3);
   }
 
   /** Format 2 used {@code suffix} alone as the key, although it exceeds {@link UnitKeys#MAX}. */
   public static byte[] prefixDeletionKey(byte[] suffix) {
-    return UnitKeys.concatenate(UnitKeys.createEntryPrefix(0), suffix);
+    return UnitKeys.concatenate(TombstoneRetention.NONE.createKeyPrefix(), suffix);
   }
 
   /**
