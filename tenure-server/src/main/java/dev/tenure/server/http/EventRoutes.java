@@ -5,7 +5,6 @@ import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
-import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
@@ -16,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +95,7 @@ public final class EventRoutes {
     String idempotencyKey = findIdempotencyKey(request);
     PinnedSchema schema = schemas.getSchema();
     // Set once a copy may have committed before a deployment. No answer may then say otherwise.
-    Supplier<RouteResponse> unknownResponse = null;
-    RequestId unknownId = null;
+    LookUpKey unknownKey = null;
     try {
       while (true) {
         Call call;
@@ -123,37 +120,55 @@ public final class EventRoutes {
         }
         request.reserveRequestBytes(call.submission().payload().length);
         Completion completion = submitEvent(request, call.submission(), outcomes::admitCompletion);
-        if (call.conversionError() != null
-            && completion.status() == Completion.Status.REFUSED
-            && completion.id() == null) {
-          if (unknownId == null) {
-            throw call.conversionError();
-          }
+        RequestId id = completion.id();
+        if (id == null && unknownKey != null) {
           // A delayed copy could commit after a rollback, unless a look-up stores its refusal.
-          completion = submitLookUp(request, unknownId, outcomes);
+          return resolveOvertakenCall(request, unknownKey, outcomes);
+        } else if (id == null
+            && call.conversionError() != null
+            && completion.status() == Completion.Status.REFUSED) {
+          throw call.conversionError();
         }
-        Schema callSchema = schema.schema();
-        int resultId = call.resultId();
-        Completion callCompletion = completion;
-        Supplier<RouteResponse> response =
-            () -> outcomes.createResponse(callSchema, resultId, callCompletion);
-        if (unknownResponse != null && completion.id() == null) {
-          return unknownResponse.get();
-        } else if (completion.status() == Completion.Status.UNKNOWN
-            && call.conversionError() == null) {
-          unknownResponse = response;
-          unknownId = completion.id();
+        VersionPin current = findCurrentPin(completion);
+        if (current == null) {
+          return outcomes.createResponse(schema.schema(), call.resultId(), completion);
         }
-        schema = refreshIfStale(request, completion);
-        if (schema == null) {
-          return response.get();
+        LookUpKey key = new LookUpKey(Objects.requireNonNull(id), call.resultId());
+        if (completion.status() == Completion.Status.UNKNOWN && call.conversionError() == null) {
+          unknownKey = key;
+        }
+        try {
+          schema = refreshSchema(request, current, id.shard());
+        } catch (HttpException e) {
+          if (idempotencyKey != null) {
+            return resolveOvertakenCall(request, unknownKey == null ? key : unknownKey, outcomes);
+          }
+          String reason = "a deployment overtook the request, and " + e.getMessage();
+          return outcomes.createResponse(
+              schema.schema(), call.resultId(), Completion.createRefusal(id, reason));
         }
       }
     } catch (IllegalArgumentException | HttpException e) {
-      if (unknownResponse == null) {
+      if (unknownKey == null) {
         throw e;
       }
-      return unknownResponse.get();
+      return resolveOvertakenCall(request, unknownKey, outcomes);
+    }
+  }
+
+  /**
+   * Ends a keyed call that a deployment overtook, and that cannot be sent again. The look-up finds
+   * the outcome of {@code key}, or stores its refusal.
+   */
+  private RouteResponse resolveOvertakenCall(
+      RouteRequest request, LookUpKey key, JsonOutcomes outcomes) {
+    try {
+      return runLookUp(request, key, outcomes);
+    } catch (HttpException e) {
+      return outcomes.createResponse(
+          schemas.getSchema().schema(),
+          key.resultId(),
+          Completion.createUnknown(key.requestId(), String.valueOf(e.getMessage())));
     }
   }
 
@@ -179,7 +194,10 @@ public final class EventRoutes {
 
   private RouteResponse lookUpOutcome(RouteRequest request) {
     JsonOutcomes outcomes = new JsonOutcomes(request);
-    LookUpKey key = LookUpKey.parse(request.getPathParameter("request_id"));
+    return runLookUp(request, LookUpKey.parse(request.getPathParameter("request_id")), outcomes);
+  }
+
+  private RouteResponse runLookUp(RouteRequest request, LookUpKey key, JsonOutcomes outcomes) {
     Completion completion = submitLookUp(request, key.requestId(), outcomes);
     PinnedSchema schema = schemas.getSchema();
     if (JsonOutcomes.hasValue(completion)) {
@@ -206,12 +224,13 @@ public final class EventRoutes {
       if (completion.status() == Completion.Status.COMMITTED) {
         return schema;
       }
-      schema = refreshIfStale(request, completion);
-      if (schema == null) {
+      VersionPin current = findCurrentPin(completion);
+      if (current == null) {
         throw new HttpException(
             HttpStatus.BAD_GATEWAY,
             "this node cannot confirm the cluster's application: " + completion.getReason());
       }
+      schema = refreshSchema(request, current, shard);
     }
   }
 
@@ -238,14 +257,14 @@ public final class EventRoutes {
   }
 
   /** Returns null unless {@code completion} was ended by the refusal of a stale pin. */
-  private @Nullable PinnedSchema refreshIfStale(RouteRequest request, Completion completion) {
-    VersionPin current =
-        JsonOutcomes.hasValue(completion) ? null : VersionPin.findInRefusal(completion.getReason());
-    if (current == null) {
-      return null;
-    }
-    RequestId id = Objects.requireNonNull(completion.id());
-    return schemas.refreshSchema(current, id.shard(), request.getReceivedNs() + REFRESH_TIMEOUT_NS);
+  private static @Nullable VersionPin findCurrentPin(Completion completion) {
+    return JsonOutcomes.hasValue(completion)
+        ? null
+        : VersionPin.findInRefusal(completion.getReason());
+  }
+
+  private PinnedSchema refreshSchema(RouteRequest request, VersionPin current, int shard) {
+    return schemas.refreshSchema(current, shard, request.getReceivedNs() + REFRESH_TIMEOUT_NS);
   }
 
   private static @Nullable String findIdempotencyKey(RouteRequest request) {

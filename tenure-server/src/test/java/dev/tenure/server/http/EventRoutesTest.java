@@ -410,6 +410,12 @@ class EventRoutesTest {
         return;
       }
       submissions.add(submission);
+      if (unavailablePin != null) {
+        isConnectionClosed = !isClusterReachable;
+        byte[] reason = unavailablePin.describeRefusal().getBytes(UTF_8);
+        callback.accept(new Completion(forcedStatus, REQUEST_ID, 0, reason));
+        return;
+      }
       if (deployedSchema != null) {
         schema = deployedSchema;
         byte[] reason = schema.pin().describeRefusal().getBytes(UTF_8);
@@ -492,6 +498,9 @@ class EventRoutesTest {
   /** If set, it is deployed while the next event is in flight. */
   private volatile PinnedSchema deployedSchema;
 
+  /** If set, events are refused for this application, whose download times out. */
+  private volatile VersionPin unavailablePin;
+
   private volatile Completion lastCompletion;
   private volatile Completion.Status forcedStatus;
   private volatile boolean isClusterReachable = true;
@@ -505,7 +514,11 @@ class EventRoutesTest {
     CredentialsGenerator.createCredentials(credentials, List.of());
     endpoint =
         new HttpEndpoint(new Address("127.0.0.1", 0), Credentials.load(credentials, Role.NODE));
-    EventRoutes.addRoutes(endpoint, new SchemaCache(() -> schema, null), this::openConnection);
+    SchemaCache.Fetcher fetcher =
+        (_, _, _) -> {
+          throw new IOException("timed out");
+        };
+    EventRoutes.addRoutes(endpoint, new SchemaCache(() -> schema, fetcher), this::openConnection);
     endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
     endpoint.addRoute(
         "GET", "/metrics", Access.METRICS, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
@@ -742,6 +755,39 @@ class EventRoutesTest {
     forcedStatus = Completion.Status.UNKNOWN;
     lookUpStatus = status;
     assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNKNOWN, REFUSED, 503",
+    "UNKNOWN, COMMITTED, 200",
+    "UNKNOWN, UNKNOWN, 504",
+    "REFUSED, REFUSED, 503",
+    "REFUSED, COMMITTED, 200"
+  })
+  void overtakenKeyedCallIsLookedUpAfterTheRefreshTimeout(
+      Completion.Status callStatus, Completion.Status keyStatus, int expectedStatus)
+      throws Exception {
+    unavailablePin = new VersionPin(2);
+    forcedStatus = callStatus;
+    lookUpStatus = keyStatus;
+    assertResponse(postKeyed("Echo/e1/getId", ""), expectedStatus, "request_id");
+  }
+
+  @Test
+  void overtakenKeyedCallIsUnknownIfItsLookUpHasNoConnection() throws Exception {
+    assertResponse(postJson("Echo/e1/getId", ""), 200, "committed");
+    unavailablePin = new VersionPin(2);
+    forcedStatus = Completion.Status.UNKNOWN;
+    isClusterReachable = false;
+    assertResponse(postKeyed("Echo/e1/getId", ""), 504, "no node answered");
+  }
+
+  @Test
+  void overtakenCallWithoutAKeyIsRefusedAfterTheRefreshTimeout() throws Exception {
+    unavailablePin = new VersionPin(2);
+    forcedStatus = Completion.Status.REFUSED;
+    assertResponse(postJson("Echo/e1/getId", ""), 503, "a deployment overtook the request");
   }
 
   @Test

@@ -416,8 +416,12 @@ public final class RequestAdmission {
       return;
     }
     if (pending.request.id().isKeyed() && isVersionRefusal(result)) {
-      // A deployment overtook the request. Its next copy is refused on arrival.
+      // A deployment overtook the request. As on arrival, the refusal is not the key's outcome.
       removeRequest(pending);
+      // The sender of a single copy would conclude that a prepared attempt cannot commit.
+      if (!isOutcomeHeld(pending)) {
+        sendReply(pending, result, true, -1);
+      }
       return;
     }
     EventOutcome outcome = isLarge(result) ? admitLargeResult(pending, result) : result;

@@ -62,7 +62,6 @@ class LateVersionRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(message = "latency of the version refusal")
   void stalePinOfLongRunIsRefusedWithinTheRefreshTimeout() {
     assertRefusalWithinRefreshTimeout(Duration.ofMillis(4_600));
   }
