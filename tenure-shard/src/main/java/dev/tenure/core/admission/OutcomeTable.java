@@ -42,6 +42,7 @@ final class OutcomeTable {
   /** A call that waits in its client gets the epoch of up to this long after its submission. */
   private static final long MAX_DATING_DELAY_NS = 10_000_000_000L;
 
+  /** The number of ended epochs. Format 4 appends the {@link EpochHistory}. */
   private static final byte[] EPOCH_KEY = {0};
 
   /** How much of the current epoch earlier leaders have measured, in ns. */
@@ -74,7 +75,9 @@ final class OutcomeTable {
     this.leader = leader;
     this.row = leader.getStore().openCursor(SystemContexts.OUTCOMES);
     this.epoch = readEpoch(leader.getStore());
-    this.history = new EpochHistory(leader.getEnvironment().scheduler(), leader.getTerm(), epoch);
+    this.history =
+        new EpochHistory(
+            leader.getEnvironment().scheduler(), leader.getTerm(), epoch, openStoredHistory());
     this.termStartNs = leader.getNowNs();
     this.epochStartNs = termStartNs - CounterCodec.decode(readUnit(ELAPSED_KEY));
     scheduleClockTick();
@@ -268,17 +271,28 @@ final class OutcomeTable {
   }
 
   private void advanceEpoch() {
-    writeUnit(EPOCH_KEY, CounterCodec.encode(epoch));
+    history.recordEpochStart(epoch + 1);
+    ByteWriter value = new ByteWriter().writeRaw(CounterCodec.encode(epoch));
+    history.writeTo(value);
+    writeUnit(EPOCH_KEY, value.toByteArray());
     writeUnit(ELAPSED_KEY, null);
     leader
         .getLog()
         .runAfterCommit(() -> {
           epoch++;
-          history.recordEpochStart(epoch);
           epochStartNs = leader.getNowNs();
           scheduleClockTick();
           sweepExpired(RefusedKeyFilter.KEY_PREFIX);
         });
+  }
+
+  private ByteReader openStoredHistory() {
+    byte[] value = readUnit(EPOCH_KEY);
+    if (value == null) {
+      return new ByteReader(new byte[0]);
+    }
+    int counterLength = CounterCodec.encode(CounterCodec.decode(value)).length;
+    return new ByteReader(value, counterLength, value.length - counterLength);
   }
 
   private List<Unit> scanUnits(byte[] from, byte[] to, int limit) {

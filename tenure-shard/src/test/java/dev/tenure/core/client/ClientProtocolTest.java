@@ -68,6 +68,38 @@ class ClientProtocolTest {
   }
 
   @Test
+  void loggedRefusalOfARetryMakesTheFirstCopysResultFinal() {
+    submitEvent();
+    cluster.runFor(600);
+    cluster.replyUnlogged(0, Reply.Status.COMMITTED);
+    assertStatuses();
+    cluster.replyLogged(1, Reply.Status.REFUSED);
+    assertStatuses(COMMITTED);
+    assertThat(completions.getFirst().isStored()).isFalse();
+  }
+
+  @Test
+  void loggedRefusalOfARetryWaitsForTheResultThatItOvertook() {
+    refuseRetryDuringLargeReply();
+    cluster.replyUnlogged(0, Reply.Status.COMMITTED);
+    assertStatuses(COMMITTED);
+  }
+
+  @Test
+  void deferredRefusalIsReportedAtTheTimeout() {
+    refuseRetryDuringLargeReply();
+    cluster.runFor(7_500);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void loggedRefusalOfTheFirstCopyIsNotDeferred() {
+    refuseRetryDuringLargeReply();
+    cluster.replyLogged(0, Reply.Status.REFUSED);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
   void copyThatWasNotAdmittedIsResentAsTheOnlyCopy() {
     submitEvent();
     cluster.replyUnlogged(0, Reply.Status.NOT_LEADER);
@@ -538,6 +570,14 @@ class ClientProtocolTest {
     cluster.replyLogged(0, Reply.Status.REJECTED);
     cluster.replyLogged(survivorIndex, Reply.Status.COMMITTED);
     assertStatuses(UNKNOWN, COMMITTED, COMMITTED);
+  }
+
+  private void refuseRetryDuringLargeReply() {
+    submitEvent();
+    cluster.runFor(600);
+    cluster.isReceivingLargeReply = true;
+    cluster.replyLogged(1, Reply.Status.REFUSED);
+    assertStatuses();
   }
 
   private void submitPinnedEvent() {

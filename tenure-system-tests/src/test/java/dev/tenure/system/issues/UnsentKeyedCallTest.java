@@ -7,6 +7,7 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -34,27 +35,41 @@ class UnsentKeyedCallTest {
 
   @Test
   void anotherClientResolvesTheCall(SimulatedCluster cluster) {
-    assertAnotherClientResolvesTheCall(cluster, () -> {});
+    assertAnotherClientResolvesTheCall(cluster, () -> {}, () -> {});
+  }
+
+  @Test
+  void anotherClientResolvesTheCallAfterAChangeOfLeader(SimulatedCluster cluster) {
+    assertAnotherClientResolvesTheCall(cluster, () -> {}, () -> restartNodes(cluster));
   }
 
   @Test
   @ExpectedFailure(message = "does not keep outcomes as old as this request")
-  void anotherClientResolvesTheCallAfterAChangeOfLeader(SimulatedCluster cluster) {
-    assertAnotherClientResolvesTheCall(
-        cluster,
+  void anotherClientResolvesACallMadeMinutesAfterAChangeOfLeader(SimulatedCluster cluster) {
+    Address clientAddress = cluster.getClients().getFirst().getAddress();
+    cluster.runFor(Duration.ofMinutes(2));
+    Runnable afterDisconnection =
         () -> {
-          cluster.getNodes().forEach(SimulatedNode::crash);
-          cluster.getNodes().forEach(SimulatedNode::restart);
-          cluster.runUntilSettled();
-        });
+          // A routing query would tell the client the new term.
+          cluster.getNetwork().holdPackets(packet -> packet.sender().equals(clientAddress));
+          restartNodes(cluster);
+        };
+    assertAnotherClientResolvesTheCall(cluster, afterDisconnection, () -> {});
+  }
+
+  private static void restartNodes(SimulatedCluster cluster) {
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.runUntilSettled();
   }
 
   private static void assertAnotherClientResolvesTheCall(
-      SimulatedCluster cluster, Runnable beforeLookUp) {
+      SimulatedCluster cluster, Runnable afterDisconnection, Runnable beforeLookUp) {
     TenureClient client = cluster.getClient();
     Ref<Counter> counter = client.create(Counter::new, "counter");
     PacketFilter outage =
         cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.CLIENT);
+    afterDisconnection.run();
     cluster.runFor(Duration.ofMinutes(10));
     Outcome<Long> outcome =
         cluster.await(client.withIdempotencyKey("key").submit(counter, Counter::incrementCount));

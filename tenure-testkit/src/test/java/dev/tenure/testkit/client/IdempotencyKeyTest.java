@@ -255,6 +255,24 @@ class IdempotencyKeyTest {
         .isInstanceOf(isExpired ? Outcome.Unknown.class : Outcome.Refused.class);
   }
 
+  /** The call repeats a key that another client committed 290 s earlier. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "120, false", "300, true", "900, true"})
+  void storedEpochHistoryNeverRefusesAnUnsentRepetition(int lookUpSeconds, boolean isExpired) {
+    TenureClient other = new TenureClient(cluster.addClient());
+    cluster.runFor(Duration.ofMinutes(2));
+    cluster.getNetwork().holdPackets(packet -> packet.sender().equals(getClientAddress()));
+    cluster.runFor(Duration.ofMinutes(10));
+    other.withIdempotencyKey("order-1").call(till, Till::deposit, 5L);
+    cluster.runFor(Duration.ofSeconds(290));
+    String requestId = submitUnknown(5, _ -> true).requestId();
+    cluster.runFor(Duration.ofSeconds(lookUpSeconds));
+    restartAllNodesEveryTenSeconds(2);
+
+    assertThat(cluster.await(other.lookUpOutcome(requestId)))
+        .isInstanceOf(isExpired ? Outcome.Unknown.class : Outcome.Committed.class);
+  }
+
   @Test
   void timeWithoutALeaderDoesNotDateAnUnsentRepetition() {
     TenureClient other = new TenureClient(cluster.addClient());
