@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.instrument.ApplicationLoader;
@@ -26,6 +27,7 @@ class SlowRelayedReadTest {
   @Context
   public static class Source {
     @Id final String id;
+    private int exportedByteCount;
 
     public Source(String id) {
       this.id = id;
@@ -33,6 +35,11 @@ class SlowRelayedReadTest {
 
     public byte[] readBytes(int byteCount) {
       return new byte[byteCount];
+    }
+
+    public byte[] exportBytes(int addedByteCount) {
+      exportedByteCount += addedByteCount;
+      return new byte[exportedByteCount];
     }
   }
 
@@ -42,12 +49,26 @@ class SlowRelayedReadTest {
   }
 
   @Test
-  @ExpectedFailure(message = "too large to keep for a repeated request")
   void relayedReadsCommit() {
     // A read is refused only under some schedules.
     for (int seed = 1; seed <= 10; seed++) {
       assertLargeReadsCommit(seed, /* isRelayed= */ true);
     }
+  }
+
+  /** The result needs 9.6 s at 2.5 Mbit/s, and the client waits for 8 s. */
+  @Test
+  @ExpectedFailure(message = "reported no final outcome in time")
+  void writeWhoseResultOutlastsTheTimeoutHasAnOutcome() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Source.class)).start();
+    TenureClient client = cluster.getClient();
+    Ref<Source> source = client.create(Source::new, "source");
+    limitClientBandwidth(
+        cluster, cluster.getClients().getFirst().getAddress(), /* bytesPerSecond= */ 312_500);
+
+    assertThat(cluster.await(client.submit(source, Source::exportBytes, RESULT_BYTES)))
+        .isNotInstanceOf(Outcome.Unknown.class);
   }
 
   private static void assertLargeReadsCommit(long seed, boolean isRelayed) {
@@ -64,7 +85,7 @@ class SlowRelayedReadTest {
           .holdPackets(
               packet -> link.contains(packet.sender()) && link.contains(packet.destination()));
     }
-    limitClientBandwidth(cluster, clientAddress);
+    limitClientBandwidth(cluster, clientAddress, CLIENT_BYTES_PER_SECOND);
 
     // A new client resends its first slow read even without a relay, so start with smaller ones.
     for (int readIndex = 0; readIndex < 5; readIndex++) {
@@ -76,14 +97,15 @@ class SlowRelayedReadTest {
   }
 
   /** Slows only the links to the client. Small packets overtake large ones, as in the transport. */
-  private static void limitClientBandwidth(SimulatedCluster cluster, Address clientAddress) {
+  private static void limitClientBandwidth(
+      SimulatedCluster cluster, Address clientAddress, long bytesPerSecond) {
     SimulatedNetwork network = cluster.getNetwork();
     // With a latency, isReceivingFrom would be false just before a large packet arrives.
     network.setConditions(new NetworkConditions(Duration.ZERO, 0, 0, 0, Duration.ZERO));
     network.holdPackets(packet -> {
       boolean isForClient = packet.destination().equals(clientAddress);
       // The network evaluates its filters directly before it transmits the packet.
-      network.limitBandwidth(isForClient ? CLIENT_BYTES_PER_SECOND : NODE_BYTES_PER_SECOND);
+      network.limitBandwidth(isForClient ? bytesPerSecond : NODE_BYTES_PER_SECOND);
       if (!isForClient || packet.payload().length > MAX_SMALL_PACKET_BYTES) {
         return false;
       }

@@ -35,6 +35,7 @@ final class PendingRequest {
   static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(500);
 
   private static final int MAX_COPY_COUNT = Long.SIZE;
+  private static final long MAX_RETAINED_BYTES = 8 << 20;
   private static final byte[] NO_PAYLOAD = new byte[0];
 
   // Only RequestQueue assigns these three.
@@ -62,6 +63,12 @@ final class PendingRequest {
 
   /** Set together with {@link #unresolvedKeys}. */
   private @Nullable Scheduler clock;
+
+  /** The result of a copy that wrote nothing. It is valid once no other copy can commit. */
+  private @Nullable Completion retainedResult;
+
+  /** A logged refusal, which is reported unless an earlier copy's result arrives in time. */
+  private @Nullable Completion deferredRefusal;
 
   private int copyCount;
   private long liveCopyMask;
@@ -186,6 +193,33 @@ final class PendingRequest {
     wasAdmitted |= wasCopyAdmitted;
   }
 
+  /** Keeps the first unlogged {@code result}, unless the client retains too many bytes. */
+  void retainResult(Completion result) {
+    if (retainedResult == null
+        && !hasExternalId()
+        && totals.retainedByteCount + result.body().length <= MAX_RETAINED_BYTES) {
+      retainedResult = result;
+      totals.retainedByteCount += result.body().length;
+    }
+  }
+
+  @Nullable Completion getRetainedResult() {
+    return retainedResult;
+  }
+
+  /** Defers the logged {@code refusal} of {@code copy} if an earlier copy is unanswered. */
+  boolean tryDeferRefusal(int copy, Completion refusal) {
+    if (hasExternalId() || Long.numberOfTrailingZeros(liveCopyMask) >= copy) {
+      return false;
+    }
+    deferredRefusal = refusal;
+    return true;
+  }
+
+  boolean hasDeferredRefusal() {
+    return deferredRefusal != null;
+  }
+
   /** Drops the payload of an unsent request with an external id, so that its shard refuses it. */
   void shedPayload() {
     if (initialKind == Request.Kind.RETRY) {
@@ -306,10 +340,13 @@ final class PendingRequest {
 
   /** Completes without an answer: refused if no copy can take effect, and otherwise unknown. */
   void abandon(String reason) {
-    complete(
-        hasLiveCopy()
-            ? Completion.createUnknown(Objects.requireNonNull(id), reason)
-            : Completion.createRefusal(id, reason));
+    if (deferredRefusal != null) {
+      complete(deferredRefusal);
+    } else if (hasLiveCopy()) {
+      complete(Completion.createUnknown(Objects.requireNonNull(id), reason));
+    } else {
+      complete(Completion.createRefusal(id, reason));
+    }
   }
 
   void complete(Completion completion) {
@@ -322,6 +359,9 @@ final class PendingRequest {
     }
     totals.requestCount--;
     totals.byteCount -= payloadSize;
+    if (retainedResult != null) {
+      totals.retainedByteCount -= retainedResult.body().length;
+    }
     if (session != null) {
       session.handleCompletion(
           Objects.requireNonNull(id).sequence(), completion.status() != Completion.Status.UNKNOWN);

@@ -4,4 +4,7 @@ package dev.tenure.core.client;
 final class PendingTotals {
   int requestCount;
   long byteCount;
+
+  /** The size of the results that wait for the other copies of their requests to end. */
+  long retainedByteCount;
 }

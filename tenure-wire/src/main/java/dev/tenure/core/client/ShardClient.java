@@ -287,23 +287,48 @@ final class ShardClient {
         return;
       }
     }
-    if (!reply.isLogged()) {
-      request.endCopy(reply.copy(), true);
-      if (request.hasLiveCopy()) {
-        // Nothing durable stops the other copy from committing after this answer.
-        counters.increment("client.unlogged_outcomes_ignored");
-        request.postponeResend(nowNs);
-        return;
-      }
+    boolean isStored = reply.isLogged() && !reply.isDiscarded();
+    Completion completion =
+        recordOutcome(
+            request,
+            reply,
+            new Completion(status, reply.id(), reply.shardCount(), reply.body(), isStored),
+            nowNs);
+    if (completion == null) {
+      return;
     }
     index.removeRequest(request);
     ContextKey routingContext = reply.homeShard() < 0 ? null : request.getRoutingContext();
     if (routingContext != null) {
       homeShards.putHomeShard(routingContext, reply.homeShard());
     }
-    boolean isStored = reply.isLogged() && !reply.isDiscarded();
-    request.complete(
-        new Completion(status, reply.id(), reply.shardCount(), reply.body(), isStored));
+    request.complete(completion);
+  }
+
+  /** Records the {@code outcome} in {@code reply}, and returns what to report, or null to wait. */
+  private @Nullable Completion recordOutcome(
+      PendingRequest request, Reply reply, Completion outcome, long nowNs) {
+    boolean isRefusal = outcome.status() == Completion.Status.REFUSED;
+    if (!reply.isLogged()) {
+      request.endCopy(reply.copy(), true);
+      if (request.hasLiveCopy() && !request.hasDeferredRefusal()) {
+        // Nothing durable stops the other copy from committing after this answer.
+        counters.increment("client.unlogged_outcomes_ignored");
+        request.postponeResend(nowNs);
+        if (!isRefusal) {
+          request.retainResult(outcome);
+        }
+        return null;
+      }
+    } else if (isRefusal) {
+      // No copy can write any more, so the result of one that wrote nothing is as true.
+      if (request.getRetainedResult() != null) {
+        return request.getRetainedResult();
+      } else if (contact.isReceivingReply() && request.tryDeferRefusal(reply.copy(), outcome)) {
+        return null; // A short reply overtakes a large one.
+      }
+    }
+    return outcome;
   }
 
   /**
