@@ -25,17 +25,7 @@ class EndpointAtCutLinkTest {
   @Test
   void endpointOfTheDegradedEndServesEveryShard() {
     startCluster(3);
-    List<SimulatedNode> ends = cluster.getNodes().subList(0, 2);
-    cluster
-        .getNetwork()
-        .partition(List.of(ends.get(0).getAddress()), List.of(ends.get(1).getAddress()));
-    readRepeatedly();
-    List<Address> leadingEnds =
-        ends.stream()
-            .filter(node -> node.getNode().getStatus().degradation().isEmpty())
-            .map(SimulatedNode::getAddress)
-            .toList();
-    assertThat(leadingEnds).hasSize(1);
+    List<Address> leadingEnds = cutFirstLink();
 
     cluster
         .getNetwork()
@@ -64,6 +54,40 @@ class EndpointAtCutLinkTest {
     long relayedCount = cluster.getCounters().get("network.relayed_messages");
     readAllTills().forEach(Outcome::getOrThrow);
     assertThat(cluster.getCounters()).containsEntry("network.relayed_messages", relayedCount);
+  }
+
+  /** The links form a chain: the client, the degraded end, the third node, the leading end. */
+  @Test
+  void leaderBehindTwoRelaysIsNotReportedAsALostMajority() {
+    startCluster(3);
+    List<Address> unreachableNodes = new ArrayList<>(cutFirstLink());
+    unreachableNodes.add(cluster.getNodes().get(2).getAddress());
+    cluster
+        .getNetwork()
+        .partition(List.of(cluster.getClients().getFirst().getAddress()), unreachableNodes);
+    readRepeatedly();
+
+    assertThat(readAllTills())
+        .filteredOn(Outcome.Refused.class::isInstance)
+        .map(outcome -> ((Outcome.Refused<Long>) outcome).reason())
+        .isNotEmpty()
+        .allMatch(reason -> reason.startsWith("deadline exceeded"));
+  }
+
+  /** Cuts the link between the first two nodes, and returns the end that remains a leader. */
+  private List<Address> cutFirstLink() {
+    List<SimulatedNode> ends = cluster.getNodes().subList(0, 2);
+    cluster
+        .getNetwork()
+        .partition(List.of(ends.get(0).getAddress()), List.of(ends.get(1).getAddress()));
+    readRepeatedly();
+    List<Address> leadingEnds =
+        ends.stream()
+            .filter(node -> node.getNode().getStatus().degradation().isEmpty())
+            .map(SimulatedNode::getAddress)
+            .toList();
+    assertThat(leadingEnds).hasSize(1);
+    return leadingEnds;
   }
 
   private void startCluster(int nodeCount) {

@@ -64,6 +64,10 @@ final class LeaderContact {
     return router.isMajorityLost(shard, sinceNs);
   }
 
+  boolean isMajorityLossContradicted() {
+    return router.isMajorityLossContradicted(shard);
+  }
+
   boolean isLagging() {
     return router.getLagNs(shard) > 0;
   }

@@ -179,9 +179,11 @@ final class ShardClient {
   String describeLostContact() {
     String reason = "shard " + shard + " has no leader that this client can reach";
     String handshakeFailure = contact.describeHandshakeFailure();
-    return handshakeFailure == null
-        ? "no majority: " + reason
-        : "not connected: " + reason + "; " + handshakeFailure;
+    if (handshakeFailure != null) {
+      return "not connected: " + reason + "; " + handshakeFailure;
+    }
+    return (contact.isMajorityLossContradicted() ? "deadline exceeded: " : "no majority: ")
+        + reason;
   }
 
   private String describeTimeout(long nowNs) {

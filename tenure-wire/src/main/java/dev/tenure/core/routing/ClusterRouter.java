@@ -282,6 +282,12 @@ public final class ClusterRouter implements ShardRouter {
     return 2 * handshakeFailures.countFailedNodes(hosts, sinceNs) > hosts.size();
   }
 
+  @Override
+  public boolean isMajorityLossContradicted(int shard) {
+    Route route = getRoute(shard);
+    return route.nextQuery != null && route.majorityLoss.isContradicted();
+  }
+
   /** {@inheritDoc} It is never called for the metadata group. */
   @Override
   public void addLeaderListener(IntConsumer listener) {

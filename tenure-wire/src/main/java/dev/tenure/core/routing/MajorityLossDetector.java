@@ -14,6 +14,8 @@ final class MajorityLossDetector {
   private static final long TIMEOUT_NS = MILLISECONDS.toNanos(1_200);
 
   private boolean hasWaitingReply;
+  private boolean hasOtherReply;
+  private boolean isContradicted;
   private long waitingNs;
   private long lastConfirmedQueryNs;
 
@@ -21,7 +23,9 @@ final class MajorityLossDetector {
     if (isWaitingForMajority) {
       hasWaitingReply = true;
     } else {
-      clearEvidence();
+      hasOtherReply = true;
+      hasWaitingReply = false;
+      waitingNs = 0;
     }
   }
 
@@ -29,6 +33,8 @@ final class MajorityLossDetector {
    * Counts the {@code intervalNs} that followed the query at {@code queryNs}, if it was answered.
    */
   void endQueryInterval(long queryNs, long intervalNs) {
+    isContradicted = hasOtherReply;
+    hasOtherReply = false;
     if (hasWaitingReply) {
       hasWaitingReply = false;
       waitingNs += intervalNs;
@@ -36,7 +42,14 @@ final class MajorityLossDetector {
     }
   }
 
+  /** Returns whether a replica that answered the last query was not waiting for a majority. */
+  boolean isContradicted() {
+    return isContradicted;
+  }
+
   void clearEvidence() {
+    hasOtherReply = false;
+    isContradicted = false;
     hasWaitingReply = false;
     waitingNs = 0;
   }

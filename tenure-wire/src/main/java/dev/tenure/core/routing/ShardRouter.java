@@ -52,6 +52,11 @@ public interface ShardRouter {
     return false;
   }
 
+  /** Returns whether a replica tells the current search that it is not waiting for a majority. */
+  default boolean isMajorityLossContradicted(int shard) {
+    return false;
+  }
+
   /**
    * Returns whether the search for the leader of {@code shard} has lasted longer than most
    * failovers. This precedes a loss of its majority.
