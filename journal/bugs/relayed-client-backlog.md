@@ -14,10 +14,17 @@ From 16 MiB, the relay drops replies over 4 KiB. Relayed replies are fragmented 
 And a client did not notice that a large reply was arriving through its relay, so it resent the request. An independent tester saw 2 or 3 of 8 to 10 reads of 3 MB refused for that, at 6 to 10 Mbit/s.
 Checking only the current relay left a read `unknown`, so the client checks every relay that it has used for the node. `RelayBacklogTest` has both omissions.
 
-**Still open.** The tester's case passed once. In another run two of five reads ended `unknown`, probably because a resend before the first fragment doubles the reply.
-A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused. `SlowRelayedReadTest` shows the refusal as an expected failure.
+**Resent reads.** The tester's case passed once. In another run two of five reads ended `unknown`, probably because a resend before the first fragment doubles the reply.
+A resent request now asks for its outcome after 6 s even while a reply is arriving. In two further runs nothing was `unknown`, but three of four reads were refused.
 In the simulator, a new client's first read of 3 MB at 6 Mbit/s was also refused without a relay.
 An independent tester found that asking after 6 s also gets a direct client's reads refused at 3.5 Mbit/s: 6 of 10, against none before. The change stays, since an `unknown` is worse than a refusal.
 Writes with such results ended `unknown` on those links before and after it.
+
+The client ignored the first copy's unlogged result while another copy was live, and then reported a later copy's logged refusal. That refusal stops every copy from writing, so the result is valid too.
+The client now keeps such results, up to 8 MiB in all. While a large reply is arriving and an earlier copy is unanswered, it defers the refusal, at most until its timeout of 8 s.
+`SlowRelayedReadTest.relayedReadsCommit` and `ClientProtocolTest` cover that. In one rerun of each case, all 4 direct reads, and all 5 relayed reads and 6 writes, committed.
+
+**Still open.** A call whose result does not arrive within 8 s is `unknown`: `SlowRelayedReadTest.writeWhoseResultOutlastsTheTimeoutHasAnOutcome`.
+A fix needs a reply that has the outcome without its result, and was not attempted.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.

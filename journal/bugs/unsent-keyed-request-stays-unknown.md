@@ -15,5 +15,18 @@ That costs an idle client a connection to every node. Tests: `anotherClientResol
 of the epoch at the call. Both measure with monotonic clocks; a wall clock that gains on the leader's only makes it forget. An idle client asks each shard for its term once.
 Tests: `UnsentKeyedCallTest.anotherClientResolvesTheCall`, `anotherClientResolvesTheCallOfACutOffClientUntilItsKeyMayHaveExpired` and `timeWithoutALeaderDoesNotDateAnUnsentRepetition`.
 
-**Still open** if the shard also changes its leader in those minutes. The new leader cannot know for how long there was none, so another client's look-up is `expired`. A wall clock could date the id, and a wrong one would
-call a committed key refused. A filter of the deleted keys would saturate on a busy shard. Test: `UnsentKeyedCallTest.anotherClientResolvesTheCallAfterAChangeOfLeader`.
+**If the leader changes after the call,** the next one reads those starts from the epoch's unit, to which format 4 appends the last 128. That costs up to 1 KB of log per shard and minute, and covers two hours without contact.
+An epoch counts from its proposal, so no further log entry is needed. Tests: `UnsentKeyedCallTest.anotherClientResolvesTheCallAfterAChangeOfLeader`, and
+`IdempotencyKeyTest.storedEpochHistoryNeverRefusesAnUnsentRepetition` for the bound.
+
+**Still open** if the leader changes between the client's last contact and the call. Test: `UnsentKeyedCallTest.anotherClientResolvesACallMadeMinutesAfterAChangeOfLeader`.
+After a restart of all replicas, monotonic clocks cannot fix that. Take a call 10 minutes after the last contact, which is looked up 10 epochs after that contact:
+
+| the replicas were down for | the key | the look-up comes | true answer |
+| --- | --- | --- | --- |
+| a second | was never used | at once | `refused` |
+| 9 minutes | committed 30 s before the call, and its outcome has been deleted | 9 minutes later | `expired` |
+
+The id and the shard's state are the same in both. A wall clock could tell them apart, and a wrong one would call a committed key refused.
+So could a record of every deleted key, which is unbounded; a filter of them would saturate on a busy shard.
+If a replica survives, a protocol could bound the time between two leaders. That was not attempted.
