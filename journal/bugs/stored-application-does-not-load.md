@@ -10,6 +10,10 @@ loads the stored application to describe it.
 are no longer aborted to give other runs memory. Other passes, such as that for currencies, can still push a method over the limit. A deployment
 then describes the stored application from `DeclarationStubs`.
 
+**A second form.** An independent tester's corrected jar was refused too, because the stubs kept short methods and the initializers of enums. It was reproduced by upgrading a cluster of 0.1.0
+whose enum calls `ZoneId.of` 7,000 times. The stubs now keep no code, and `EnumStub` creates an enum's constants. `cluster start` still fails after 120 s, but leaves the nodes running for `deploy`.
+The stubs compare nothing by identity, so that deployment can need `--drop identity`.
+
 **Cost.** Such a method or initializer can occupy its thread for as long as one library call takes, as in 0.1.0.
 
 **Test.** `StepLimitTest.methodThatItsChecksWouldPushOverTheSizeLimitRunsOnAWorker`, `StaticInitializationTest.limitsOnLibraryCallsDoNotApply` and `DeclarationStubsTest`.

@@ -25,13 +25,26 @@ class DeclarationStubsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void stubsDescribeAnApplicationThatDoesNotLoad(int defectIndex) throws IOException {
-    Object[] bodies = {"", "", ""};
+    Object[] bodies = {"", "", "", "", ""};
     CodeBundle valid = compileBundle(bodies);
     bodies[defectIndex] = "java.util.Currency.getInstance(\"EUR\");".repeat(9_000);
     CodeBundle oversized = compileBundle(bodies);
     assertThatThrownBy(() -> loadCode(oversized)).hasMessageContaining("exceeds 64 KiB");
 
     assertThat(encodeDescriptor(oversized, loadCode(DeclarationStubs.createBundle(oversized))))
+        .isEqualTo(encodeDescriptor(valid, loadCode(valid)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void stubsDescribeAnApplicationWithAnInvalidShortMethod(int defectIndex) throws IOException {
+    Object[] bodies = {"", "", "", "", ""};
+    CodeBundle valid = compileBundle(bodies);
+    bodies[defectIndex] = "Thread.yield();";
+    CodeBundle invalid = compileBundle(bodies);
+
+    assertThatThrownBy(() -> loadCode(invalid)).hasMessageContaining("Thread");
+    assertThat(encodeDescriptor(invalid, loadCode(DeclarationStubs.createBundle(invalid))))
         .isEqualTo(encodeDescriptor(valid, loadCode(valid)));
   }
 
@@ -43,10 +56,18 @@ class DeclarationStubsTest {
       Kind kind;
       public Ledger(String id) { this.id = id; %1$s }
       public void fill(int count) { note = new Note(count); %2$s }
+      public void label(String text) { note = java.util.Optional.of(text).map(Label::new).get(); }
       static { %3$s }
     }
     record Note(int count) {}
-    enum Kind { CASH, CARD }
+    record Label(String text) {}
+    enum Kind {
+      CASH(new Note(1)) { int getFee() { return 0; } },
+      CARD(new Note(2)) { int getFee() { %4$s return 1; } };
+      final Note note;
+      Kind(Note note) { this.note = note; %5$s }
+      abstract int getFee();
+    }
     """
         .formatted(bodies);
   }
