@@ -5,6 +5,12 @@
 **Cause.** The node validates an argument by running its constructor on the fields that the client sent. `RecordFactory.createFromClient` does so before it compares
 the [constructor's hash](record-constructor-applied-twice.md), and `InputConstructor.validateValues` has no hash.
 
-**Still open.** The class rules only state the restriction.
+**Why the call cannot commit.** A client's classes are not rewritten, so the constructor's input is gone. The node could only skip the validation when the client says that it has the same constructor.
+Any caller can send that claim with any fields, and would store a value that no constructor accepts.
 
-**Test.** `FormattingConstructorTest`, an expected failure for both kinds of value.
+**Fix.** The client reports that its converting constructor threw on its own output. If the node's throws too, the rejection says so, and names the remedy, a static factory method.
+The node decides, since its version may accept both forms.
+
+**Cost.** On the client, a second run of the constructor of an immutable plain object, if it converts its arguments.
+
+**Test.** `FormattingConstructorTest`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.client.UnreadableResultException;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -43,6 +42,8 @@ class ClientCopiesTest {
           text = text.strip();          | text = text.strip().toLowerCase(); | a&b
           ;                             | text = text.strip() + "!";         | A&b!
           Objects.requireNonNull(text); | text = text.strip();               | A&b
+          if (text == null) text = "";  | text = text.strip();               | A&b
+          if (text.isEmpty()) throw new Error("text: %s".formatted(text)); text = text.trim(); | text = text.strip().toLowerCase(); | a&b
           text = text.strip() + "!";    | text = text.trim().concat("!");    | A&b!
           """)
   void changedRecordConstructorNormalizesTheArgumentOfAnOlderClient(
@@ -68,7 +69,6 @@ class ClientCopiesTest {
   }
 
   @Test
-  @ExpectedFailure(message = "Expecting code to raise a throwable")
   void argumentThatBothConstructorsChangeBelowTheirThresholdsIsRejected() {
     String members =
         "public record Total(long euros) { public Total { if (euros >= %d) euros -= %d; } } public long getEuros(Total total) { return total.euros(); }";
@@ -78,6 +78,44 @@ class ClientCopiesTest {
 
     assertThatThrownBy(() -> first.call(cluster, "getEuros, new Account.Total(100)"))
         .hasMessageContaining("update the client");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long value | if (value >= 100) value -= 100; | if (value < 5) value += 5; | 100
+          int value | if (value >= 100) value -= 10; | if (value >= 80) value -= 15; | 100
+          long value | long net = Math.min(value, 90); value = net; | if (value >= 80) value -= 15; | 100
+          long value, long fee | if (value >= 100) value -= 10; | if (value < 95) fee = 5; | 100, 0
+          String value | value = value.replace("a", "b"); | value = value.replace("b", "c"); | "ab"
+          List<Integer> value | if (value.size() == 3) value.removeFirst(); | if (value.size() > 1) value.removeLast(); | new ArrayList<>(List.of(1, 2, 3))
+          """)
+  void argumentThatTheClientHasConvertedIsNotChangedAgain(
+      String components, String oldCode, String newCode, String arguments) {
+    String members =
+        "public record Input(%s) { public Input { %s } } public void acceptInput(Input input) {}";
+    CompiledVersion first = compileVersion(members.formatted(components, oldCode));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(components, newCode)).deploy(cluster);
+
+    assertThatThrownBy(
+            () -> first.call(cluster, "acceptInput, new Account.Input(" + arguments + ")"))
+        .hasMessageContaining("update the client");
+  }
+
+  @Test
+  void convertedArgumentGetsTheDefaultOfAnAddedComponent() {
+    String members =
+        "public record Total(long euros%s) { public Total { euros = Math.max(0, euros); %s } } public String formatTotal(Total total) { return total.toString(); }";
+    CompiledVersion first = compileVersion(members.formatted("", ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(", String label", "if (label == null) label = \"none\";"))
+        .deploy(cluster);
+
+    assertThat(first.call(cluster, "formatTotal, new Account.Total(-1)"))
+        .isEqualTo("Total[euros=0, label=none]");
   }
 
   @Test

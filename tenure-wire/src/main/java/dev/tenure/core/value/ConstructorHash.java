@@ -1,53 +1,17 @@
 package dev.tenure.core.value;
 
-import dev.tenure.Ref;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.attribute.CodeAttribute;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.classfile.instruction.SwitchCase;
-import java.lang.classfile.instruction.TableSwitchInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.DirectMethodHandleDesc;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes the instructions of a record's canonical constructor, and of the application's methods and
- * static initializers that it names, directly or not. Equal hashes tell a node that a client has
- * already applied the node's constructor.
+ * Hashes the {@link ReachableCode} of a record's canonical constructor. Equal hashes tell a node
+ * that a client has already applied the node's constructor.
  */
 public final class ConstructorHash {
   /** For a constructor that only assigns its parameters. */
@@ -56,17 +20,7 @@ public final class ConstructorHash {
   /** For a missing class file. No computed hash has this value. */
   private static final long UNKNOWN = (1L << Integer.SIZE) + 1;
 
-  private record MethodName(ClassDesc owner, String name, String descriptor) {}
-
-  private final Function<String, byte @Nullable []> classFileFinder;
-  private final Set<MethodName> visitedMethods = new HashSet<>();
-  private final Deque<MethodName> pendingMethods = new ArrayDeque<>();
-  private final StringBuilder text = new StringBuilder();
-  private boolean isTrivial = true;
-
-  private ConstructorHash(Function<String, byte @Nullable []> classFileFinder) {
-    this.classFileFinder = classFileFinder;
-  }
+  private ConstructorHash() {}
 
   /**
    * Returns a positive hash of the constructor of {@code type} with {@code descriptor}, or 0.
@@ -75,131 +29,31 @@ public final class ConstructorHash {
    */
   public static long computeHash(
       ClassDesc type, String descriptor, Function<String, byte @Nullable []> classFileFinder) {
-    ConstructorHash hash = new ConstructorHash(classFileFinder);
-    hash.addMethod(type, ConstantDescs.INIT_NAME, descriptor);
-    while (!hash.pendingMethods.isEmpty()) {
-      hash.appendMethod(hash.pendingMethods.remove());
-    }
-    return hash.isTrivial
-        ? NONE
-        : 1 + Integer.toUnsignedLong(StoredNames.computeId(hash.text.toString()));
+    return computeHash(
+        new ReachableCode(type, ConstantDescs.INIT_NAME, descriptor, classFileFinder));
   }
 
   /** Returns the hash of {@code constructor}, whose class is not rewritten. */
   static long computeHash(Constructor<?> constructor) {
-    Class<?> type = constructor.getDeclaringClass();
-    if (readClassFile(type, type.getName().replace('.', '/')) == null) {
+    return computeHash(ReachableCode.of(constructor));
+  }
+
+  private static long computeHash(ReachableCode code) {
+    if (code.getMethods().isEmpty()) {
       return UNKNOWN;
     }
-    return computeHash(
-        ClassDesc.of(type.getName()),
-        MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString(),
-        name -> readClassFile(type, name));
+    return code.getMethods().stream()
+            .flatMap(method -> method.instructions().stream())
+            .allMatch(ConstructorHash::isTrivial)
+        ? NONE
+        : 1 + Integer.toUnsignedLong(code.computeHash());
   }
 
-  private static byte @Nullable [] readClassFile(Class<?> referrer, String internalName) {
-    try (InputStream input = referrer.getResourceAsStream("/" + internalName + ".class")) {
-      return input == null ? null : input.readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the class file of " + internalName, e);
-    }
-  }
-
-  private MethodName addMethod(ClassDesc owner, String name, String descriptor) {
-    MethodName method = new MethodName(owner, name, descriptor);
-    if (visitedMethods.add(method)) {
-      pendingMethods.add(method);
-    }
-    return method;
-  }
-
-  private void appendMethod(MethodName target) {
-    String owner = target.owner().descriptorString();
-    byte[] classFile =
-        target.owner().isArray()
-                || owner.startsWith("Ljava/")
-                || target.owner().packageName().equals(Ref.class.getPackageName())
-            ? null
-            : classFileFinder.apply(owner.substring(1, owner.length() - 1));
-    if (classFile == null) {
-      return;
-    }
-    ClassModel type =
-        ClassFile.of(
-                ClassFile.DebugElementsOption.DROP_DEBUG,
-                ClassFile.LineNumbersOption.DROP_LINE_NUMBERS)
-            .parse(classFile);
-    for (MethodModel method : type.methods()) {
-      if (method.methodName().equalsString(target.name())
-          && method.methodType().equalsString(target.descriptor())) {
-        method.findAttribute(Attributes.code()).ifPresent(this::appendCode);
-        return;
-      }
-    }
-    Stream.concat(type.superclass().stream(), type.interfaces().stream())
-        .forEach(supertype -> addMethod(supertype.asSymbol(), target.name(), target.descriptor()));
-  }
-
-  private void appendCode(CodeAttribute code) {
-    List<Instruction> instructions = new ArrayList<>();
-    Map<Label, Integer> labelIndexes = new HashMap<>();
-    for (CodeElement element : code) {
-      if (element instanceof LabelTarget target) {
-        labelIndexes.put(target.label(), instructions.size());
-      } else if (element instanceof Instruction instruction) {
-        instructions.add(instruction);
-      }
-    }
-    for (Instruction instruction : instructions) {
-      Opcode opcode = instruction.opcode();
-      isTrivial &=
-          instruction instanceof LoadInstruction
-              || opcode == Opcode.PUTFIELD
-              || opcode == Opcode.INVOKESPECIAL
-              || opcode == Opcode.RETURN;
-      text.append(opcode == Opcode.LDC_W ? Opcode.LDC : opcode)
-          .append(resolveOperands(instruction, labelIndexes));
-    }
-  }
-
-  /** Returns operands that are independent of the constant pool, and adds the methods they name. */
-  private List<?> resolveOperands(Instruction instruction, Map<Label, Integer> labelIndexes) {
-    return switch (instruction) {
-      case LoadInstruction load -> List.of(load.slot());
-      case StoreInstruction store -> List.of(store.slot());
-      case IncrementInstruction increment -> List.of(increment.slot(), increment.constant());
-      case ConstantInstruction constant -> List.of(constant.constantValue());
-      case TypeCheckInstruction check -> List.of(check.type().asInternalName());
-      case BranchInstruction branch -> describeTargets(List.of(), branch.target(), labelIndexes);
-      case TableSwitchInstruction table ->
-          describeTargets(table.cases(), table.defaultTarget(), labelIndexes);
-      case LookupSwitchInstruction lookup ->
-          describeTargets(lookup.cases(), lookup.defaultTarget(), labelIndexes);
-      case InvokeInstruction call ->
-          List.of(
-              addMethod(
-                  call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue()));
-      case InvokeDynamicInstruction call ->
-          call.bootstrapArgs().stream().map(this::resolveArgument).toList();
-      case FieldInstruction read when read.opcode() == Opcode.GETSTATIC ->
-          List.of(
-              read.name().stringValue(),
-              addMethod(read.owner().asSymbol(), ConstantDescs.CLASS_INIT_NAME, "()V"));
-      case FieldInstruction access -> List.of(access.name().stringValue());
-      default -> List.of();
-    };
-  }
-
-  private Object resolveArgument(ConstantDesc argument) {
-    return argument instanceof DirectMethodHandleDesc target
-        ? addMethod(target.owner(), target.methodName(), target.lookupDescriptor())
-        : argument;
-  }
-
-  private static List<String> describeTargets(
-      List<SwitchCase> cases, Label defaultTarget, Map<Label, Integer> labelIndexes) {
-    return Stream.concat(cases.stream(), Stream.of(SwitchCase.of(0, defaultTarget)))
-        .map(branch -> branch.caseValue() + ":" + labelIndexes.get(branch.target()))
-        .toList();
+  private static boolean isTrivial(Instruction instruction) {
+    Opcode opcode = instruction.opcode();
+    return instruction instanceof LoadInstruction
+        || opcode == Opcode.PUTFIELD
+        || opcode == Opcode.INVOKESPECIAL
+        || opcode == Opcode.RETURN;
   }
 }

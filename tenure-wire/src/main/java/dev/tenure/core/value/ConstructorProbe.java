@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,16 @@ import org.jspecify.annotations.Nullable;
  * hash</em> above them.
  */
 final class ConstructorProbe {
-  /** The change hash of a constructor that threw, or whose arguments could not be copied. */
+  /**
+   * The change hash of a constructor whose arguments could not be copied, or whose {@linkplain
+   * ConversionAnalysis conversion} a second run does not show.
+   */
   static final long UNKNOWN_CHANGES = 0;
 
   static final long NO_CHANGES = 1;
+
+  /** The change hash of a converting constructor that threw. No computed hash has this value. */
+  private static final long OUTPUT_REJECTED = (1 << 30) - 1;
 
   private static final int CONSTRUCTOR_HASH_BITS = 33;
   private static final int CHANGE_HASH_MASK = (1 << 29) - 1;
@@ -67,18 +74,74 @@ final class ConstructorProbe {
     if (constructorHash == ConstructorHash.NONE) {
       return constructorHash;
     }
-    @Nullable Object[] values = members.getValues(record);
-    long changeHash;
-    try {
-      @Nullable Object[] copies = copyValues(values, members, new CopyResolver(resolver));
-      byte[][] before = encodeValues(copies, members, resolver);
-      byte[][] after =
-          encodeValues(members.getValues(factory.construct(copies)), members, resolver);
-      changeHash = hashChanges(before, after, members, _ -> true);
-    } catch (RuntimeException | AssertionError _) {
-      changeHash = UNKNOWN_CHANGES;
-    }
+    long changeHash =
+        probeConstructor(
+            record,
+            factory.mayConvertArguments(),
+            copies -> members.getValues(factory.construct(copies)),
+            members,
+            resolver);
     return changeHash << CONSTRUCTOR_HASH_BITS | constructorHash;
+  }
+
+  /**
+   * Returns the probe result of the immutable plain {@code object}, which is 0 unless its
+   * constructor rejects its own output.
+   */
+  static long probeObject(Object object, StructMembers members, ContextResolver resolver) {
+    if (!InputConstructor.mayConvertArguments(object.getClass())) {
+      return ConstructorHash.NONE;
+    }
+    long changeHash =
+        probeConstructor(
+            object,
+            /* mayConvert= */ true,
+            copies -> {
+              InputConstructor.validateValues(object.getClass(), members, copies);
+              return copies;
+            },
+            members,
+            resolver);
+    return changeHash == OUTPUT_REJECTED
+        ? OUTPUT_REJECTED << CONSTRUCTOR_HASH_BITS
+        : ConstructorHash.NONE;
+  }
+
+  /** Returns the change hash of {@code constructor}, which maps member values to member values. */
+  private static long probeConstructor(
+      Object object,
+      boolean mayConvert,
+      UnaryOperator<@Nullable Object[]> constructor,
+      StructMembers members,
+      ContextResolver resolver) {
+    try {
+      @Nullable Object[] copies =
+          copyValues(members.getValues(object), members, new CopyResolver(resolver));
+      byte[][] before = encodeValues(copies, members, resolver);
+      try {
+        copies = constructor.apply(copies);
+      } catch (RuntimeException | AssertionError _) {
+        return mayConvert ? OUTPUT_REJECTED : UNKNOWN_CHANGES;
+      }
+      long changeHash =
+          hashChanges(before, encodeValues(copies, members, resolver), members, _ -> true);
+      return changeHash == NO_CHANGES && mayConvert ? UNKNOWN_CHANGES : changeHash;
+    } catch (RuntimeException | AssertionError _) {
+      return UNKNOWN_CHANGES;
+    }
+  }
+
+  /**
+   * Returns the exception for an argument of {@code type} whose constructor threw {@code failure}
+   * on the node.
+   */
+  static RuntimeException explainFailure(
+      RuntimeException failure, Class<?> type, long probeResult) {
+    return getChangeHash(probeResult) != OUTPUT_REJECTED || failure instanceof InvalidValueException
+        ? failure
+        : new InvalidValueException(
+            "the constructor of %s rejects its own output (%s), but the node runs it again to validate a Java client's argument; convert the input in a static factory method"
+                .formatted(type.getSimpleName(), failure.getMessage()));
   }
 
   static long getConstructorHash(long probeResult) {

@@ -122,6 +122,11 @@ final class InputConstructor {
     sent.restoreContent();
   }
 
+  /** Returns whether {@link #validateValues} calls a constructor that may convert its arguments. */
+  static boolean mayConvertArguments(Class<?> type) {
+    return SOLE_CONSTRUCTORS.get(type).filter(ConversionAnalysis::mayConvertArguments).isPresent();
+  }
+
   private static Optional<Constructor<?>> findSoleConstructor(Class<?> type) {
     Constructor<?>[] constructors = type.getDeclaredConstructors();
     Map<String, Class<?>> fieldClasses = new HashMap<>();

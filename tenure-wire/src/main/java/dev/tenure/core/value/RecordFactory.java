@@ -45,6 +45,10 @@ public final class RecordFactory {
     return isConstructorTrivial;
   }
 
+  boolean mayConvertArguments() {
+    return ConversionAnalysis.mayConvertArguments(canonicalConstructor);
+  }
+
   long getConstructorHash() {
     Long hash = constructorHash;
     if (hash == null) {
@@ -116,17 +120,12 @@ public final class RecordFactory {
     }
     sent.restoreContent();
     byte[][] before = ConstructorProbe.encodeValues(values, members, resolver);
-    if (Arrays.deepEquals(before, after)
-        || (clientChangeHash == ConstructorProbe.UNKNOWN_CHANGES
-            && ConstructorProbe.hashChanges(before, after, members, metadata.presentIndexes::get)
-                == ConstructorProbe.NO_CHANGES)) {
+    long changeHash =
+        ConstructorProbe.hashChanges(before, after, members, metadata.presentIndexes::get);
+    if (changeHash == ConstructorProbe.NO_CHANGES) {
       return record;
-    }
-    // An absent component is either a default value, or one that the client's class lacks.
-    for (IntPredicate isSent : List.<IntPredicate>of(_ -> true, metadata.presentIndexes::get)) {
-      if (ConstructorProbe.hashChanges(before, after, members, isSent) == clientChangeHash) {
-        return revertComponents(record, values, isSent, members);
-      }
+    } else if (changeHash == clientChangeHash) {
+      return revertComponents(record, values, metadata.presentIndexes::get, members);
     }
     throw new InvalidValueException(
         "the client has another constructor of "

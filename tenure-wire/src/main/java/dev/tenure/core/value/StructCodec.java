@@ -131,9 +131,9 @@ final class StructCodec extends ValueCodec {
     writer.isStoredState |= objectId > 0;
     long probeResult =
         writer.isArgument
-                && recordFactory != null
+                && !hasMutableField
                 && !(writer.resolver instanceof ObjectIdentities.Provider)
-            ? ConstructorProbe.probeRecord(value, recordFactory, getMembers(), writer.resolver)
+            ? probeConstructor(value, writer.resolver)
             : ConstructorHash.NONE;
 
     getMembers()
@@ -147,6 +147,12 @@ final class StructCodec extends ValueCodec {
     writer.isStoredState = wasStoredState;
   }
 
+  private long probeConstructor(Object value, ContextResolver resolver) {
+    return recordFactory == null
+        ? ConstructorProbe.probeObject(value, getMembers(), resolver)
+        : ConstructorProbe.probeRecord(value, recordFactory, getMembers(), resolver);
+  }
+
   @Override
   Object readValue(int tag, ValueReader reader) {
     if (tag == Tag.INPUT_STRUCT) {
@@ -156,7 +162,7 @@ final class StructCodec extends ValueCodec {
       requireTag(tag, Tag.STRUCT);
     }
     boolean needsClientHash =
-        reader.isClientInput && recordFactory != null && !recordFactory.isConstructorTrivial();
+        reader.isClientInput && (recordFactory == null || !recordFactory.isConstructorTrivial());
     if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsClientHash) {
       @Nullable Object[] values = getMembers().readMembers(reader);
       if (recordFactory == null) {
@@ -176,10 +182,17 @@ final class StructCodec extends ValueCodec {
         return constant;
       }
     }
-    Object object =
-        recordFactory == null
-            ? createPlainObject(values, reader)
-            : createRecord(recordFactory, tag, values, metadata, reader);
+    Object object;
+    try {
+      object =
+          recordFactory == null
+              ? createPlainObject(values, reader)
+              : createRecord(recordFactory, tag, values, metadata, reader);
+    } catch (RuntimeException e) {
+      throw reader.isClientInput
+          ? ConstructorProbe.explainFailure(e, getType().rawClass(), metadata.probeResult)
+          : e;
+    }
     return hasIdentity
             && metadata.objectId > 0
             && reader.resolver instanceof ObjectIdentities.Provider provider

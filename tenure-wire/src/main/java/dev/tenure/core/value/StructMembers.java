@@ -27,7 +27,11 @@ final class StructMembers {
     long objectId = ObjectIdentities.NO_ID;
     boolean hasUnknownMembers;
 
-    /** See {@link ConstructorProbe}. A client shares no object, so it is sent as a positive id. */
+    /**
+     * See {@link ConstructorProbe}. A client shares no object, so it is sent as a positive id. Each
+     * further positive id names an omitted member, which the client's class has and so counts as
+     * present.
+     */
     long probeResult;
   }
 
@@ -88,6 +92,9 @@ final class StructMembers {
     List<UnknownMember> unknown = writer.getUnknownMembers(object);
     int unknownCount = unknown.size();
     boolean hasExplicit = !explicitIndexes.isEmpty();
+    boolean listsOmitted =
+        probeResult != ConstructorHash.NONE
+            && ConstructorProbe.getChangeHash(probeResult) != ConstructorProbe.NO_CHANGES;
     int count =
         unknownCount
             + (objectId == ObjectIdentities.NO_ID ? 0 : 1)
@@ -96,12 +103,20 @@ final class StructMembers {
       if (!(hasExplicit && explicitIndexes.get(index))
           && Objects.equals(defaultValues[index], values[index])) {
         values[index] = null;
+        count += listsOmitted ? 1 : 0;
       } else {
         count++;
       }
     }
     writer.output.writeByte(tag).writeVarInt(count);
     writeObjectId(probeResult, writer);
+    if (listsOmitted) {
+      for (Member member : members) {
+        if (values[member.index] == null && !explicitIndexes.get(member.index)) {
+          writeObjectId(Integer.toUnsignedLong(member.id), writer);
+        }
+      }
+    }
     writeObjectId(objectId, writer);
 
     int nextUnknown = 0;
@@ -154,7 +169,12 @@ final class StructMembers {
       if (id == OBJECT_ID_MEMBER) {
         reader.input.skipBytes(1);
         long objectId = reader.input.readSignedVarLong();
-        if (metadata != null) {
+        if (metadata != null && metadata.probeResult > 0 && objectId > 0) {
+          Member omitted = findMember((int) objectId);
+          if (omitted != null) {
+            metadata.presentIndexes.set(omitted.index);
+          }
+        } else if (metadata != null) {
           metadata.objectId = objectId;
           metadata.probeResult = Math.max(metadata.probeResult, objectId);
         }
@@ -189,16 +209,17 @@ final class StructMembers {
       if (id == OBJECT_ID_MEMBER || difference.isPassed()) {
         break;
       } else if (!difference.skipEqualValue()) {
-        return findCodec(id);
+        Member member = findMember(id);
+        return member == null ? null : member.codec;
       }
     }
     return null;
   }
 
-  private @Nullable ValueCodec findCodec(int id) {
+  private @Nullable Member findMember(int id) {
     for (Member member : members) {
       if (member.id == id) {
-        return member.codec;
+        return member;
       }
     }
     return null;

@@ -1,6 +1,6 @@
-package dev.tenure.system.issues;
+package dev.tenure.system.deployment;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
@@ -60,16 +60,22 @@ class FormattingConstructorTest {
   }
 
   @Test
-  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
-  void recordIsAcceptedAsTheClientConstructedIt() {
-    assertThat(client.call(contact, Contact::readRecord, new PhoneRecord("5551234")))
-        .isEqualTo("555-1234");
+  void rejectionOfRecordNamesTheConstructorAndTheRemedy() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.call(contact, Contact::readRecord, new PhoneRecord("5551234")))
+        .withMessageContainingAll(
+            "PhoneRecord rejects its own output",
+            "expected 7 digits, got 555-1234",
+            "static factory method");
   }
 
   @Test
-  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
-  void plainObjectIsAcceptedAsTheClientConstructedIt() {
-    assertThat(client.call(contact, Contact::readObject, new PhoneObject("5551234")))
-        .isEqualTo("555-1234");
+  void rejectionOfObjectNamesTheConstructorAndTheRemedy() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.call(contact, Contact::readObject, new PhoneObject("5551234")))
+        .withMessageContainingAll(
+            "PhoneObject rejects its own output",
+            "expected 7 digits, got 555-1234",
+            "static factory method");
   }
 }
