@@ -157,6 +157,15 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void unassignedFieldIsNullInAStoredRecord() {
+    assertSameResults(
+        "record Batch(List<String> items) {} List<String> items; Batch batch; final List<Batch> batches = new ArrayList<>();",
+        "batch = new Batch(items); return batch.items() == null;",
+        "batches.add(new Batch(items)); items = new ArrayList<>(); return batch;",
+        "return batches;");
+  }
+
+  @Test
   void unassignedFieldCanBeUsedAsAnEmptyCollection() {
     SubjectDriver driver =
         createDriver(

@@ -100,6 +100,9 @@ final class StructMembers {
             + (objectId == ObjectIdentities.NO_ID ? 0 : 1)
             + (probeResult == ConstructorHash.NONE ? 0 : 1);
     for (int index = 0; index < values.length; index++) {
+      if (writer.keepsShapes() && values[index] instanceof FieldView view && view.isUnassigned()) {
+        values[index] = null;
+      }
       if (!(hasExplicit && explicitIndexes.get(index))
           && Objects.equals(defaultValues[index], values[index])) {
         values[index] = null;
