@@ -94,6 +94,8 @@ final class ConstantCheck {
             constant,
             "changed its content while its class, or that of a part, gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
             problems);
+      } else {
+        checkRemovedFields(constant, previous, next, problems);
       }
     }
     for (StoredConstant constant : previous.getFormerConstants()) {
@@ -104,8 +106,38 @@ final class ConstantCheck {
             constant,
             "of an earlier version has the content of a new or changed constant, as which it could be read in stored values and by older Java clients. If it was renamed, annotate it with @StoredAs.",
             problems);
+      } else if (equalCount == 0) {
+        checkRemovedFields(constant, previous, next, problems);
       }
     }
+  }
+
+  /** The content hash of {@code constant} includes the removed fields, which decoding ignores. */
+  private static void checkRemovedFields(
+      StoredConstant constant,
+      SchemaDescriptor previous,
+      SchemaDescriptor next,
+      Problems problems) {
+    if (next.getConstants().stream()
+            .anyMatch(other ->
+                other.className().equals(constant.className())
+                    && !other.path().equals(constant.path()))
+        && previous.listPartClasses(constant.className()).stream()
+            .anyMatch(className -> hasRemovedFields(className, previous, next))) {
+      reportConstant(
+          constant,
+          "lost a field, without which it could be read as another constant, in stored values and by older Java clients. Check that no other constant has its remaining former content.",
+          problems);
+    }
+  }
+
+  private static boolean hasRemovedFields(
+      String className, SchemaDescriptor previous, SchemaDescriptor next) {
+    StoredClass stored = previous.findClass(className);
+    StoredClass successor = next.findClass(className);
+    return stored != null
+        && successor != null
+        && !stored.listMembersMissingFrom(successor).isEmpty();
   }
 
   /** Returns the constants of all versions before {@code next} whose content none of its has. */

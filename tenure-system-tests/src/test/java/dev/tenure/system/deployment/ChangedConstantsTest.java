@@ -156,6 +156,24 @@ class ChangedConstantsTest {
         .contains("--drop Account.CLOSED");
   }
 
+  @Test
+  void renumberingBesideARemovedFieldNeedsConfirmation() {
+    String members =
+        """
+        record Rank(int number%s) {}
+        record Level(Rank rank) { static final Level MEDIUM = new Level(new Rank(%s)), HIGH = new Level(new Rank(%s)); }
+        Level level = Level.MEDIUM;
+        public boolean isHigh() { return level == Level.HIGH; }
+        """;
+    CompiledVersion first = compileVersion(members.formatted(", int weight", "2, 20", "3, 30"));
+    SimulatedCluster cluster = first.startCluster(1);
+
+    String failure = compileVersion(members.formatted("", "1", "2")).tryDeploy(cluster);
+
+    assertThat(first.call(cluster, "isHigh")).isEqualTo(false);
+    assertThat(failure).contains("--drop Level.MEDIUM");
+  }
+
   /** In {@code declarators}, {@code #1} stands for {@code new State(1)}. */
   private CompiledVersion compileConstants(String declarators) {
     return compileVersion(

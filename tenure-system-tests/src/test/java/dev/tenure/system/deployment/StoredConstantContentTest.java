@@ -75,7 +75,8 @@ class StoredConstantContentTest {
             """
                 + comparison);
     SimulatedCluster cluster = first.startCluster(1);
-    second.deploy(cluster);
+    second.deploy(
+        cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.TWO_YEARS"});
     second.call(cluster, "listMonths");
     first.deploy(cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.YEAR"});
 
