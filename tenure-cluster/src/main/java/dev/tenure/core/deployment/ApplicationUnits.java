@@ -28,8 +28,8 @@ final class ApplicationUnits {
   private final ContextUnits own;
 
   /**
-   * {@code running} is the current application if the stored descriptor is absent or has an earlier
-   * format.
+   * {@code running} is the current application if the event compares versions, or the stored
+   * descriptor is absent or has an earlier format.
    */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
     this.transaction = transaction;
@@ -65,7 +65,10 @@ final class ApplicationUnits {
     if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
       // The switch checks again. This check refuses the bundle before other shards receive it.
       SchemaDescriptor stored = readDescriptor();
-      stored.evolveTo(SchemaDescriptor.of(application), droppedNames);
+      stored.evolveTo(
+          SchemaDescriptor.of(application),
+          droppedNames,
+          ParameterOrderCheck.of(requireRunning(), application));
       status = DeploymentStatus.of(current, stored, /* generationSum= */ 0);
     }
     byte[] previous = own.readUnit(ApplicationKeys.STAGED_DIGEST);
@@ -86,7 +89,9 @@ final class ApplicationUnits {
         new ApplicationVersion(current.number() + 1, application.bundle().getDigest());
     SchemaDescriptor stored = readDescriptor();
     SchemaDescriptor declared = SchemaDescriptor.of(application);
-    SchemaDescriptor evolved = stored.evolveTo(declared, droppedNames);
+    SchemaDescriptor evolved =
+        stored.evolveTo(
+            declared, droppedNames, ParameterOrderCheck.of(requireRunning(), application));
     boolean isSameCode = next.digest().equals(current.digest());
     RegionalRules recordedRules = readHistory().rules();
     RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();
@@ -204,11 +209,8 @@ final class ApplicationUnits {
     byte[] bytes = own.readUnit(ApplicationKeys.DESCRIPTOR);
     if (bytes != null && SchemaDescriptor.isCurrentFormat(bytes)) {
       return SchemaDescriptor.decode(bytes);
-    } else if (running == null || !running.bundle().getDigest().equals(readVersion(own).digest())) {
-      // The view changed since the running application was loaded.
-      throw transaction.abortOnMiss();
     }
-    SchemaDescriptor declared = SchemaDescriptor.of(running);
+    SchemaDescriptor declared = SchemaDescriptor.of(requireRunning());
     int versionNumber = readVersion(own).number();
     if (bytes == null && versionNumber == 1) {
       return declared;
@@ -217,6 +219,14 @@ final class ApplicationUnits {
     }
     return (bytes == null ? declared : SchemaDescriptor.decode(bytes))
         .completeFrom(declared, versionNumber);
+  }
+
+  private Application requireRunning() {
+    if (running == null || !running.bundle().getDigest().equals(readVersion(own).digest())) {
+      // The view changed since the running application was loaded.
+      throw transaction.abortOnMiss();
+    }
+    return running;
   }
 
   private ContextUnits openShard(int shard) {

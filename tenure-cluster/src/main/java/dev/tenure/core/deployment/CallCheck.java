@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class CallCheck {
   private final SchemaDescriptor next;
   private final TypeCompatibility types;
+  private final ParameterOrderCheck orderCheck;
   private final Problems problems;
 
-  CallCheck(SchemaDescriptor stored, SchemaDescriptor next, Problems problems) {
+  CallCheck(
+      SchemaDescriptor stored,
+      SchemaDescriptor next,
+      ParameterOrderCheck orderCheck,
+      Problems problems) {
+    this.orderCheck = orderCheck;
     this.next = next;
     this.types = new TypeCompatibility(stored, next);
     this.problems = problems;
@@ -66,11 +72,9 @@ final class CallCheck {
             + ".";
       }
     }
-    for (String name : call.parameterNames()) {
-      int index = successor.parameterNames().indexOf(name);
-      if (index >= 0 && index != call.parameterNames().indexOf(name)) {
-        return "changed the position of its parameter '" + name + "'.";
-      }
+    String orderProblem = orderCheck.findOrderProblem(call, successor);
+    if (orderProblem != null) {
+      return orderProblem;
     }
     for (var entry : sent.membersByClass().entrySet()) {
       Map<String, StoredType> members = read.membersByClass().get(entry.getKey());

@@ -75,7 +75,7 @@ final class CodeSurvey {
                     .equals(parameters));
   }
 
-  private static boolean isSubtypeOf(@Nullable Class<?> type, ClassDesc supertype) {
+  static boolean isSubtypeOf(@Nullable Class<?> type, ClassDesc supertype) {
     return type != null
         && (type.descriptorString().equals(supertype.descriptorString())
             || isSubtypeOf(type.getSuperclass(), supertype)

@@ -101,8 +101,11 @@ final class DeploymentEvents {
     Function<ApplicationUnits, DeploymentStatus> event;
     Application running;
     try {
-      event = decodeEvent(Invocation.decode(input.payload()));
-      running = loadIfDescriptorIsIncomplete(view);
+      Invocation invocation = Invocation.decode(input.payload());
+      event = decodeEvent(invocation);
+      running =
+          loadRunningApplication(
+              view, invocation.methodId() == STAGE || invocation.methodId() == SWITCH);
     } catch (IllegalArgumentException | MalformedDataException e) {
       return createRejection(new Footprint(new ArrayList<>()), e);
     }
@@ -144,15 +147,20 @@ final class DeploymentEvents {
     };
   }
 
-  /** Returns the current application if the descriptor is absent, or has an earlier format. */
-  private @Nullable Application loadIfDescriptorIsIncomplete(StateView view) {
+  /**
+   * Returns the current application if the event {@code comparesVersions}, or the descriptor is
+   * absent, or has an earlier format.
+   */
+  private @Nullable Application loadRunningApplication(StateView view, boolean comparesVersions) {
     Function<byte[], byte @Nullable []> readUnit =
         key -> view.readUnit(view.getCoordinatorShard(), SystemContexts.APPLICATION, key);
     byte[] descriptor = readUnit.apply(ApplicationKeys.DESCRIPTOR);
     byte[] version = readUnit.apply(ApplicationKeys.VERSION);
     if (view.getCoordinatorShard() != ApplicationKeys.PRIMARY_SHARD
         || version == null
-        || (descriptor != null && SchemaDescriptor.isCurrentFormat(descriptor))) {
+        || (!comparesVersions
+            && descriptor != null
+            && SchemaDescriptor.isCurrentFormat(descriptor))) {
       return null;
     }
     VersionCode code = VersionCode.read(version, readUnit);

@@ -176,13 +176,15 @@ final class SchemaDescriptor {
    * @param droppedNames the classes, members and methods whose state the operator gives up
    * @throws SchemaException if stored state or a pending follow-up event would change its meaning
    */
-  SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
+  SchemaDescriptor evolveTo(
+      SchemaDescriptor next, Collection<String> droppedNames, ParameterOrderCheck orderCheck) {
     DroppedNames drops = new DroppedNames(droppedNames, this);
     Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
     ConstantCheck.checkConstants(this, next, problems);
     SharingCheck.checkSharing(this, next, problems);
-    CallCheck callCheck = new CallCheck(this, next, problems);
+    orderCheck.reportUnverifiedMethods(problems);
+    CallCheck callCheck = new CallCheck(this, next, orderCheck, problems);
     SchemaDescriptor evolved =
         new SchemaDescriptor(
             next.classes.values(),
@@ -202,6 +204,11 @@ final class SchemaDescriptor {
         listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
     evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
     return evolved;
+  }
+
+  /** Compares only the descriptors, and not the code of the two versions. */
+  SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
+    return evolveTo(next, droppedNames, ParameterOrderCheck.EMPTY);
   }
 
   private void mergeClasses(SchemaDescriptor previous, DroppedNames droppedNames) {

@@ -34,7 +34,7 @@ final class MethodLookup {
         method != null
             && (event.fingerprint() == Fingerprints.NONE
                 || Fingerprints.haveSameShape(event.fingerprint(), method.getFingerprint()));
-    FormerCall former = findFormerCall(event, isCurrent, table);
+    FormerCall former = findFormerCall(event, isCurrent ? method : null, table);
     boolean isSupported = isCurrent;
     if (former != null) {
       isSupported =
@@ -98,17 +98,21 @@ final class MethodLookup {
   }
 
   private @Nullable FormerCall findFormerCall(
-      Invocation event, boolean isCurrent, ContextTable table) {
+      Invocation event, @Nullable MethodModel current, ContextTable table) {
     List<FormerCall> calls = formerCallsByMethodId.findValue(event.methodId());
     FormerCall sameShape = null;
     for (int index = 0; calls != null && index < calls.size(); index++) {
       FormerCall call = calls.get(index);
       if (call.fingerprint() == event.fingerprint() && isTargetOf(call, event, table)) {
         return call;
-      } else if (!isCurrent
+      } else if ((current == null
+              || (call.support() == FormerCall.Support.NONE
+                  && event.fingerprint() != current.getFingerprint()))
+          && (sameShape == null || sameShape.support() != FormerCall.Support.NONE)
           && Fingerprints.haveSameShape(call.fingerprint(), event.fingerprint())
           && isTargetOf(call, event, table)) {
-        // The caller's class file differs only in whether it records parameter names.
+        // The caller's class file differs only in its parameter names, so it may have the order of
+        // any version.
         sameShape = call;
       }
     }

@@ -73,6 +73,16 @@ public final class MethodModel {
     return ParameterNames.listNames(executable);
   }
 
+  /** Like {@link #listParameterNames}, for the override that runs in {@code contextClass}. */
+  public List<String> listImplementationParameterNames(Class<?> contextClass) {
+    return ParameterNames.listNames(
+        PublicMethods.groupOverrides(contextClass).stream()
+            .filter(overrides -> overrides.contains(executable))
+            .<Executable>map(List::getFirst)
+            .findFirst()
+            .orElse(executable));
+  }
+
   /** See {@link Fingerprints}. */
   public long getFingerprint() {
     return fingerprint;

@@ -6,6 +6,7 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Constructor;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ public final class ConstructorHash {
   public static long computeHash(
       ClassDesc type, String descriptor, Function<String, byte @Nullable []> classFileFinder) {
     return computeHash(
-        new ReachableCode(type, ConstantDescs.INIT_NAME, descriptor, classFileFinder));
+        new ReachableCode(
+            type, ConstantDescs.INIT_NAME, descriptor, classFileFinder, _ -> List.of()));
   }
 
   /** Returns the hash of {@code constructor}, whose class is not rewritten. */

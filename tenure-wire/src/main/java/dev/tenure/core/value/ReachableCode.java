@@ -54,6 +54,7 @@ public final class ReachableCode {
   private record MethodName(ClassDesc owner, String name, String descriptor) {}
 
   private final Function<String, byte @Nullable []> classFileFinder;
+  private final Function<ClassDesc, List<ClassDesc>> subtypeFinder;
   private final Set<MethodName> visitedMethods = new HashSet<>();
   private final Deque<MethodName> pendingMethods = new ArrayDeque<>();
   private final StringBuilder text = new StringBuilder();
@@ -63,13 +64,16 @@ public final class ReachableCode {
    * Starts at the method of {@code owner} with {@code name} and {@code descriptor}.
    *
    * @param classFileFinder returns the class file with an internal name, as it was compiled
+   * @param subtypeFinder returns the subtypes of a class whose overrides count as reachable
    */
   public ReachableCode(
       ClassDesc owner,
       String name,
       String descriptor,
-      Function<String, byte @Nullable []> classFileFinder) {
+      Function<String, byte @Nullable []> classFileFinder,
+      Function<ClassDesc, List<ClassDesc>> subtypeFinder) {
     this.classFileFinder = classFileFinder;
+    this.subtypeFinder = subtypeFinder;
     addMethod(owner, name, descriptor);
     while (!pendingMethods.isEmpty()) {
       appendMethod(pendingMethods.remove());
@@ -83,7 +87,8 @@ public final class ReachableCode {
         ClassDesc.of(type.getName()),
         ConstantDescs.INIT_NAME,
         MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString(),
-        name -> readClassFile(type, name));
+        name -> readClassFile(type, name),
+        _ -> List.of());
   }
 
   /** Returns the starting method first, or no method if its class file is missing. */
@@ -122,6 +127,11 @@ public final class ReachableCode {
             : classFileFinder.apply(owner.substring(1, owner.length() - 1));
     if (classFile == null) {
       return;
+    }
+    if (!target.name().startsWith("<")) {
+      subtypeFinder
+          .apply(target.owner())
+          .forEach(subtype -> addMethod(subtype, target.name(), target.descriptor()));
     }
     ClassModel type =
         ClassFile.of(
