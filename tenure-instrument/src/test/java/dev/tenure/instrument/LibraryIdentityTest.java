@@ -18,6 +18,9 @@ class LibraryIdentityTest {
           Instant      | Instant.MAX                 | Instant.MAX.minusNanos(1).plusNanos(1)
           BigDecimal   | BigDecimal.ZERO             | new BigDecimal("0")
           UUID         | new UUID(0, 0)              | new UUID(0, 0)
+          Long         | -1000L                      | -1000L
+          Double       | Double.NaN                  | Double.NaN
+          String       | new String("none")          | "none"
           int[]        | new int[0]                  | new int[0]
           byte[]       | new byte[0]                 | new byte[0]
           Object[]     | new UUID[0]                 | new UUID[0]
@@ -63,6 +66,16 @@ class LibraryIdentityTest {
           BigDecimal   | new BigDecimal("12.50")
           BigDecimal   | new BigDecimal("0")
           Number       | new BigInteger("1234")
+          Long         | 1000L
+          Long         | 7L
+          Integer      | 1000
+          Character    | (char) 1000
+          Double       | 1.5
+          Object       | 1000L
+          Number       | 1000
+          String       | "a".repeat(2)
+          String       | "a"
+          Object       | "a".repeat(2)
           ZoneId       | ZoneId.of("UTC")
           LocalTime    | LocalTime.of(9, 0)
           Ref<Subject> | Ref.of(Subject.class, "x")
@@ -76,6 +89,56 @@ class LibraryIdentityTest {
         comparison,
         "list.set(0, equal); return null;",
         comparison);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UUID       | new UUID(1, 2)            | TreeMap
+          Instant    | Instant.ofEpochSecond(77) | HashMap
+          BigDecimal | new BigDecimal("12.50")   | TreeMap
+          BigDecimal | new BigDecimal("12.50")   | HashMap
+          Period     | Period.ofDays(3)          | HashMap
+          Long       | 1000L                     | TreeMap
+          String     | "a".repeat(2)             | TreeMap
+          Object     | "a".repeat(2)             | HashMap
+          Object     | 1000                      | HashMap
+          """)
+  void keyKeepsItsIdentity(String type, String value, String mapClass) {
+    String comparison =
+        "var key = map.keySet().iterator().next(); return List.of(key == first, key == second, key == set.iterator().next(), map, set);";
+    assertSameResults(
+        "%1$s first = %2$s, second = %2$s; final Set<%1$s> set = new HashSet<>(Set.of(first)); final Map<%1$s, Long> map = new %3$s<>(Map.of(%2$s, 5000L));"
+            .formatted(type, value, mapClass),
+        comparison,
+        "second = map.keySet().iterator().next(); return null;",
+        comparison,
+        "return map.merge(first, 1L, Long::sum);",
+        comparison,
+        "map.put(first, map.remove(first)); return null;",
+        comparison);
+  }
+
+  @Test
+  void keyThatEqualsAConstantIsNotThatConstant() {
+    assertSameResults(
+        "static final UUID NONE = new UUID(0, 0); final Set<UUID> keys = new HashSet<>(Set.of(new UUID(0, 0)));",
+        "return keys.iterator().next() == NONE;");
+  }
+
+  @Test
+  void sharingAnElementKeepsTheOrderOfItsSet() {
+    assertSameResults(
+        "final HashSet<Long> numbers = new HashSet<>(List.of(1024L, 1025L, 1026L)); Long first;",
+        "first = numbers.iterator().next(); return numbers;",
+        "return List.of(numbers, first == numbers.iterator().next());");
+  }
+
+  @Test
+  void idIsIdenticalToItsStoredCopy() {
+    assertSameResults("String owner;", "owner = id; return null;", "return owner == id;");
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Members;
 import dev.tenure.core.value.StoredKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -263,8 +264,7 @@ final class EntryStore {
     if (live != null) {
       return live.value();
     }
-    Object value =
-        model.valueCodec().decode(countBytes(getStoredKeys().getValue(entry.value())), host);
+    Object value = model.valueCodec().decodeFirstValue(countBytes(entry.value()), host);
     if (liveValues != null) {
       liveValues.put(entry.key(), new OwnedValue(value, entry.value()));
     }
@@ -394,9 +394,10 @@ final class EntryStore {
       OwnedValue live = next.getValue();
       byte[] encoding =
           model.valueCodec().encodeUnaliased(live.value(), host, aliases, field.toString());
-      if (!model
-          .valueCodec()
-          .isUnchanged(getStoredKeys().getValue(live.encoding()), encoding, host)) {
+      if (!Arrays.equals(live.encoding(), encoding)
+          && !model
+              .valueCodec()
+              .isUnchanged(getStoredKeys().getValue(live.encoding()), encoding, host)) {
         replaceEncoding(
             new Unit(next.getKey(), live.encoding()),
             new OwnedValue(live.value(), keepStoredKey(encoding, live.encoding())));

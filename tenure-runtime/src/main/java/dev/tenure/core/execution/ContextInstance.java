@@ -161,7 +161,7 @@ final class ContextInstance extends ContextState
       return getFields().readField(field);
     }
     if (id == null && key != null) {
-      id = key.getId();
+      id = (String) field.getCodec().internString(key.getId());
     }
     return id;
   }

@@ -40,6 +40,27 @@ class ChangedSharingTest {
   }
 
   @Test
+  void scalarsWithIdsAreReadableByAVersionThatDoesNotCompareThem() {
+    String members =
+        """
+        Long count = 1000L; final Long firstCount = count; String name = "a".repeat(2);
+        final Map<String, Long> counts = new TreeMap<>(Map.of(name, count));
+        final Map<Long, ArrayList<String>> names = new HashMap<>(Map.of(count, new ArrayList<>(List.of(name))));
+        public String addName() { counts.merge(name, 1L, Long::sum); names.get(count).add("b"); return firstCount + " " + counts + names; }
+        """;
+    CompiledVersion first =
+        new CompiledVersion(
+            directory, "", members + "boolean isSame(Object a, Object b) { return a == b; }", "");
+    SimulatedCluster cluster = first.startCluster(1);
+    new CompiledVersion(directory, "", members, "").deploy(cluster);
+    assertThat(first.call(cluster, "addName")).isEqualTo("1000 {aa=1001}{1000=[aa, b]}");
+
+    assertThat(first.tryDeploy(cluster)).contains("java.lang.Long", "--drop identity");
+    first.deploy(cluster, "identity");
+    assertThat(first.call(cluster, "addName")).isEqualTo("1000 {aa=1002}{1000=[aa, b, b]}");
+  }
+
+  @Test
   void addedNonFinalFieldOfASuperclassNeedsConfirmation() {
     SimulatedCluster cluster = compileVersion(IMMUTABLE + FIELDS).startCluster(1);
     String extended =

@@ -59,8 +59,9 @@ public final class KeyCodec {
     boolean ignoresScale =
         form == Form.ORDERED_WITH_CLASS
             || (!isCanonical && declaredScalar == DecimalScalar.BIG_DECIMAL);
-    this.storedKeys =
-        new StoredKeys(this, codec, isCanonical && TypeSurvey.of(codec).needsFlush(), ignoresScale);
+    TypeSurvey survey = TypeSurvey.of(codec);
+    boolean hasLiveKeys = (isCanonical && survey.needsFlush()) || codecs.hasComparedScalars(survey);
+    this.storedKeys = new StoredKeys(this, codecs, codec, hasLiveKeys, ignoresScale);
     this.equality = isCanonical ? new KeyEquality(codec, storedKeys, codecs.getCatalog()) : null;
   }
 
@@ -197,9 +198,7 @@ public final class KeyCodec {
 
   private static Object resolveConstant(ValueCodec scalarCodec, Object key) {
     LibraryConstants constants = scalarCodec.findLibraryConstants();
-    return constants == null
-        ? ((LibraryCodec) scalarCodec).internString(key)
-        : constants.resolveKey(key);
+    return constants == null ? key : constants.resolveKey(scalarCodec.internString(key));
   }
 
   static void checkLength(int byteCount) {

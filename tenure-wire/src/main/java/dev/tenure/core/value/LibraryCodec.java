@@ -21,25 +21,39 @@ abstract class LibraryCodec extends ValueCodec {
   LibraryCodec(ValueType type, ValueCodecs codecs) {
     super(type);
     this.codecs = codecs;
-    this.supportsConstants = LibraryConstants.supportsClass(type.rawClass());
-    this.internsStrings = type.rawClass() == String.class && codecs.comparesStrings();
+    Class<?> rawClass = type.rawClass();
+    boolean alwaysSupportsConstants = LibraryConstants.supportsClass(rawClass);
     this.hasIdentity =
-        supportsConstants
-            && !type.rawClass().isArray()
-            && codecs.isComparedByIdentity(type.rawClass());
+        (alwaysSupportsConstants
+                ? !rawClass.isArray()
+                : rawClass == String.class || LibraryConstants.isUncachedBox(rawClass))
+            && codecs.isComparedByIdentity(rawClass);
+    this.supportsConstants = alwaysSupportsConstants || hasIdentity;
+    this.internsStrings = hasIdentity && rawClass == String.class;
   }
 
-  /** Writes the tag and id that precede {@code value}, if it is shared and no constant. */
+  /** Returns whether the application could tell {@code value} from a copy that has no id. */
+  final boolean needsObjectId(Object value) {
+    return hasIdentity && !isCached(value);
+  }
+
+  /**
+   * Writes the tag and id that precede {@code value}, if it is shared and no constant. A string
+   * without an id is read as interned, so any other has an id even in one location.
+   */
   final void writeObjectId(Object value, ValueWriter writer) {
     if (!hasIdentity
         || writer.purpose != ValueWriter.Purpose.VALUE
-        || !(writer.resolver instanceof ObjectIdentities.Provider)) {
+        || !(writer.resolver instanceof ObjectIdentities.Provider provider)) {
       return;
     }
     LibraryConstants found = Objects.requireNonNull(findLibraryConstants());
+    if (found.isConstant(value) || isCached(value)) {
+      return;
+    }
     long objectId =
-        found.isConstant(value) || isCached(value)
-            ? ObjectIdentities.NO_ID
+        internsStrings
+            ? provider.getIdentities().assignScalarId(value, id -> found.toSharedId(id, value))
             : writer.registerShareable(value);
     if (objectId != ObjectIdentities.NO_ID) {
       writer.output.writeByte(Tag.CONSTANT).writeInt(found.toSharedId(objectId, value));
@@ -52,7 +66,7 @@ abstract class LibraryCodec extends ValueCodec {
    */
   final Object resolveId(int id, Object value, ContextResolver resolver) {
     LibraryConstants found = Objects.requireNonNull(findLibraryConstants());
-    Object resolved = found.resolveId(id, value);
+    Object resolved = found.resolveId(id, internsStrings ? new String((String) value) : value);
     return hasIdentity
             && resolver instanceof ObjectIdentities.Provider provider
             && !found.isConstant(resolved)
@@ -61,24 +75,37 @@ abstract class LibraryCodec extends ValueCodec {
         : resolved;
   }
 
-  /**
-   * Returns the decoded {@code value}, interned if it is a string that {@code ==} may compare with
-   * a literal.
-   */
-  final Object internString(Object value) {
+  @Override
+  public final Object internString(Object value) {
     return internsStrings ? ((String) value).intern() : value;
   }
 
   /** Returns whether decoding yields {@code value} itself, as the JDK's caches make it do. */
   @SuppressWarnings("ReferenceEquality")
   private boolean isCached(Object value) {
+    if (!LibraryConstants.supportsClass(getType().rawClass())) {
+      return isCachedStringOrBox(value);
+    }
     return !(value instanceof Ref)
         && decode(encode(value, Trees.NO_CONTEXTS), Trees.NO_CONTEXTS) == value;
   }
 
+  @SuppressWarnings({"ReferenceEquality", "BoxedPrimitiveEquality"})
+  private static boolean isCachedStringOrBox(Object value) {
+    return switch (value) {
+      // Interning the value itself could add it to the pool.
+      case String text -> new String(text).intern() == value;
+      case Character box -> Character.valueOf(box.charValue()) == value;
+      case Short box -> Short.valueOf(box.shortValue()) == value;
+      case Integer box -> Integer.valueOf(box.intValue()) == value;
+      case Long box -> Long.valueOf(box.longValue()) == value;
+      default -> false;
+    };
+  }
+
   @Override
   void describeContent(TypeSurvey survey) {
-    if (hasIdentity) {
+    if (hasIdentity && !internsStrings) {
       survey.markScalarIdentity();
     }
   }
@@ -90,7 +117,12 @@ abstract class LibraryCodec extends ValueCodec {
     }
     LibraryConstants found = constants;
     if (found == null) {
-      found = new LibraryConstants(getType().rawClass(), codecs.getConstantPaths());
+      Class<?> type = getType().rawClass();
+      found =
+          new LibraryConstants(
+              type,
+              codecs.getConstantPaths(),
+              value -> !LibraryConstants.supportsClass(type) && isCachedStringOrBox(value));
       constants = found;
     }
     return found;

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The static constants of one scalar, array or {@code Ref} class: its public ones, and those of the
@@ -27,24 +28,36 @@ final class LibraryConstants {
    */
   private static final int COPY_ID_PREFIX = 0x5a3c;
 
+  private static final Set<Class<?>> UNCACHED_BOXES =
+      Set.of(Character.class, Short.class, Integer.class, Long.class, Float.class, Double.class);
+
   private final Map<Object, List<Constant>> constantsByContent = new HashMap<>();
 
-  LibraryConstants(Class<?> type, IdentityHashMap<Object, String> paths) {
+  /** Omits each constant that {@code isCached}, which decoding yields without an id. */
+  LibraryConstants(
+      Class<?> type, IdentityHashMap<Object, String> paths, Predicate<Object> isCached) {
     Set<String> builtInPaths =
         StaticConstants.findInstances(type, new IdentityHashMap<>()).keySet();
-    StaticConstants.findInstances(type, paths)
-        .forEach((path, value) ->
-            constantsByContent
-                .computeIfAbsent(getContent(value), _ -> new ArrayList<>())
-                .add(
-                    new Constant(value, StoredNames.computeId(path), builtInPaths.contains(path))));
+    Map<String, Object> instances = StaticConstants.findInstances(type, paths);
+    instances.values().removeIf(isCached);
+    instances.forEach((path, value) ->
+        constantsByContent
+            .computeIfAbsent(getContent(value), _ -> new ArrayList<>())
+            .add(new Constant(value, StoredNames.computeId(path), builtInPaths.contains(path))));
   }
 
-  /** Returns whether constants of {@code type} keep their identity. Strings and boxes do not. */
+  /** Returns whether constants of {@code type} keep their identity in every application. */
   static boolean supportsClass(Class<?> type) {
     return type.isArray()
         || type == Ref.class
         || (Scalars.findScalar(type) != null && !type.getPackageName().equals("java.lang"));
+  }
+
+  /**
+   * Returns whether {@code type} boxes a primitive type whose values the JDK does not all cache.
+   */
+  static boolean isUncachedBox(Class<?> type) {
+    return UNCACHED_BOXES.contains(type);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal object is not the constant.
@@ -89,6 +102,10 @@ final class LibraryConstants {
 
   /** Returns the first constant that equals {@code key}, or else {@code key}. */
   Object resolveKey(Object key) {
+    // A string that is not interned has a stored key.
+    if (key instanceof String) {
+      return key;
+    }
     for (Constant constant : listEqualConstants(key)) {
       // Ref.equals ignores getType(), which decides whether the context is found.
       if (!(key instanceof Ref<?> ref) || ref.getType() == ((Ref<?>) constant.value()).getType()) {

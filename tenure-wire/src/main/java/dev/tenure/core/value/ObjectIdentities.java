@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Preserves the identity of the immutable objects that are stored in several locations. One run has
@@ -102,6 +103,17 @@ public final class ObjectIdentities {
     Object interned = scalarsByIdAndContent.computeIfAbsent(List.of(id, type, scalar), _ -> scalar);
     idsByObject.put(interned, 1L << Integer.SIZE | Integer.toUnsignedLong(id));
     return interned;
+  }
+
+  /**
+   * Returns the id of {@code scalar}, which {@code toStoredId} derives from a random one if it has
+   * none.
+   */
+  long assignScalarId(Object scalar, IntUnaryOperator toStoredId) {
+    if (!idsByObject.containsKey(scalar)) {
+      idsByObject.put(scalar, getId(internScalar(toStoredId.applyAsInt(random.nextInt()), scalar)));
+    }
+    return getId(scalar);
   }
 
   /** Returns the run's object with {@code id}, which is {@code object} if it has none yet. */

@@ -131,7 +131,8 @@ final class PolymorphicCodec extends ValueCodec {
     }
     if (Scalars.listClasses().stream()
         .filter(declaredClass::isAssignableFrom)
-        .filter(LibraryConstants::supportsClass)
+        .filter(
+            type -> LibraryConstants.supportsClass(type) || LibraryConstants.isUncachedBox(type))
         .anyMatch(codecs::isComparedByIdentity)) {
       survey.markScalarIdentity();
     }

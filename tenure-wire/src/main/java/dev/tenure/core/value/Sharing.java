@@ -30,7 +30,8 @@ public enum Sharing {
     for (ValueType declared : survey.listTypes()) {
       Stream.<Class<?>>concat(Scalars.listClasses().stream(), Stream.of(Ref.class))
           .filter(type ->
-              declared.rawClass().isAssignableFrom(type) && LibraryConstants.supportsClass(type))
+              declared.rawClass().isAssignableFrom(type)
+                  && (LibraryConstants.supportsClass(type) || LibraryConstants.isUncachedBox(type)))
           .forEach(type ->
               sharingByClass.put(
                   type.getName(), codecs.isComparedByIdentity(type) ? OBJECT_ID : COPIES));

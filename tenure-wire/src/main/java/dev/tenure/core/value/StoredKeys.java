@@ -17,11 +17,18 @@ public final class StoredKeys {
   private static final byte[] ABSENT = {};
 
   private final KeyCodec keyCodec;
+  private final ValueCodecs codecs;
   private final ValueCodec codec;
   private final boolean hasLiveKeys;
   private final boolean ignoresScale;
 
-  StoredKeys(KeyCodec keyCodec, ValueCodec codec, boolean hasLiveKeys, boolean ignoresScale) {
+  StoredKeys(
+      KeyCodec keyCodec,
+      ValueCodecs codecs,
+      ValueCodec codec,
+      boolean hasLiveKeys,
+      boolean ignoresScale) {
+    this.codecs = codecs;
     this.keyCodec = keyCodec;
     this.codec = codec;
     this.hasLiveKeys = hasLiveKeys;
@@ -35,10 +42,11 @@ public final class StoredKeys {
 
   /** Returns whether {@code key} may contain something that is mutable or has an identity. */
   public boolean isLiveKey(Object key) {
-    return hasLiveKeys
-        && Scalars.findScalar(key.getClass()) == null
-        && !(key instanceof Enum)
-        && !StoredNames.isContextClass(key.getClass());
+    if (!hasLiveKeys || key instanceof Enum || StoredNames.isContextClass(key.getClass())) {
+      return false;
+    }
+    return Scalars.findScalar(key.getClass()) == null
+        || ((LibraryCodec) codecs.getExactCodec(ValueType.of(key.getClass()))).needsObjectId(key);
   }
 
   /** Returns whether keys that differ only in their scale have one unit key. */
@@ -49,9 +57,11 @@ public final class StoredKeys {
   /** Returns the stored key that the entry of {@code key} needs. */
   public byte[] createStoredKey(@Nullable Object key, byte[] unitKey, ContextResolver resolver) {
     boolean isNeeded =
-        key instanceof BigDecimal
-            ? ignoresScale && !key.equals(keyCodec.decode(unitKey, resolver))
-            : key != null && isLiveKey(key);
+        key != null
+            && (isLiveKey(key)
+                || (ignoresScale
+                    && key instanceof BigDecimal
+                    && !key.equals(keyCodec.decode(unitKey, resolver))));
     return isNeeded ? codec.encode(key, resolver) : ABSENT;
   }
 
@@ -88,6 +98,10 @@ public final class StoredKeys {
   }
 
   public byte[] getStoredKey(byte[] entryValue) {
+    // Such a stored key, of an earlier version, only has an identity that this one cannot observe.
+    if (keyCodec.hasOrderedForm() && !ignoresScale && !hasLiveKeys) {
+      return ABSENT;
+    }
     int offset = findStoredKey(entryValue);
     return offset == entryValue.length
         ? ABSENT
@@ -100,11 +114,7 @@ public final class StoredKeys {
     return offset == entryValue.length ? entryValue : Arrays.copyOf(entryValue, offset);
   }
 
-  private int findStoredKey(byte[] entryValue) {
-    // An earlier version may have had live keys although this one has none.
-    if (keyCodec.hasOrderedForm() && !ignoresScale) {
-      return entryValue.length;
-    }
+  private static int findStoredKey(byte[] entryValue) {
     ByteReader reader = new ByteReader(entryValue);
     Members.skipValue(reader);
     return entryValue.length - reader.getRemaining();

@@ -95,6 +95,24 @@ public abstract class ValueCodec {
   }
 
   /**
+   * Decodes the first value in {@code bytes}, which a {@linkplain StoredKeys stored key} may
+   * follow.
+   */
+  public final @Nullable Object decodeFirstValue(byte[] bytes, ContextResolver resolver) {
+    return isIntOrLong() && bytes[0] == (byte) Tag.INTEGER
+        ? decode(
+            bytes, 0, 1 + ByteWriter.measureSignedVarLong(CounterCodec.decode(bytes, 0)), resolver)
+        : new ValueReader(bytes, 0, resolver).readValue(this);
+  }
+
+  /**
+   * Returns {@code value}, interned if it is a string that {@code ==} may compare with a literal.
+   */
+  public Object internString(Object value) {
+    return value;
+  }
+
+  /**
    * Returns whether {@code encoded} is the value that was decoded from {@code stored}. Their bytes
    * can differ if another version wrote {@code stored}.
    */
@@ -167,7 +185,10 @@ public abstract class ValueCodec {
       @Nullable Object value, ContextResolver resolver, ValueWriter.Purpose purpose) {
     if (value == null && !isPrimitive()) {
       return ENCODED_NULL;
-    } else if (isIntOrLong() && value instanceof Number number && isInstance(number)) {
+    } else if (isIntOrLong()
+        && value instanceof Number number
+        && isInstance(number)
+        && findLibraryConstants() == null) {
       return CounterCodec.encode(number.longValue());
     }
     byte[] encoded =

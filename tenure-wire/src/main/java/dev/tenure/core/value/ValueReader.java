@@ -63,6 +63,11 @@ final class ValueReader {
   private Object readContent(ValueCodec codec, int tag) {
     LibraryConstants constants = codec.findLibraryConstants();
     if (constants == null) {
+      if (tag == Tag.CONSTANT && !isClientInput && codec instanceof ScalarCodec) {
+        // The version that stored this string or box compared it by identity.
+        input.readInt();
+        return codec.readValue(input.readByte(), this);
+      }
       return codec.readValue(tag, this);
     } else if (tag == Tag.CONSTANT && !isClientInput) {
       int id = input.readInt();

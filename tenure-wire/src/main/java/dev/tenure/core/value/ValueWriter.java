@@ -179,9 +179,19 @@ final class ValueWriter {
       encoder.accept(element);
       encodings.add(Arrays.copyOfRange(output.getBuffer(), offset, output.getSize()));
     }
-    encodings.sort(Arrays::compareUnsigned);
+    encodings.sort(ValueWriter::compareEncodings);
     output.truncate(start);
     encodings.forEach(output::writeRaw);
+  }
+
+  /** Ignores the id of a scalar, so that sharing an element does not move it. */
+  private static int compareEncodings(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(
+        first, findContent(first), first.length, second, findContent(second), second.length);
+  }
+
+  private static int findContent(byte[] encoding) {
+    return encoding[0] == (byte) Tag.CONSTANT ? 1 + Integer.BYTES : 0;
   }
 
   byte[] toByteArray() {

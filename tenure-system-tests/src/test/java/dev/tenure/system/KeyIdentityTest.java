@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** Strings, and the scalar keys of tracked collections, have no object id. */
-@TenureTest(KeyIdentityIssueTest.Registry.class)
-class KeyIdentityIssueTest {
+/** Strings, and the scalar keys of tracked collections, keep their identity. */
+@TenureTest(KeyIdentityTest.Registry.class)
+class KeyIdentityTest {
   @Context
   public static class Registry {
     @Id final String id;
@@ -41,7 +41,6 @@ class KeyIdentityIssueTest {
   }
 
   @Test
-  @ExpectedFailure(message = "identity of the key and the field")
   void keyIsIdenticalToTheFieldThatHoldsIt(SimulatedCluster cluster) {
     TenureClient client = cluster.getClient();
     Ref<Registry> registry = client.create(Registry::new, "registry");
@@ -52,7 +51,6 @@ class KeyIdentityIssueTest {
   }
 
   @Test
-  @ExpectedFailure(message = "identity of two equal strings")
   void equalStringsStayDistinct(SimulatedCluster cluster) {
     TenureClient client = cluster.getClient();
     Ref<Registry> registry = client.create(Registry::new, "registry");
