@@ -1,5 +1,6 @@
 package dev.tenure.core.deployment;
 
+import dev.tenure.core.value.Sharing;
 import dev.tenure.core.value.StoredConstant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,6 +94,12 @@ final class ConstantCheck {
         reportConstant(
             constant,
             "changed its content while its class, or that of a part, gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
+            problems);
+      } else if (!isRemoved
+          && next.getSharingByClass().get(constant.className()) == Sharing.OBJECT_ID) {
+        reportConstant(
+            constant,
+            "changed its content, so its stored values may no longer be that constant. Keep its content, or use an enum.",
             problems);
       } else {
         checkRemovedFields(constant, previous, next, problems);

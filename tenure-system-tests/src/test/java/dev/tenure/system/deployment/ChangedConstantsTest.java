@@ -44,6 +44,15 @@ class ChangedConstantsTest {
   }
 
   @Test
+  void changedContentOfAComparedConstantNeedsConfirmation() {
+    String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
+    SimulatedCluster cluster = compileVersion(members).startCluster(1);
+
+    assertThat(compileVersion(members.replace("State(1)", "State(2)")).tryDeploy(cluster))
+        .contains("--drop Account.CLOSED");
+  }
+
+  @Test
   void constantWithUniqueContentSurvivesARename() {
     String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
     CompiledVersion first = compileVersion(members);
@@ -85,10 +94,12 @@ class ChangedConstantsTest {
     String changed = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = " + initializer);
     String reused = changed + "static final Object FROZEN = new State(1);";
     SimulatedCluster cluster = first.startCluster(1);
-    compileVersion(changed).deploy(cluster);
-    first.deploy(cluster);
+    String[] droppedNames =
+        initializer.equals("null") ? new String[0] : new String[] {"Account.CLOSED"};
+    compileVersion(changed).deploy(cluster, droppedNames);
+    first.deploy(cluster, droppedNames);
     assertThat(first.call(cluster, "getState")).isEqualTo("closed");
-    compileVersion(changed + "int count;").deploy(cluster);
+    compileVersion(changed + "int count;").deploy(cluster, droppedNames);
     compileVersion(changed).deploy(cluster, "Account.count");
 
     assertThat(compileVersion(reused).tryDeploy(cluster)).contains("--drop Account.CLOSED");

@@ -52,8 +52,11 @@ class ConstantPartsTest {
   void referencedContextIsNoPartOfAConstant() {
     String members = ACCOUNT.formatted("Ref<Account>", "Ref.of(Account.class, \"a\")");
 
-    compileVersion(members.replace("\"a\"", "\"b\"") + "int count;")
-        .deploy(compileVersion(members).startCluster(1));
+    assertThat(
+            compileVersion(members.replace("\"a\"", "\"b\"") + "int count;")
+                .tryDeploy(compileVersion(members).startCluster(1)))
+        .contains("changed its content")
+        .doesNotContain("gained a field");
   }
 
   private CompiledVersion compileVersion(String members) {

@@ -31,7 +31,8 @@ class StoredConstantContentTest {
         """;
     SimulatedCluster cluster = compileVersion(members.formatted(1000) + comparison).startCluster(1);
     CompiledVersion second = compileVersion(members.formatted(1500) + comparison);
-    second.deploy(cluster);
+    second.deploy(
+        cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.STANDARD"});
 
     assertThat(second.call(cluster, "getPrice")).isEqualTo(1000);
   }
@@ -76,7 +77,10 @@ class StoredConstantContentTest {
                 + comparison);
     SimulatedCluster cluster = first.startCluster(1);
     second.deploy(
-        cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.TWO_YEARS"});
+        cluster,
+        comparison.isEmpty()
+            ? new String[0]
+            : new String[] {"Contract.YEAR", "Contract.TWO_YEARS"});
     second.call(cluster, "listMonths");
     first.deploy(cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.YEAR"});
 
