@@ -138,7 +138,9 @@ public final class CollectionField {
       Object source = Objects.requireNonNull(view);
       FieldLayout newLayout = LayoutSelector.selectLayout(field, source, siblings);
       if (!newLayout.equals(layout)
-          || (layout.hasEntries() && store.getModel().keyCodec().getStoredKeys().hasLiveKeys())
+          || (layout.hasEntries()
+              && !store.getModel().isSequence()
+              && store.getModel().keyCodec().getStoredKeys().hasLiveKeys())
           || !hasIdenticalElements(listContent(source, layout), storedContent)) {
         storeSource(source, newLayout);
       }

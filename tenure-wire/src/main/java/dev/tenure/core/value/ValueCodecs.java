@@ -87,11 +87,6 @@ public final class ValueCodecs {
         .anyMatch(compared -> compared.isAssignableFrom(type) || type.isAssignableFrom(compared));
   }
 
-  /** Returns whether an operand of a {@code ==} in the application is declared {@code String}. */
-  boolean comparesStrings() {
-    return streamComparedClasses().anyMatch(String.class::equals);
-  }
-
   private Stream<Class<?>> streamComparedClasses() {
     return catalog.listClasses().stream()
         .map(other -> other.getAnnotation(ClassTraits.class))
