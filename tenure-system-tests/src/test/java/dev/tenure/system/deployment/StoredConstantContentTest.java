@@ -88,6 +88,25 @@ class StoredConstantContentTest {
   }
 
   @Test
+  void removedComponentOfAPartSurvivesAWrite() {
+    String members =
+        """
+        record Terms(int cents%s) {}
+        static final class Plan { static final Plan BASIC = new Plan(); final Terms terms = new Terms(1000%s); }
+        static class Contract { Plan plan = Plan.BASIC; int invoiceCount; }
+        final Contract contract = new Contract();
+        public String addInvoice() { contract.invoiceCount++; return contract.plan.terms.toString(); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted(", int months", ", 12"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
+    first.call(cluster, "addInvoice");
+    first.deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "addInvoice")).isEqualTo("Terms[cents=1000, months=12]");
+  }
+
+  @Test
   void constantsThatAreNeverComparedByIdentityStoreNoIds() {
     CompiledVersion version =
         compileVersion(

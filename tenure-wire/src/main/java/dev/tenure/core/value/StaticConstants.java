@@ -101,6 +101,10 @@ final class StaticConstants {
           .findFirst()
           .orElse(null);
     }
+    // The constant's own parts would replace those for which the unknown members are retained.
+    if (isStored && metadata.hasPartWithUnknownMembers) {
+      return null;
+    }
     Object named = constantsById.get(metadata.objectId);
     if (named != null && hasContent(named, values, isStored)) {
       return named;

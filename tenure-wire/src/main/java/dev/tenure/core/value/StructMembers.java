@@ -26,6 +26,7 @@ final class StructMembers {
     final BitSet presentIndexes = new BitSet();
     long objectId = ObjectIdentities.NO_ID;
     boolean hasUnknownMembers;
+    boolean hasPartWithUnknownMembers;
 
     /**
      * See {@link ConstructorProbe}. A client shares no object, so it is sent as a positive id. Each
@@ -188,10 +189,12 @@ final class StructMembers {
       }
       if (next < members.length && members[next].id == id) {
         ValueCodec codec = members[next].codec;
+        int previousUnknownCount = reader.unknownMemberCount;
         values[members[next].index] =
             readValue == null ? reader.readValue(codec) : readValue.apply(codec);
         if (metadata != null) {
           metadata.presentIndexes.set(members[next].index);
+          metadata.hasPartWithUnknownMembers |= reader.unknownMemberCount > previousUnknownCount;
         }
       } else {
         reader.readUnknownMember(id);

@@ -23,6 +23,9 @@ final class ValueReader {
   /** Those of the innermost object that is being read, if it has any. */
   private @Nullable List<UnknownMember> unknownMembers;
 
+  /** The number of unknown members that were read, at any depth. */
+  int unknownMemberCount;
+
   /** Whether the bytes come from a client, so that a record's constructor must validate them. */
   boolean isClientInput;
 
@@ -86,6 +89,7 @@ final class ValueReader {
     if (unknownMembers == null) {
       unknownMembers = new ArrayList<>();
     }
+    unknownMemberCount++;
     unknownMembers.add(new UnknownMember(id, readEncodedValue()));
   }
 
