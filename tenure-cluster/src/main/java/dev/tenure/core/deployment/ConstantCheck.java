@@ -72,7 +72,17 @@ final class ConstantCheck {
           equalCount == 1 && previousCounts.getOrDefault(new Content(constant), 0L) == 1;
       boolean isRemoved = !nextPaths.contains(constant.path());
       boolean isMoved = isFoundByContent && moves.isMoved(constant);
+      boolean isCompared = next.getSharingByClass().get(constant.className()) == Sharing.OBJECT_ID;
       if (isMoved || nextConstants.contains(constant)) {
+        // A value that was stored before a move is found only by its content.
+        if (isCompared
+            && equalCount > 1
+            && previousCounts.getOrDefault(new Content(constant), 0L) == 1) {
+          reportConstant(
+              constant,
+              "has the content of a new or changed constant, so values that were stored under a former name or index would be read as neither.",
+              problems);
+        }
         continue;
       }
       StoredClass type = previous.findClass(constant.className());
@@ -95,8 +105,7 @@ final class ConstantCheck {
             constant,
             "changed its content while its class, or that of a part, gained a field, so its stored values would no longer be that constant. Leave the field at 0, false or null in it.",
             problems);
-      } else if (!isRemoved
-          && next.getSharingByClass().get(constant.className()) == Sharing.OBJECT_ID) {
+      } else if (!isRemoved && isCompared) {
         reportConstant(
             constant,
             "changed its content, so its stored values may no longer be that constant. Keep its content, or use an enum.",
@@ -176,7 +185,7 @@ final class ConstantCheck {
 
   private static void reportConstant(StoredConstant constant, String problem, Problems problems) {
     problems.reportUnlessDropped(
-        constant.className(),
+        constant.getDeclaringClassName(),
         constant.getDisplayName(),
         problem,
         "If no stored value or client needs its identity");

@@ -53,6 +53,23 @@ class ChangedConstantsTest {
   }
 
   @Test
+  void changeThatARenamedConstantDoesNotSurviveNeedsConfirmation() {
+    String unlabeled = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
+    String members =
+        unlabeled.replace("final int code;", "final int code; final String label = \"a\";");
+    String renamed = members.replace("CLOSED", "ENDED");
+    SimulatedCluster cluster = compileVersion(members).startCluster(1);
+    compileVersion(renamed).deploy(cluster);
+
+    assertThat(compileVersion(unlabeled.replace("CLOSED", "ENDED")).tryDeploy(cluster))
+        .contains("--drop Account.ENDED");
+    assertThat(
+            compileVersion(renamed + "static final Object FROZEN = new State(1);")
+                .tryDeploy(cluster))
+        .contains("--drop Account.ENDED");
+  }
+
+  @Test
   void constantWithUniqueContentSurvivesARename() {
     String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
     CompiledVersion first = compileVersion(members);

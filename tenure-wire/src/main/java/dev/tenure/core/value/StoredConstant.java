@@ -99,6 +99,11 @@ public record StoredConstant(String className, String path, long contentHash) {
     return path.replaceFirst("([.][0-9]+)+$", "");
   }
 
+  /** Returns the stored name of the class that declares the static field. */
+  public String getDeclaringClassName() {
+    return getFieldPath().substring(0, getFieldPath().lastIndexOf('.'));
+  }
+
   /** Returns the name of the static field in messages, such as {@code State.CLOSED}. */
   public String getDisplayName() {
     return getFieldPath().replaceFirst("^.*[.$](?=[^.$]+[.][^.]+$)", "");
