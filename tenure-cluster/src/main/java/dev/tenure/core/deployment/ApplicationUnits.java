@@ -207,7 +207,7 @@ final class ApplicationUnits {
 
   private SchemaDescriptor readDescriptor() {
     byte[] bytes = own.readUnit(ApplicationKeys.DESCRIPTOR);
-    if (bytes != null && SchemaDescriptor.isCurrentFormat(bytes)) {
+    if (running == null && bytes != null && SchemaDescriptor.isCurrentFormat(bytes)) {
       return SchemaDescriptor.decode(bytes);
     }
     SchemaDescriptor declared = SchemaDescriptor.of(requireRunning());

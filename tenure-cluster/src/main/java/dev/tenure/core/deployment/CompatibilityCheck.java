@@ -130,7 +130,7 @@ final class CompatibilityCheck {
       problems.reportUnlessDropped(
           stored.storedName(),
           member.displayName(),
-          "was added, but its class is part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
+          "was added, but its class may be part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
           "If no key of that class is stored");
     } else if (member.initialValue() == StoredMember.InitialValue.OTHER) {
       problems.reportUnlessDropped(

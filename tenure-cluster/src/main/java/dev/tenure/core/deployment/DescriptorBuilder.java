@@ -14,6 +14,7 @@ import dev.tenure.core.value.StoredNames;
 import dev.tenure.core.value.TypeSurvey;
 import dev.tenure.core.value.ValueCodec;
 import dev.tenure.core.value.ValueType;
+import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;
@@ -64,9 +65,11 @@ final class DescriptorBuilder {
         for (MethodModel method : schema.listEntryPoints(model)) {
           method.getParameterTypes().forEach(type -> surveyType(type, StoredClass.Use.ARGUMENT));
           surveyType(method.getResultType(), StoredClass.Use.RESULT);
-          calls.add(
-              StoredCall.of(
-                  model, method, code.isFollowUpTarget(method.getExecutable(), model.getType())));
+          boolean isFollowUpTarget = code.isFollowUpTarget(method.getExecutable(), model.getType());
+          if (isFollowUpTarget) {
+            method.getParameterTypes().forEach(this::surveySharing);
+          }
+          calls.add(StoredCall.of(model, method, isFollowUpTarget));
         }
       }
     }
@@ -102,11 +105,14 @@ final class DescriptorBuilder {
   private void surveyField(FieldModel field) {
     surveyType(field.getCodec().getType(), StoredClass.Use.STATE);
     surveyKeys(field.getCodec().getType());
-    sharingByClass.putAll(
-        Sharing.classifyClasses(schema.getCodecs(), createSurvey(field.getCodec().getType())));
+    surveySharing(field.getCodec().getType());
     if (field.getKind() == FieldKind.COLLECTION && field.getCollection().keyCodec().isSorted()) {
       sortedKeyClasses.addAll(field.getCollection().keyCodec().listValueClasses());
     }
+  }
+
+  private void surveySharing(ValueType type) {
+    sharingByClass.putAll(Sharing.classifyClasses(schema.getCodecs(), createSurvey(type)));
   }
 
   private void surveyException(Class<?> type) {
@@ -135,13 +141,15 @@ final class DescriptorBuilder {
       if (!keyHolders.add(part)) {
         continue;
       }
-      if (StoredType.mayHaveKeys(part.rawClass())) {
-        Class<?> keyClass = part.getArgument(0).rawClass();
+      boolean mayHoldAnyMap =
+          part.rawClass() == Object.class || part.rawClass() == Serializable.class;
+      if (mayHoldAnyMap || StoredType.mayHaveKeys(part.rawClass())) {
+        ValueType keyType = mayHoldAnyMap ? ValueType.of(Object.class) : part.getArgument(0);
         StoredClass.KeyUse use =
-            OPEN_KEY_CLASSES.contains(keyClass)
+            OPEN_KEY_CLASSES.contains(keyType.rawClass())
                 ? StoredClass.KeyUse.POSSIBLE_KEY
                 : StoredClass.KeyUse.KEY;
-        createSurvey(part.getArgument(0))
+        createSurvey(keyType)
             .listValueClasses()
             .forEach(valueClass -> keyUses.merge(valueClass, use, StoredClass.KeyUse::mergeWith));
       }

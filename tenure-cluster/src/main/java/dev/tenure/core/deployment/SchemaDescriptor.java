@@ -56,7 +56,7 @@ final class SchemaDescriptor {
    */
   private final List<StoredConstant> formerConstants = new ArrayList<>();
 
-  /** By stored name, from the last version whose fields could hold each class. */
+  /** By stored name, from the last version whose fields or follow-ups could hold each class. */
   private final Map<String, Sharing> sharingByClass;
 
   /** The drops whose purge has not finished. */
@@ -140,13 +140,18 @@ final class SchemaDescriptor {
         .toByteArray();
   }
 
-  /** Adds what format 2 lacks from the descriptor of the {@code running} application. */
+  /**
+   * Adds what format 2 or an earlier survey lacks from the descriptor of the {@code running}
+   * application.
+   */
   SchemaDescriptor completeFormatTwo(SchemaDescriptor running) {
     Set<String> paths = constants.stream().map(StoredConstant::path).collect(Collectors.toSet());
     running.constants.stream()
         .filter(constant -> !paths.contains(constant.path()))
         .forEach(constants::add);
     sharingByClass.putAll(running.sharingByClass);
+    running.classes.forEach((name, declared) ->
+        classes.computeIfPresent(name, (_, stored) -> stored.withKeyUse(declared.keyUse())));
     return this;
   }
 

@@ -166,6 +166,19 @@ record StoredClass(
         Collections.max(List.of(use, previous.use)));
   }
 
+  StoredClass withKeyUse(KeyUse otherUse) {
+    return new StoredClass(
+        storedName,
+        displayName,
+        kind,
+        rootName,
+        declaredTypes,
+        keyUse.mergeWith(otherUse),
+        members,
+        status,
+        use);
+  }
+
   /** Returns this class as one that the running version lacks. */
   StoredClass toRemoved(boolean isDropped) {
     Status nextStatus = isDropped || status == Status.DROPPED ? Status.DROPPED : Status.RETIRED;

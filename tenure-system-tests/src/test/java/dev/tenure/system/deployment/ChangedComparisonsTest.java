@@ -33,6 +33,20 @@ class ChangedComparisonsTest {
   }
 
   @Test
+  void firstComparisonOfATimersArgumentNeedsConfirmation() {
+    String members =
+        """
+        public record Priority(int rank) { static final Priority HIGH = new Priority(3); }
+        public void scheduleReview() { Tenure.scheduleEvent(Duration.ofDays(1), Tenure.getRef(this), Account::isHigh, Priority.HIGH); }
+        public boolean isHigh(Priority priority) { return priority%s(Priority.HIGH); }
+        """;
+    SimulatedCluster cluster = compileVersion(members.formatted(".equals")).startCluster(1);
+
+    assertThat(compileVersion(members.formatted("==")).tryDeploy(cluster))
+        .contains("--drop identity");
+  }
+
+  @Test
   void mapStaysReadableAfterTheLastComparisonOfItsKeys() {
     CompiledVersion second = compileVersion(STATE);
     SimulatedCluster cluster = compileVersion(STATE + COMPARISON).startCluster(1);

@@ -54,6 +54,18 @@ class ChangedStateTest {
   }
 
   @Test
+  void changedKeyOfASetThatIsDeclaredAsObjectNeedsConfirmation() {
+    String members =
+        "record Seat(int number%s) {} final Map<String, Object> attributes = new HashMap<>(Map.of(\"booked\", Set.of(new Seat(7%s))));";
+    CompiledVersion narrow = new CompiledVersion(directory, "", members.formatted("", ""), "");
+    CompiledVersion wide =
+        new CompiledVersion(directory, "", members.formatted(", int level", ", 1"), "");
+
+    assertThat(wide.tryDeploy(narrow.startCluster(1))).contains("--drop Seat.level");
+    assertThat(narrow.tryDeploy(wide.startCluster(1))).contains("--drop Seat.level");
+  }
+
+  @Test
   void addedFieldsWhoseInitialValueExistingContextsReadAreAccepted() {
     SimulatedCluster cluster =
         compile("List<Integer> sizes; Pair<Integer> pair;", "record Pair<T>(T first) {}")

@@ -44,7 +44,7 @@ class ConstantPartsTest {
     assertThat(compileVersion(extended.replace("\"a\"", "\"a\", \"en\"")).tryDeploy(cluster))
         .contains("--drop Account.CLOSED");
 
-    compileVersion(extended.replace("\"a\"", "\"a\", null")).deploy(cluster);
+    compileVersion(extended.replace("\"a\"", "\"a\", null")).deploy(cluster, "Label.language");
     assertThat(first.call(cluster, "isClosed")).isEqualTo(true);
   }
 
