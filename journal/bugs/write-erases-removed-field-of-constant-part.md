@@ -9,3 +9,6 @@
 **Cost.** It is not `==` to the constant, which the removal [makes the operator confirm](changed-constant-loses-identity.md).
 
 **Test.** `StoredConstantContentTest.removedComponentOfAPartSurvivesAWrite`.
+
+**The same mistake elsewhere.** Two stored versions of one constant that differed only in a removed field became one object, and a write gave both the last one's value.
+The second is now a copy. The test is `twoVersionsOfAConstantKeepTheirRemovedComponents`.

@@ -107,6 +107,29 @@ class StoredConstantContentTest {
   }
 
   @Test
+  void twoVersionsOfAConstantKeepTheirRemovedComponents() {
+    String members =
+        """
+        record Plan(int cents%s) { static final Plan BASIC = new Plan(1000%s); }
+        final ArrayList<Plan> plans = new ArrayList<>(List.of(Plan.BASIC));
+        Plan laterPlan;
+        public void assignLaterPlan() { laterPlan = Plan.BASIC; }
+        public String rewritePlans() { plans.add(null); return plans.getFirst() + " " + laterPlan; }
+        """
+            + COMPARISON;
+    CompiledVersion first = compileVersion(members.formatted(", int months", ", 12"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted(", int months", ", 24")).deploy(cluster, "Plan.BASIC");
+    first.call(cluster, "assignLaterPlan");
+    compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
+    first.call(cluster, "rewritePlans");
+    first.deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "rewritePlans"))
+        .isEqualTo("Plan[cents=1000, months=12] Plan[cents=1000, months=24]");
+  }
+
+  @Test
   void constantsThatAreNeverComparedByIdentityStoreNoIds() {
     CompiledVersion version =
         compileVersion(

@@ -178,7 +178,7 @@ final class StructCodec extends ValueCodec {
     if (!hasMutableField && (metadata.objectId < 0 || (reader.isKey && hasIdentity))) {
       Object constant =
           getConstants().findConstant(metadata, values, isRewritten && !reader.isClientInput);
-      if (constant != null) {
+      if (constant != null && !reader.hasOtherRetainedMembers(constant)) {
         return constant;
       }
     }

@@ -93,6 +93,22 @@ final class ValueReader {
     unknownMembers.add(new UnknownMember(id, readEncodedValue()));
   }
 
+  /**
+   * Returns whether {@code constant} retains a member that the current object lacks or stores
+   * differently.
+   */
+  boolean hasOtherRetainedMembers(Object constant) {
+    List<UnknownMember> current = unknownMembers;
+    return current != null
+        && resolver instanceof ObjectIdentities.Provider stored
+        && stored.getUnknownMembers(constant).stream()
+            .anyMatch(retained ->
+                current.stream()
+                    .noneMatch(member ->
+                        member.id() == retained.id()
+                            && Arrays.equals(member.value(), retained.value())));
+  }
+
   /** Returns the next value without decoding it. */
   byte[] readEncodedValue() {
     int start = input.getPosition();
