@@ -213,7 +213,10 @@ final class Event implements Attempt.Listener, RunningEvent {
         && planner.raiseStepBudget()) {
       restartEvent();
     } else {
-      refuseEvent(((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason());
+      // A deposed leader validates guards against stale state.
+      String reason = ((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason();
+      trace.enterPhase(Phase.CONFIRMING);
+      attempt.confirmPlan(() -> refuseEvent(reason));
     }
   }
 
@@ -257,7 +260,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     } else if (isValidatingOverrun) {
       refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
     } else if (shardRefusal != null) {
-      refuseEvent(shardRefusal);
+      refusePlan(shardRefusal);
     } else if (!isExclusive
         && stalePlanCount >= MAX_STALE_PLANS
         && plan != null
@@ -486,14 +489,13 @@ final class Event implements Attempt.Listener, RunningEvent {
     run = result;
     outcome = null;
     encodedOutcome = null;
+    shardRefusal = null;
     plan = buildPlan(getFootprint(result));
     String refusalReason =
         reserveMemory(
             plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
-    if (refusalReason != null && EventOutcome.isTooLarge(refusalReason)) {
-      validateSizeRefusal(refusalReason);
-    } else if (refusalReason != null) {
-      refuseEvent(refusalReason);
+    if (refusalReason != null) {
+      refusePlan(refusalReason);
     } else if (!tryHandDown(plan)) {
       trace.enterPhase(Phase.PREPARING);
       rankIfLarge(plan);
@@ -501,8 +503,17 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
+  private void refusePlan(String reason) {
+    if (EventOutcome.isSizeRefusal(reason)) {
+      validateSizeRefusal(reason);
+    } else {
+      refuseEvent(reason);
+    }
+  }
+
   /** Refuses the event for the size of {@link #plan}, unless a stale read may have caused that. */
   private void validateSizeRefusal(String reason) {
+    shardRefusal = null;
     plan =
         RefusalGuards.createPlan(Objects.requireNonNull(plan).contexts(), planner.getReadTimeUs());
     run =

@@ -68,6 +68,13 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
     return reason.startsWith("too large");
   }
 
+  /**
+   * Returns whether {@code reason} depends on the size of a plan, and a prompt retry gets it too.
+   */
+  static boolean isSizeRefusal(String reason) {
+    return isTooLarge(reason) || reason.startsWith("storage full");
+  }
+
   public EventOutcome withFingerprint(long newFingerprint) {
     return new EventOutcome(status, shardCount, body, newFingerprint);
   }

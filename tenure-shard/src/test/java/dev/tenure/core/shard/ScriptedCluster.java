@@ -103,10 +103,14 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     }
 
     Call sendCopy(Request.Kind kind) {
+      return sendCopy(kind, getLeader(id.shard()));
+    }
+
+    Call sendCopy(Request.Kind kind, Address destination) {
       byte[] payload = new ByteWriter().writeVarLong(getCallIndex(id)).toByteArray();
       sendMessage(
           CLIENT,
-          getLeader(id.shard()),
+          destination,
           Channel.CLIENT,
           new Request(
               kind, id, copyCount++, acknowledgedBelow, timeoutMs, dominator != null, payload));
