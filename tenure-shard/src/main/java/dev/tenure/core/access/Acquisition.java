@@ -37,6 +37,9 @@ public final class Acquisition {
   /** How many contexts of a large demand one task takes or validates, so that heartbeats pass. */
   public static final int SLICE_CONTEXTS = 2048;
 
+  /** A holder of this age is unlikely to end soon, unlike those of a queue that moves. */
+  private static final long LONG_HOLD_NS = 200_000_000;
+
   /** A large demand of which slices remain. */
   private static final class Submission {
     final Demand demand;
@@ -177,6 +180,13 @@ public final class Acquisition {
         request.blocker == null ? null : request.contendedKey,
         request.isStalled
             && Objects.requireNonNull(request.stalledHolder).listener.needsSilentShard());
+  }
+
+  /** Returns whether this acquisition waits for a holder older than {@link #LONG_HOLD_NS}. */
+  public boolean isBlockedByLongHold() {
+    return cursor != null
+        && cursor.isStalled
+        && table.getNowNs() - cursor.stalledHolderSinceNs > LONG_HOLD_NS;
   }
 
   /** Returns whether some context was not granted, because the plan was stale. */

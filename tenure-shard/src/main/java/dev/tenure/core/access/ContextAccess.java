@@ -364,6 +364,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     }
     request.isStalled = true;
     request.stalledHolder = oldest.acquisition;
+    request.stalledHolderSinceNs = oldest.sinceNs;
     if (nowNs - unit.lastReportNs >= REPORT_INTERVAL_NS) {
       unit.lastReportNs = nowNs;
       for (ContextRequest holder = oldest;

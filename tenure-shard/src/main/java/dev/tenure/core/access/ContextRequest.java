@@ -57,6 +57,9 @@ final class ContextRequest {
   /** The last stalled holder for which it has waited. */
   @Nullable Acquisition stalledHolder;
 
+  /** When that holder was granted. */
+  long stalledHolderSinceNs;
+
   boolean isOutranked;
 
   /** The unit or range for which it, or its blocker, last had to wait. */

@@ -158,7 +158,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
   /** Returns why this attempt makes no progress, or null if it does. */
   public @Nullable Stall findStall() {
-    return parts.findStall(waitPolicy.isStalled(leader.getNowNs()));
+    return parts.findStall(
+        waitPolicy.isStalled(leader.getNowNs()) || parts.local.isBlockedByLongHold());
   }
 
   /** Returns a context for which this attempt contends with others, or null. */

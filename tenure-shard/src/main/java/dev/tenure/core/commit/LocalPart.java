@@ -73,6 +73,10 @@ final class LocalPart extends Part implements AttemptAccess {
     return true;
   }
 
+  boolean isBlockedByLongHold() {
+    return acquisition.isBlockedByLongHold();
+  }
+
   @Override
   void releaseAccess() {
     super.releaseAccess();

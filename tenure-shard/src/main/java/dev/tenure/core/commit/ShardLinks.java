@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ public final class ShardLinks {
   public String describeStall(Stall stall) {
     return stall.isShardSilent()
         ? describeBacklog(stall.shard())
-        : "overloaded: too many events wait for access on shard " + stall.shard();
+        : Reply.WAITER_LIMIT_PREFIX + stall.shard();
   }
 
   /**

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A read-only event of 2.2 s, while one client writes {@code account} 3,000 times a second and an
- * unrelated context of the same shard 1,000 times a second.
+ * A read-only event of 2.2 s, while one client writes {@code account} 3,000 or 10,000 times a
+ * second and an unrelated context of the same shard 1,000 times a second.
  */
 @TenureTest(value = LongReadOverloadTest.Account.class, isBalancerEnabled = false)
 class LongReadOverloadTest {
@@ -48,8 +48,6 @@ class LongReadOverloadTest {
     }
   }
 
-  private static final String THROTTLE_REASON = "the shard refuses most of this client's requests";
-
   private final SimulatedCluster cluster;
   private final TenureClient client;
   private final Ref<Account> account;
@@ -62,16 +60,21 @@ class LongReadOverloadTest {
 
   @Test
   void unrelatedWritesCommitDuringLongReadOfUnwrittenField() {
-    assertUnrelatedWritesCommit(createColocatedAccount("unwritten"));
+    assertUnrelatedWritesCommit(createColocatedAccount("unwritten"), 3);
   }
 
   @Test
-  @ExpectedFailure(message = THROTTLE_REASON)
   void unrelatedWritesCommitDuringLongReadOfWrittenField() {
-    assertUnrelatedWritesCommit(account);
+    assertUnrelatedWritesCommit(account, 3);
   }
 
-  private void assertUnrelatedWritesCommit(Ref<Account> readTarget) {
+  /** Blocked writers that each stayed 25 ms in the shard's window would fill it. */
+  @Test
+  void unrelatedWritesCommitWhileBlockedWritesExceedTheWindow() {
+    assertUnrelatedWritesCommit(account, 10);
+  }
+
+  private void assertUnrelatedWritesCommit(Ref<Account> readTarget, int writesPerMs) {
     Ref<Account> unrelated = createColocatedAccount("unrelated");
     // Fills the client's route cache before the load.
     client.call(account, Account::setPrice, 0);
@@ -81,7 +84,7 @@ class LongReadOverloadTest {
 
     var estimate = client.submit(readTarget, Account::computeEstimate);
     for (int price = 1; price <= 5_000; price++) {
-      for (int count = 0; count < 3; count++) {
+      for (int count = 0; count < writesPerMs; count++) {
         var _ = client.submit(account, Account::setPrice, price);
       }
       unrelatedWrites.add(client.submit(unrelated, Account::setPrice, price));

@@ -24,9 +24,14 @@ final class OverloadThrottle {
   void recordOutcome(Reply reply, long nowNs) {
     if (reply.status() != Reply.Status.REFUSED) {
       permitCount = Math.min(permitCount + PERMITS_PER_EXECUTION, MAX_PERMITS);
-    } else if (new String(reply.body(), StandardCharsets.UTF_8).startsWith("overloaded")) {
+    } else if (isShardOverload(new String(reply.body(), StandardCharsets.UTF_8))) {
       throttledUntilNs = nowNs + THROTTLE_DURATION_NS;
     }
+  }
+
+  /** A shard that refuses the waiters of a blocked unit still has capacity for other events. */
+  private static boolean isShardOverload(String reason) {
+    return reason.startsWith("overloaded") && !reason.startsWith(Reply.WAITER_LIMIT_PREFIX);
   }
 
   /** Returns whether a new request may be sent, and if so counts it. */

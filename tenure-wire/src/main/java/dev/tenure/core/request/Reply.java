@@ -29,6 +29,10 @@ public record Reply(
     int homeShard,
     byte[] body)
     implements Message {
+  /** With a shard's number, the reason for refusing an event that would wait for access there. */
+  public static final String WAITER_LIMIT_PREFIX =
+      "overloaded: too many events wait for access on shard ";
+
   private static final Status[] STATUSES = Status.values();
 
   /** What became of the request. Stored outcomes depend on the order of the constants. */
