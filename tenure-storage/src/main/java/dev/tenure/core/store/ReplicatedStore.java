@@ -29,6 +29,9 @@ public final class ReplicatedStore implements StateMachine {
   private final BatchApplier applier;
   private @Nullable ShardLog log;
 
+  /** That of the last term, until it has ended. No entry is applied meanwhile. */
+  private @Nullable Rollback rollback;
+
   public ReplicatedStore(Scheduler scheduler, LeadershipListener listener) {
     this(scheduler, StorageMeter.createUnlimited(), StoreLayout.DEFAULT, listener);
   }
@@ -55,36 +58,51 @@ public final class ReplicatedStore implements StateMachine {
     if (log != null) {
       log.onEntryCommitted();
     } else {
+      finishRollback();
       applier.applyBatch(entry);
     }
   }
 
   @Override
   public boolean applyEntrySlice(ByteReader entry) {
+    if (rollback != null) {
+      continueRollback();
+      return false;
+    }
     return log != null ? StateMachine.super.applyEntrySlice(entry) : applier.applySlice(entry);
   }
 
   @Override
   public void onLeadershipAcquired(Replica replica, long term) {
+    finishRollback();
     log = new ShardLog(store, replica, scheduler);
     listener.onLeadershipAcquired(log, term);
   }
 
   @Override
   public void onLeadershipLost() {
-    getLog().close();
+    rollback = getLog().close();
     log = null;
+    rollBackInSlices();
     listener.onLeadershipLost();
   }
 
   @Override
   public SnapshotCursor openSnapshot() {
     UndoIndex noUndos = new UndoIndex(List.of(new UndoLog()));
-    return new StoreCursor(store, () -> log == null ? noUndos : log.getUndoIndex());
+    return new StoreCursor(
+        store,
+        () -> {
+          if (rollback != null) {
+            return rollback.getUndoIndex();
+          }
+          return log == null ? noUndos : log.getUndoIndex();
+        });
   }
 
   @Override
   public void clearState() {
+    rollback = null;
     applier.closeBatch();
     store.clear();
   }
@@ -92,5 +110,24 @@ public final class ReplicatedStore implements StateMachine {
   @Override
   public void restoreChunk(byte[] chunk) {
     applier.applyBatch(new ByteReader(chunk));
+  }
+
+  private void rollBackInSlices() {
+    continueRollback();
+    if (rollback != null) {
+      scheduler.schedule(0, this::rollBackInSlices);
+    }
+  }
+
+  private void finishRollback() {
+    while (rollback != null) {
+      continueRollback();
+    }
+  }
+
+  private void continueRollback() {
+    if (rollback != null && rollback.undoSlice()) {
+      rollback = null;
+    }
   }
 }

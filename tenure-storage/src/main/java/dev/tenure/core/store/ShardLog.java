@@ -244,10 +244,11 @@ public final class ShardLog {
     return undoIndex;
   }
 
-  void close() {
+  /** Ends the term, and returns the unfinished rollback of its uncommitted writes. */
+  Rollback close() {
     isClosed = true;
     unappended.clear();
-    listUndoLogs().reversed().forEach(this::undoWrites);
+    return new Rollback(store, listUndoLogs());
   }
 
   /** Returns the undo logs of the uncommitted writes, in log order. */
@@ -256,17 +257,6 @@ public final class ShardLog {
         .map(entry -> entry.buffers.undoLog)
         .distinct()
         .toList();
-  }
-
-  private void undoWrites(UndoLog undoLog) {
-    long[] hashesAndLocations = undoLog.listUndos(0, /* hashMask= */ 0);
-    for (int index = hashesAndLocations.length - 1; index >= 0; index--) {
-      WriteReader undo = undoLog.readUndo((int) hashesAndLocations[index]);
-      store.applyWrite(undo, null);
-      if (store.isEmptied(undo)) {
-        store.removeIfEmpty(undo.decodeContext());
-      }
-    }
   }
 
   private WriteReader beginWrite(ContextKey context, byte[] keyData, int keyOffset, int keyLength) {

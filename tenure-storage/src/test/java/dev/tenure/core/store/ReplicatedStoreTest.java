@@ -91,6 +91,48 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
     }
   }
 
+  /** A context whose units were all replaced is empty between some of the slices. */
+  @Test
+  void largeRollbackIsSlicedAndPrecedesLaterEntries() {
+    List<Integer> expectedKeys = List.of(-1);
+    byte[] laterEntry = loseLeadershipAfterLargeWrite();
+    assertThat(leader.getStore().getAllUnits(SystemContexts.DECISIONS)).isEmpty();
+
+    int sliceCount = 0;
+    do {
+      sliceCount++;
+      ReplicatedStore restored = new ReplicatedStore(this, this);
+      SnapshotCursor cursor = leader.openSnapshot();
+      for (byte[] chunk = cursor.readChunk(); chunk != null; chunk = cursor.readChunk()) {
+        restored.restoreChunk(chunk);
+      }
+      assertThat(listIntKeys(restored)).isEqualTo(expectedKeys);
+    } while (!leader.applyEntrySlice(new ByteReader(laterEntry)));
+
+    assertThat(sliceCount).isGreaterThan(4);
+    assertThat(listIntKeys(leader)).containsExactlyInAnyOrder(-1, 0);
+    assertThat(leader.getStore().getContexts()).filteredOn(key -> !key.isSystem()).hasSize(1);
+  }
+
+  @Test
+  void largeRollbackEndsBeforeTheNextTerm() {
+    var _ = loseLeadershipAfterLargeWrite();
+
+    leader.onLeadershipAcquired(this, 2);
+
+    assertThat(listIntKeys(leader)).containsExactly(-1);
+  }
+
+  @Test
+  void largeRollbackDoesNotChangeClearedState() {
+    byte[] laterEntry = loseLeadershipAfterLargeWrite();
+
+    leader.clearState();
+    leader.applyEntry(new ByteReader(laterEntry));
+
+    assertThat(listIntKeys(leader)).containsExactly(0);
+  }
+
   /** A restore clears a shard by scanning, until no bytes remain. */
   @Test
   void snapshotsAndScansIncludeEveryDeletionTime() {
@@ -348,6 +390,35 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
         committed.add(commitEntry());
       }
     }
+  }
+
+  /** Commits the key -1, and returns the first uncommitted entry, which writes the key 0. */
+  private byte[] loseLeadershipAfterLargeWrite() {
+    leader.onLeadershipAcquired(this, 1);
+    log.writeUnit(CONTEXT, createIntKey(-1), new byte[1]);
+    commitWrites();
+    log.writeUnit(CONTEXT, createIntKey(0), new byte[1]);
+    log.appendOpenEntry();
+    byte[] firstEntry = uncommitted.element();
+    log.writeUnit(SystemContexts.DECISIONS, createIntKey(0), new byte[1]);
+    log.writeUnit(CONTEXT, createIntKey(-1), null);
+    log.writeUnit(CONTEXT, createIntKey(0), null);
+    for (int index = 0; index < 50_000; index++) {
+      log.writeUnit(new ContextKey(1000, "c" + index), createIntKey(0), new byte[1]);
+    }
+    log.writeUnit(CONTEXT, createIntKey(1), new byte[1]);
+    loseLeadership();
+    return firstEntry;
+  }
+
+  private static byte[] createIntKey(int number) {
+    return new byte[] {1, (byte) number};
+  }
+
+  private static List<Integer> listIntKeys(ReplicatedStore replica) {
+    return replica.getStore().getAllUnits(CONTEXT).stream()
+        .map(unit -> (int) unit.key()[1])
+        .toList();
   }
 
   private void loseLeadership() {
