@@ -112,7 +112,6 @@ public final class Acquisition {
       requestAccess(demand);
       return;
     }
-    table.reportClaims(demand.contexts());
     Submission next = new Submission(demand, indexRequests());
     submission = next;
     firstRequest = null;
@@ -221,7 +220,9 @@ public final class Acquisition {
     long nowNs = table.getNowNs();
     List<ContextClaims> contexts = current.demand.contexts();
     int end = Math.min(current.submittedCount + SLICE_CONTEXTS, contexts.size());
-    for (ContextClaims claims : contexts.subList(current.submittedCount, end)) {
+    List<ContextClaims> slice = contexts.subList(current.submittedCount, end);
+    table.reportClaims(slice);
+    for (ContextClaims claims : slice) {
       ContextRequest request = new ContextRequest(this, current.demand, claims);
       ContextRequest previous = current.replacedRequests.remove(claims.context());
       inheritPosition(request, previous);

@@ -33,6 +33,9 @@ abstract sealed class Part permits LocalPart, RemotePart {
   /** The demand for {@link #planned}, once it has been needed. */
   @Nullable Demand plannedDemand;
 
+  /** How many contexts of {@link #planned} a {@link WriteSummary} counts; -1 until it is known. */
+  int writtenContextCount = -1;
+
   /** The attempt's next part. The local one is the first. */
   @Nullable RemotePart next;
 

@@ -58,6 +58,7 @@ final class Parts {
       partsByShard[part.shard] = part;
       part.planned = List.of();
       part.plannedDemand = null;
+      part.writtenContextCount = -1;
       if (part.state == Part.State.STALE
           || (part.isAsked() && (part == local || plan.timeUs() != timeUs))) {
         part.state = Part.State.OUTDATED;
@@ -87,6 +88,12 @@ final class Parts {
     }
     for (Part part = local; part != null; part = part.next) {
       partsByShard[part.shard] = null;
+      if (isLogged && plan.isSliced()) {
+        // Spares the task of the decision a pass over all contexts.
+        Part countedPart = part;
+        leader.slices.addSlice(
+            () -> WriteSummary.countWrittenContexts(countedPart, leader.borrowCursor()));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.codec.ByteWriter;
@@ -42,6 +43,11 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect, long timeUs)
   /** Returns whether waiting for its contexts one after another would block others for too long. */
   public boolean isLarge() {
     return contexts.size() >= MIN_LARGE_CONTEXTS;
+  }
+
+  /** Returns whether it has too many contexts for one task to make several passes over them. */
+  public boolean isSliced() {
+    return contexts.size() > Acquisition.SLICE_CONTEXTS;
   }
 
   public static boolean hasAnyEffect(List<ContextClaims> contexts) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int omittedCount) {
   private static final int MAX_KEY_BYTES = 512;
 
+  /** The search for a shorter key ends once this many have not fitted. */
+  private static final int MAX_SKIPPED_KEYS = 64;
+
   public static WriteSummary decode(byte[] summary) {
     ByteReader reader = new ByteReader(summary);
     List<Integer> shards = reader.readList(ByteReader::readVarInt);
@@ -41,9 +44,7 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
     int contextCount = 0;
     for (Part part = parts.local; part != null; part = part.next) {
       shardCount += isWritten(part, cursor) ? 1 : 0;
-      for (int index = 0; index < part.planned.size(); index++) {
-        contextCount += isContextWrite(part.planned.get(index), cursor) ? 1 : 0;
-      }
+      contextCount += countWrittenContexts(part, cursor);
     }
     if (shardCount < 2) {
       return null;
@@ -56,6 +57,17 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
     }
     writeKeys(writer.writeVarInt(contextCount), parts, cursor);
     return writer.toByteArray();
+  }
+
+  /** Returns {@link Part#writtenContextCount}, which only the first call for a plan computes. */
+  static int countWrittenContexts(Part part, ClaimCursor cursor) {
+    if (part.writtenContextCount < 0) {
+      part.writtenContextCount = 0;
+      for (int index = 0; index < part.planned.size(); index++) {
+        part.writtenContextCount += isContextWrite(part.planned.get(index), cursor) ? 1 : 0;
+      }
+    }
+    return part.writtenContextCount;
   }
 
   static boolean includesShard(byte[] summary, int shard) {
@@ -82,12 +94,17 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
 
   private static void writeKeys(ByteWriter writer, Parts parts, ClaimCursor cursor) {
     int maxSize = writer.getSize() + MAX_KEY_BYTES;
+    int skippedCount = 0;
     for (Part part = parts.local; part != null; part = part.next) {
-      for (int index = 0; index < part.planned.size(); index++) {
+      for (int index = 0; index < part.planned.size() && part.writtenContextCount > 0; index++) {
         ContextClaims claims = part.planned.get(index);
-        if (isContextWrite(claims, cursor)
-            && writer.getSize() + claims.context().getByteCount() < maxSize) {
+        if (!isContextWrite(claims, cursor)) {
+          continue;
+        }
+        if (writer.getSize() + claims.context().getByteCount() < maxSize) {
           claims.context().writeTo(writer);
+        } else if (++skippedCount == MAX_SKIPPED_KEYS) {
+          return;
         }
       }
     }
@@ -95,10 +112,12 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
 
   /** Of the system contexts, only the outbox holds state that the application has written. */
   private static boolean isWritten(Part part, ClaimCursor cursor) {
+    if (countWrittenContexts(part, cursor) > 0) {
+      return true;
+    }
     for (int index = 0; index < part.planned.size(); index++) {
       ContextClaims claims = part.planned.get(index);
-      if (isContextWrite(claims, cursor)
-          || (claims.hasEffect() && claims.context().equals(SystemContexts.OUTBOX))) {
+      if (claims.hasEffect() && claims.context().equals(SystemContexts.OUTBOX)) {
         return true;
       }
     }

@@ -269,14 +269,7 @@ final class Event implements Attempt.Listener, RunningEvent {
       isExclusive = true;
       restartEvent();
     } else if (stalePlanCount % MAX_NESTED_PLANS == 0) {
-      Planner stalePlanner = planner;
-      leader.scheduleTask(
-          1,
-          () -> {
-            if (!stalePlanner.isFinished()) {
-              planEvent();
-            }
-          });
+      scheduleStep(this::planEvent);
     } else {
       planEvent();
     }
@@ -496,11 +489,32 @@ final class Event implements Attempt.Listener, RunningEvent {
             plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
     if (refusalReason != null) {
       refusePlan(refusalReason);
-    } else if (!tryHandDown(plan)) {
-      trace.enterPhase(Phase.PREPARING);
-      rankIfLarge(plan);
-      prepareWithinWindows(plan);
+    } else if (plan.isSliced()) {
+      scheduleStep(this::submitPlan);
+    } else {
+      submitPlan();
     }
+  }
+
+  private void submitPlan() {
+    Plan next = Objects.requireNonNull(plan);
+    if (!tryHandDown(next)) {
+      trace.enterPhase(Phase.PREPARING);
+      rankIfLarge(next);
+      prepareWithinWindows(next);
+    }
+  }
+
+  /** Runs {@code step} in a later task, unless the event has ended or replaced its planner. */
+  private void scheduleStep(Runnable step) {
+    Planner currentPlanner = planner;
+    leader.scheduleTask(
+        1,
+        () -> {
+          if (!currentPlanner.isFinished()) {
+            step.run();
+          }
+        });
   }
 
   private void refusePlan(String reason) {

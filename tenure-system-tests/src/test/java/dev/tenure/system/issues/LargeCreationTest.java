@@ -41,7 +41,6 @@ class LargeCreationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "contexts for which one task requests access")
   void accessToCreatedContextsIsRequestedInSlices(SimulatedCluster cluster) {
     Ref<Item> root = cluster.getClient().create(Item::new, "root");
     AccessTable accessTable =
