@@ -83,6 +83,7 @@ public final class ClusterCommands {
         .submitSystemEvent(
             request.destinationShard(),
             request.encodeEvent(),
+            /* isExclusive= */ true,
             reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 
