@@ -51,6 +51,9 @@ public final class FollowUpScheduler {
   /** Endless code that reads frequently written state never has valid reads at its time limit. */
   private static final int MAX_STALE_OVERRUNS = 16;
 
+  /** The next try is exclusive, which is the last resort: its writers may miss their deadlines. */
+  private static final int MAX_STARVED_TRIES = 2;
+
   /** The wall clock may jump, so it is read at least this often while a timer is pending. */
   private static final long MAX_SLEEP_MS = 500;
 
@@ -70,6 +73,9 @@ public final class FollowUpScheduler {
 
     /** How many long runs of that follow-up have reached the time limit with stale reads. */
     int staleOverrunCount;
+
+    /** How many long tries of that follow-up have starved since the last exclusive one. */
+    int starvedTryCount;
 
     /** Whether its last long run ended while it waited for a silent shard. */
     boolean wasLongRunStalled;
@@ -259,9 +265,14 @@ public final class FollowUpScheduler {
       leader.incrementCounter("outbox.started_events");
       long stepBudget = holdsSlot ? EventInput.MAX_FOLLOW_UP_STEPS : SHORT_RUN_STEPS;
       boolean canHandDown = !Arrays.equals(key, stream.localKey);
+      boolean isExclusive =
+          Arrays.equals(key, stream.longRunKey) && stream.starvedTryCount >= MAX_STARVED_TRIES;
+      if (isExclusive) {
+        stream.starvedTryCount = 0;
+      }
       startRun(
           new Run(stream, key, holdsSlot),
-          EventSpec.createFollowUp(key, stepBudget, leader.getNowNs(), canHandDown));
+          EventSpec.createFollowUp(key, stepBudget, leader.getNowNs(), isExclusive, canHandDown));
     }
   }
 
@@ -357,12 +368,14 @@ public final class FollowUpScheduler {
     }
     replaceStall(stream, null);
     boolean isStaleOverrun = refusal != null && refusal.isStaleOverrunRefusal();
+    stream.starvedTryCount += refusal != null && refusal.isStarvationRefusal() ? 1 : 0;
     if ((hasOverrun && run.isLong)
         || (isStaleOverrun && ++stream.staleOverrunCount >= MAX_STALE_OVERRUNS)) {
       storeDeadLetter(run, EventOutcome.OVERRUN_REASON);
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
       stream.staleOverrunCount = 0;
+      stream.starvedTryCount = 0;
       readyStreams.add(stream);
     } else if (refusal != null && switchShard(run, refusal)) {
       refusals.reportRefusal(run.key, refusal);

@@ -377,6 +377,8 @@ final class Event implements Attempt.Listener, RunningEvent {
   private void replacePlanner(Set<Integer> silentShards) {
     planner.finishPlanning();
     planner = new Planner(events, spec, silentShards, this);
+    // Its runs start on the event loop, so their creation times allow for only one timeout.
+    deadlineNs = Math.min(deadlineNs, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS);
   }
 
   /** Starts again without optional reads of a silent shard for which the event waits. */
@@ -405,7 +407,9 @@ final class Event implements Attempt.Listener, RunningEvent {
    * time and seed, and so new cache misses, and no more CPU. All access is given up.
    */
   private boolean tryRenewDeadline() {
-    long nextDeadlineNs = leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS;
+    // An exclusive try needs its access for a whole run after the current one.
+    long nextDeadlineNs =
+        leader.getNowNs() + (spec.isExclusive() ? 3 : 1) * EventSpec.MAX_TIMEOUT_NS;
     if (!spec.isLongFollowUp()
         || planner.isFinished()
         || !planner.hasWorkerTask()
@@ -440,6 +444,11 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
     if (planner.isWaitingForWorker()) {
       return "overloaded: the leader of shard " + leader.getShard() + " has no free worker thread";
+    }
+    if (spec.isLongFollowUp()
+        && planner.hasWorkerTask()
+        && stalePlanCount >= MAX_STALE_PLANS_FOR_RENEWAL) {
+      return EventOutcome.STARVATION_REASON;
     }
     if (run instanceof RunResult.LimitExceeded exceeded) {
       // A step budget is raised until it reaches the limit, so its reason is not the event's.

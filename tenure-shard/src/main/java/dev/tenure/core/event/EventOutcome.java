@@ -25,6 +25,9 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   static final String STALE_OVERRUN_REASON =
       "deadline exceeded: " + OVERRUN_REASON + " on stale state";
 
+  static final String STARVATION_REASON =
+      "deadline exceeded: other events keep writing what the event reads";
+
   public EventOutcome(Reply.Status status, int shardCount, byte[] body) {
     this(status, shardCount, body, RequestId.NO_FINGERPRINT);
   }
@@ -62,6 +65,11 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   /** Returns whether a follow-up reached its time limit in a run whose reads were not valid. */
   public boolean isStaleOverrunRefusal() {
     return new String(body, StandardCharsets.UTF_8).equals(STALE_OVERRUN_REASON);
+  }
+
+  /** Returns whether a follow-up's long try has ended because each of its plans was stale. */
+  public boolean isStarvationRefusal() {
+    return new String(body, StandardCharsets.UTF_8).equals(STARVATION_REASON);
   }
 
   static boolean isTooLarge(String reason) {

@@ -46,13 +46,13 @@ public record EventSpec(
 
   /** Describes the follow-up with the outbox key {@code key}, which starts at {@code nowNs}. */
   public static EventSpec createFollowUp(
-      byte[] key, long stepBudget, long nowNs, boolean canHandDown) {
+      byte[] key, long stepBudget, long nowNs, boolean isExclusive, boolean canHandDown) {
     return new EventSpec(
         EventInput.Origin.FOLLOW_UP,
         key,
         null,
         nowNs + MAX_TIMEOUT_NS,
-        false,
+        isExclusive,
         canHandDown,
         null,
         stepBudget);
@@ -71,10 +71,11 @@ public record EventSpec(
 
   /**
    * Returns whether exclusive admission includes a turn at the dominator. A system event needs only
-   * the rank, and the moves beneath one dominator would otherwise run one at a time.
+   * the rank, and the moves beneath one dominator would otherwise run one at a time. A starved
+   * follow-up would keep the turn for all its runs.
    */
   boolean queuesAtDominator() {
-    return !isExclusive || origin != EventInput.Origin.SYSTEM;
+    return !isExclusive || origin == EventInput.Origin.CLIENT;
   }
 
   boolean hasIdempotencyKey(ClaimCursor cursor) {

@@ -11,6 +11,8 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long follow-up that reads a field which a client sets five times a second. */
 @TenureTest(ContendedFollowUpTest.Job.class)
@@ -54,22 +56,28 @@ class ContendedFollowUpTest {
 
   @Test
   void followUpOfFourSecondsTakesEffectBesideWrites() {
-    assertFollowUpTakesEffect(Duration.ofSeconds(4));
+    assertFollowUpTakesEffect(Duration.ofSeconds(4), 300);
   }
 
   @Test
   @ExpectedFailure(message = "the follow-up's total")
   void followUpOfSevenSecondsTakesEffectBesideWrites() {
-    assertFollowUpTakesEffect(Duration.ofSeconds(7));
+    assertFollowUpTakesEffect(Duration.ofSeconds(7), 300);
   }
 
-  private void assertFollowUpTakesEffect(Duration runDuration) {
+  @ParameterizedTest
+  @ValueSource(ints = {4_600, 6_000, 7_000, 8_700})
+  void starvedFollowUpTakesEffectWithinTwoMinutes(int runMs) {
+    assertFollowUpTakesEffect(Duration.ofMillis(runMs), 600);
+  }
+
+  private void assertFollowUpTakesEffect(Duration runDuration, int writeCount) {
     TenureClient client = cluster.getClient();
     Ref<Job> job = client.create(Job::new, "job");
     client.call(job, Job::scheduleTotal);
     cluster.awaitLeader(job).setWorkerDuration(runDuration);
 
-    for (int price = 0; price < 300; price++) {
+    for (int price = 0; price < writeCount; price++) {
       var _ = client.submit(job, Job::setPrice, price);
       cluster.runFor(Duration.ofMillis(200));
     }
