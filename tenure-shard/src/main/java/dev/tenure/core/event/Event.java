@@ -337,13 +337,7 @@ final class Event implements Attempt.Listener, RunningEvent {
           refuseEvent(explainRefusal(reason));
         }
       }
-      case ACCESS_LOST -> {
-        if (isValidatingOverrun) {
-          refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
-        } else {
-          restartEvent();
-        }
-      }
+      case ACCESS_LOST -> restartEvent();
       case LEADERSHIP_LOST -> endEvent(EventEnd.Aborted.LEADERSHIP_LOST);
     }
   }
@@ -471,6 +465,11 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private void restartEvent() {
+    if (isValidatingOverrun) {
+      // Another plan would be taken for that of the aborted run.
+      refuseEvent(EventOutcome.UNVALIDATED_OVERRUN_REASON);
+      return;
+    }
     attempt.abortAttempt();
     attempt = startAttempt();
     start();

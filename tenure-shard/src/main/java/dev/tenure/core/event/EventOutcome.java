@@ -25,6 +25,9 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   static final String STALE_OVERRUN_REASON =
       "deadline exceeded: " + OVERRUN_REASON + " on stale state";
 
+  static final String UNVALIDATED_OVERRUN_REASON =
+      "deadline exceeded: " + OVERRUN_REASON + ", and a shard did not validate its reads";
+
   static final String STARVATION_REASON =
       "deadline exceeded: other events keep writing what the event reads";
 

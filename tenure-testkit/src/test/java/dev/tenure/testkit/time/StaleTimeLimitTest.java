@@ -14,6 +14,8 @@ import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ class StaleTimeLimitTest {
   @Context
   public static class Job {
     @Id final String id;
+    private final List<Job> members = new ArrayList<>();
     private int runCount;
     private String name = "";
 
@@ -50,6 +53,18 @@ class StaleTimeLimitTest {
         stepCount++;
       }
       runCount += 1 + name.length();
+    }
+
+    public void scheduleSendingLoop(Job recipient) {
+      members.add(recipient);
+      Tenure.sendEvent(Tenure.getRef(this), Job::runSendingLoop, recipient);
+    }
+
+    /** Makes an optional read of the shard of {@code recipient}. */
+    public void runSendingLoop(Job recipient) {
+      Tenure.scheduleEvent(
+          Duration.ofSeconds(1), Tenure.getRef(recipient), Job::setName, "notified");
+      runLoop(id);
     }
 
     public void setName(String name) {
@@ -123,6 +138,33 @@ class StaleTimeLimitTest {
     assertThat(cluster.getCounters()).containsKey("coordinator.lost_read_grants");
     assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
     assertThat(client.call(job, Job::getRunCount)).isOne();
+  }
+
+  @Test
+  void shardThatIsSilentWhileAnOverrunIsValidatedCausesNoDeadLetter() {
+    SimulatedNode node = cluster.awaitLeader(0);
+    Ref<Job> job = client.create(Job::new, findId(shard -> shard == 0));
+    Ref<Job> remote =
+        client.create(Job::new, findId(shard -> !cluster.awaitLeader(shard).equals(node)));
+    // Fills the cache, so that each try has one run.
+    client.withShard(0).call(job, Job::runSendingLoop, TenureClient.asContext(remote));
+    var _ =
+        client.withShard(0).submit(job, Job::scheduleSendingLoop, TenureClient.asContext(remote));
+    // The short try ends after 9 s, and the long one reaches its time limit 10 s later.
+    node.setWorkerCpuShare(0.9);
+    node.setWorkerDuration(Duration.ofSeconds(12));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.await(client.submit(job, Job::setName, "first")).getOrThrow();
+    node.setWorkerDuration(Duration.ofMillis(1));
+
+    PacketFilter filter =
+        cluster.getNetwork().holdPackets(packet -> packet.findShardMessage() != null);
+    cluster.runFor(Duration.ofSeconds(11));
+    filter.stopCapture();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+    assertThat(client.call(job, Job::getRunCount)).isEqualTo(2 + "first".length());
   }
 
   private void assertNoDeadLetter(Duration staleRunDuration) {
