@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,9 @@ final class Event implements Attempt.Listener, RunningEvent {
   private static final int MAX_REROUTES = 4;
 
   private static final long SILENCE_CHECK_INTERVAL_NS = 20_000_000;
+
+  /** By then, the shards that have recovered have had time to answer, and are no longer silent. */
+  private static final int MAX_SINGLY_AVOIDED_SHARDS = 4;
 
   private final EventCoordinator events;
   private final LeaderTerm leader;
@@ -383,6 +387,12 @@ final class Event implements Attempt.Listener, RunningEvent {
         && !planner.getSilentShards().contains(stall.shard())) {
       Set<Integer> silentShards = new HashSet<>(planner.getSilentShards());
       silentShards.add(stall.shard());
+      if (silentShards.size() > MAX_SINGLY_AVOIDED_SHARDS) {
+        ShardLinks links = leader.getLinks();
+        IntStream.range(0, links.getShardCount())
+            .filter(links::isSilent)
+            .forEach(silentShards::add);
+      }
       replacePlanner(silentShards);
       if (admission != null && !admission.isAdmitted()) {
         admission.skipTurn();
