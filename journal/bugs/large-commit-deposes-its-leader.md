@@ -25,10 +25,15 @@ Elections in single runs of five events of 400,000 to 490,000 entries, on three 
 
 **Cost.** No other write of the shard commits during the slices, as before.
 
-**Remaining.** Several passes over a plan's contexts are still one task. Creating 50,000 contexts blocked the loop for 114 ms, and for 336 ms beside the spinning threads, which caused two elections.
-`LargeCreationTest` shows one such pass, the request for access, as an expected failure.
-A leader that is deposed for another reason still undoes its writes in one task.
+**Many contexts.** Creating 50,000 still caused elections. Samples of the loop showed two long tasks: the decision (118 ms of CPU time, half of it for the `WriteSummary`) and the plan's submission (85 ms).
+The summary's counts are now computed earlier, in one task for each shard, the submission takes two tasks, and an access profile receives the claims in slices.
+Eight such events beside six spinning threads, in alternating runs on a shared machine, had 19 elections before and none after. Their longest iteration fell from 117 to 72 ms of CPU time.
+The decision still makes single passes over the contexts, so a slower machine or a larger event can reach the timeout.
+
+**A deposed leader** undid its writes in one task, which blocked the other leaders of its loop. `Rollback` now undoes the system contexts at once, and the application's contexts and the outbox in slices.
+No entry is applied meanwhile, and a snapshot reads the committed values from the undos. An emptied context stays in the store until the end, or a snapshot could pass it before a later slice restores it.
+A replica that leads again finishes the rollback at once.
 
 **Rejected.** Sharing the open entry with later events, whose writes could exceed an entry's size. Logging the plan as a prepare, which would write everything twice.
 
-**Tests.** `SlicedCommitTest` and `ReplicatedStoreTest.deferredWritesPrecedeLaterEntriesInSnapshotsAndRollbacks`. `ScenarioTest` also passed once with slices of one claim.
+**Tests.** `SlicedCommitTest`, `LargeCreationTest` (which covers only the access profile), `ReplicatedStoreTest.largeRollback*` and `ReplicatedStoreTest.deferredWritesPrecedeLaterEntriesInSnapshotsAndRollbacks`. `ScenarioTest` also passed once with slices of one claim.
