@@ -165,6 +165,15 @@ public class Department {
     quota.removeEnrollment();
   }
 
+  /** Closes a department that was created open, as the importer of 0.1.0 created them. */
+  void beginImport(String catalogName, int catalogQuotaLimit) {
+    if (!name.equals(catalogName) || quota.getLimit() != catalogQuotaLimit || !courses.isEmpty()) {
+      throw new IllegalStateException("department '" + id + "' existed before the import");
+    }
+    quota.beginImport();
+    isImporting = true;
+  }
+
   boolean isImporting() {
     return isImporting;
   }

@@ -31,6 +31,14 @@ public class Quota {
     return used - heldSeatCount;
   }
 
+  int getLimit() {
+    return limit;
+  }
+
+  void beginImport() {
+    isImporting = true;
+  }
+
   void completeImport() {
     isImporting = false;
   }

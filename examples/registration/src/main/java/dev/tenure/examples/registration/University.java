@@ -172,12 +172,13 @@ public class University {
     return isImported;
   }
 
-  /** Takes ownership of a department that the import has created. Idempotent. */
-  public void importDepartment(Department department) {
+  /**
+   * Takes ownership of a department that the import has created, or of an equal one. Idempotent.
+   */
+  public void importDepartment(Department department, String name, int quotaLimit) {
     requireImportIncomplete();
     if (departments.put(department.getId(), department) == null && !department.isImporting()) {
-      throw new IllegalStateException(
-          "department '" + department.getId() + "' existed before the import");
+      department.beginImport(name, quotaLimit);
     }
   }
 

@@ -175,9 +175,14 @@ final class Importer {
           Importer::requireExistence);
     }
     pipeline.awaitCompletion();
-    for (String departmentId : catalog.departments().keySet()) {
+    for (DepartmentRow department : catalog.departments().values()) {
       pipeline.submit(() ->
-          client.submit(UNIVERSITY, University::importDepartment, asDepartment(departmentId)));
+          client.submit(
+              UNIVERSITY,
+              University::importDepartment,
+              asDepartment(department.id()),
+              department.name(),
+              department.quota()));
     }
   }
 

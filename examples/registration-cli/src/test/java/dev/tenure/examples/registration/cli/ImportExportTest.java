@@ -199,6 +199,36 @@ class ImportExportTest {
   }
 
   @Test
+  void existingDepartmentWithACourseIsNamed() {
+    TenureClient client = cluster.getClient();
+    client.call(
+        client.create(Department::new, "math", "Mathematics", 10),
+        Department::addCourse,
+        new Course.Definition("algebra", "Algebra", 4, 99),
+        List.<Section.Definition>of());
+    assertThatThrownBy(() -> importCatalog(Integer.MAX_VALUE))
+        .hasMessageContaining("department 'math' existed before the import");
+  }
+
+  /** The importer of 0.1.0 created open departments, and then added them to the university. */
+  @Test
+  void importOfTheFirstReleaseResumesFromItsFirstPhase() throws IOException {
+    TenureClient client = cluster.getClient();
+    client.create(CatalogImport::new, UNIVERSITY.getId(), catalog.computeDigest());
+    client.create(University::new, UNIVERSITY.getId());
+    Ref<Department> math = client.create(Department::new, "math", "Mathematics", 10);
+
+    assertThatThrownBy(() -> importCatalog(REQUEST_COUNT / 2))
+        .isInstanceOf(CancellationException.class);
+    assertThat(callIfOpen(() -> client.call(math, Department::getCourseIds))).isNull();
+    assertThat(callIfOpen(() -> client.call(Ref.of(Quota.class, "math"), Quota::getUsed))).isNull();
+    assertThat(importCatalog(Integer.MAX_VALUE)).isTrue();
+
+    exportState();
+    assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(1);
+  }
+
+  @Test
   void universityThatRequestsBuiltIsLeftAlone() throws IOException {
     TenureClient client = cluster.getClient();
     client.create(University::new, UNIVERSITY.getId());
