@@ -10,4 +10,4 @@ of that context as a restore's marker. No test took a backup after a recovery, a
 
 **Cost.** `backup` reads its file once.
 
-**Test.** `RecoveredClusterBackupTest` recovers, backs up and restores a cluster twice over, with transfers in between. No known input fails the verification in `backup`, so that has no test.
+**Test.** `RecoveredClusterBackupTest` recovers, backs up and restores a cluster twice over, with transfers in between. `BackupCommandTest` flips a bit of the file before it is named, and fails without the verification.

@@ -3,6 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.core.backup.BackupClient;
 import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
+import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
@@ -52,7 +53,7 @@ final class BackupCommand implements Callable<Integer> {
       ClusterMap map = session.awaitMap();
       BackupHeader header =
           new BackupHeader(map.clusterId(), map.getShardCount(), map.policy(), Instant.now());
-      int attemptCount = writeFile(session, header, directory);
+      int attemptCount = writeFile(new SessionConnection(session), header, directory);
       System.out.printf(
           "Wrote %d bytes of cluster %s to %s in %.1f s (pauses: %d). It has every event acknowledged before %s.%n",
           Files.size(backupFile),
@@ -67,7 +68,7 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   /** The file gets its name only when it is durable and verified. Only its owner can read it. */
-  private int writeFile(AdminSession session, BackupHeader header, Path directory)
+  int writeFile(ClusterConnection connection, BackupHeader header, Path directory)
       throws IOException {
     Path partialFile = Files.createTempFile(directory, ".backup-", ".partial");
     partialFile.toFile().deleteOnExit();
@@ -75,7 +76,7 @@ final class BackupCommand implements Callable<Integer> {
         FileChannel directoryEntries = FileChannel.open(directory)) {
       BackupClient client =
           new BackupClient(
-              new SessionConnection(session),
+              connection,
               header,
               Channels.newOutputStream(file),
               new SecureRandom().nextLong(),
