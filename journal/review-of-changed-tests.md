@@ -23,6 +23,14 @@ A second reviewer read four later changes, and had written none of them.
 | `RandomOperator.needsLostNode` | Stricter than declaring every leaderless shard intact. Its clause for a promoted learner excuses [an open bug](bugs/reboot-of-a-promoted-learner.md), which now has an expected failure. That clause accepts any uncommitted entry beside an unverified learner, not only a promotion, so it could hide a failed election in that state |
 | `OverloadTest` | As strict as before, and the wait is stricter. The original 128 runs and 128 shards are recorded as failures, not met. Those failures match on the text `32L` or a label, and the assertions after them run only on 64 shards |
 
+A third reviewer read three changes, and had written none of them.
+
+| change | verdict |
+| --- | --- |
+| `ChangedComparisonsTest.firstComparisonOfAStoredConstantNeedsConfirmation` | Weaker. It asserts a refusal, where its predecessor asserted that the stored constant keeps its identity. The predecessor is back beside it as an expected failure, and is a known issue |
+| `DroppedStateTest` confirms `Seller$Note` | As strict about the state: the field that was not dropped must still read `kept`. It no longer shows a rollback without a confirmation, and asserts the documented refusal and its reason instead |
+| `RandomOperator.needsLostNode` | Looser than at first in one state: a learner reports that it awaits the lost node, and its vote would be needed. `RebootBesideDeadNodeTest` applies the first rule to that state as an expected failure |
+
 The rate of `FaultIT` and `ChaosCommandIT` is 100 requests/s again. The client's heap in `benchmark overload` has not been restored.
 
 The tests that are expected to fail gave the same messages with other heaps, core counts and compilers. By reading, a spontaneous election can fail `ChainIT` and `AdmissionIT`,

@@ -12,3 +12,5 @@ and pushed a board of 600 by 600 constants over the size limit. It was undone, e
 **Cost.** That confirmation, and about 10 bytes for each constant in a result.
 
 **Tests.** `ChangedComparisonsTest.firstComparisonOfAStoredConstantNeedsConfirmation` and `StoredConstantContentTest.constantsThatAreNeverComparedByIdentityStoreNoIds`.
+
+**Still open.** After the confirmation, the stored value is a copy. The original test, `constantKeepsItsIdentityBeforeTheFirstComparison`, is expected to fail.

@@ -14,3 +14,4 @@ If the goal then changed, S as leader may have removed A, and committed that ent
 Excluding that run takes joint majorities for commits and elections in every membership step. That was not built: it changes the safety argument of every move, for two faults within one round trip.
 
 **Tests.** `MissingMemberTest.rebootedLearnerWhosePromotionIsUncommittedNamesTheNodeThatItAwaits`. `RebootBesideDeadNodeTest` has the cases with and without a move, both expected to fail.
+It also applies the first rule of the simulated operator, which is expected to fail, and the current one, which passes.

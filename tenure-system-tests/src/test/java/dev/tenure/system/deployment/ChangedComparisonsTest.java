@@ -2,6 +2,7 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,20 @@ class ChangedComparisonsTest {
 
     assertThat(compileVersion(members.formatted("==")).tryDeploy(cluster))
         .contains("--drop identity");
+  }
+
+  @Test
+  @ExpectedFailure(message = "a stored constant is identical to the constant")
+  void constantKeepsItsIdentityBeforeTheFirstComparison() {
+    CompiledVersion first = compileVersion(STATE);
+    CompiledVersion second = compileVersion(STATE + COMPARISON);
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "copyStatus");
+    second.deploy(cluster, "identity");
+
+    assertThat(second.call(cluster, "isFrozen"))
+        .as("a stored constant is identical to the constant")
+        .isEqualTo(true);
   }
 
   @Test
