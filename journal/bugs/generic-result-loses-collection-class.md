@@ -10,3 +10,5 @@ HTTP passed such an argument as another class too, and `map.values()` in a `Resu
 **Cost.** A client that predates the fix cannot read such an `EnumSet` or `EnumMap`. Stored state has not changed.
 
 **Tests.** `GenericResultTest`, `EventRoutesTest.containerInATypeArgumentHasItsDeclaredClass`.
+
+**Without the fix.** Two tests of `GenericResultTest` fail if no shape is written, and a third if a view is not copied to a list.

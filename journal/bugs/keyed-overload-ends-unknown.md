@@ -18,3 +18,5 @@ Three real nodes and one client with its default heap shared four cores with oth
 **Still open.** Each client and each submitting thread has its own allowance, so many of them, or far slower nodes, can still cause this.
 
 **Test.** `KeyedBackpressureTest`.
+
+**Without the fix.** `KeyedBackpressureTest` fails without the pause. It passed when the connection bypassed `KeyedBackpressure`, so `KeyedBackpressureIT` was added, which then fails.

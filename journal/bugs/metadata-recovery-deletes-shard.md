@@ -15,3 +15,5 @@ A node that is not polled offers its map to the seeds and the metadata group.
 adopted. Relying on gossip: hosts that had all joined after the survivor's last map talked only to each other.
 
 **Tests.** `MetadataRecoveryTest`. `RecoveryPlanTest` covers a related lead: removed replicas counted toward the majority that makes `recover` refuse.
+
+**Without the fix.** `removedReplicasMakeNoMajority` fails if `hasMajority` counts only among all hosts.

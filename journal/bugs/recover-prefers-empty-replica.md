@@ -14,3 +14,5 @@ with `--accept-data-loss`. The shard continued from an empty replica, and the on
 **Cost.** A script that recovers a shard while one of its hosts is down must pass the option. `ElasticityIT` and `DiskRecoveryIT` now do.
 
 **Tests.** `ElasticityIT.recoversShardsThatHaveLostTheirMajority`, and in `RecoveryPlanTest`, `requestedSurvivorMustAnswerAndBeMostRecent` and `unconfirmedPlanDiscardsNoUnreachableReplica`.
+
+**Without the fix.** One of those two tests of `RecoveryPlanTest` fails if the plan ignores `--survivor`, and the other if `requireNoLostNodes` accepts a silent host.

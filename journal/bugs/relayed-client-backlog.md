@@ -28,3 +28,7 @@ The client now keeps such results, up to 8 MiB in all. While a large reply is ar
 A fix needs a reply that has the outcome without its result, and was not attempted.
 
 **Tests.** `RelayBacklogTest` and `LargeReplyTest.shorterRelayedReplyOvertakesLargeOne`. In a rerun of the tester's case, all 2,675 small writes committed, the slowest in 1.8 s, and the other client had no refusal.
+
+**Without the fix.** `RelayBacklogTest` fails if the leader ignores congestion reports, the relay drops nothing or has a fixed limit, or the client checks only its last relay.
+It passed when `Node` supplied a fixed limit, so `nodeDerivesTheLimitFromItsHeap` was added, which then fails.
+`ClientProtocolTest.resentRequestAsksForItsOutcomeWhileALargeReplyIsArriving` fails if an overdue request does not ask for its outcome.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** A row of `CatalogReaderTest`.
+
+**Without the fix.** The test fails if the letters are not counted.

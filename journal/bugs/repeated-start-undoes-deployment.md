@@ -14,3 +14,6 @@ the earlier jar then counted as changed, and a jar was skipped although it had n
 **Test.** `StartedJarsTest`.
 
 **A third regression.** Another tester found that a start with the completed jar did not supersede the earlier jar, so a rollback by `cluster start` deployed nothing. It now does (`startWithTheCompletedJarAllowsARollback`).
+
+**Without the fix.** `StartedJarsTest` fails if a completed jar is deployed again, if any deployment completes the attempt, or if a skipped start records nothing.
+It does not run the commands, so `RepeatedStartIT` was added. That fails if `deploy` or a skipped `cluster start` omits its record.

@@ -10,3 +10,5 @@ With only the leader cut off, the shard was handed over and the events committed
 **Cost.** A slow download can be made three more times. A node that reaches no replica of the shard still needs a request to another shard first.
 
 **Test.** `SchemaDownloadIT`.
+
+**Without the fix.** `SchemaDownloadIT` fails if a follower refuses the download, or if its answer is ignored.

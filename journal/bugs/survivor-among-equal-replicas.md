@@ -10,3 +10,5 @@ If it came before the empty replicas in the assignment, the plan chose it, and `
 **Cost.** None.
 
 **Test.** `RecoveryPlanTest.eachOfEquallyRecentReplicasCanBeRequested`.
+
+**Without the fix.** The test fails if only one of the most recent replicas can be requested.

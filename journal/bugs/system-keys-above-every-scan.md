@@ -12,3 +12,5 @@ Times that a snapshot or backup has already dropped stay lost. An assertion in `
 **Cost.** Data directories and backups have format 3.
 
 **Tests.** `ReplicatedStoreTest.snapshotsAndScansIncludeEveryDeletionTime` and `SystemKeyMigrationTest`.
+
+**Without the fix.** `SystemKeyMigrationTest` fails without any one of the migration after an election, the one before a restore, the prefix of deletion keys and the prefix of ring ids.

@@ -13,3 +13,5 @@ A run that needed more steps queued again, and two waits outlasted the deadline.
 **Cost.** More endless loops than threads now delay a node's other long events.
 
 **Tests.** `WorkerQueueTest` for the reasons of refusals, and `WorkerPoolTest.limitsTheThreadsOfTasksThatCompute` and `resubmittedTaskPrecedesMoreStuckTasksThanThreads`.
+
+**Without the fix.** Both tests of `WorkerQueueTest` fail with the earlier reasons.

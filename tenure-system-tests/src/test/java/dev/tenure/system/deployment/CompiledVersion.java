@@ -97,6 +97,17 @@ final class CompiledVersion {
     }
   }
 
+  /** Packages the application's classes, and returns the path of the jar. */
+  Path writeJar() {
+    Path jar = directory.resolve("application.jar");
+    int exitStatus =
+        java.util.spi.ToolProvider.findFirst("jar")
+            .orElseThrow()
+            .run(System.out, System.err, "cf", jar.toString(), "-C", directory.toString(), "app");
+    assertThat(exitStatus).isZero();
+    return jar;
+  }
+
   CodeBundle getBundle() {
     return bundle;
   }

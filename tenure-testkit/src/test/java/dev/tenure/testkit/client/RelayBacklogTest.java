@@ -3,6 +3,7 @@ package dev.tenure.testkit.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.NodeMemory;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
@@ -10,11 +11,16 @@ import dev.tenure.core.environment.ForwardingNetwork;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.node.Node;
+import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClientRelayService;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedNetwork;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import dev.tenure.testkit.simulation.Simulation;
@@ -37,14 +43,16 @@ class RelayBacklogTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = new SimulatedNetwork(simulation);
+  private final long heapBytes;
   private final int limitBytes;
   private final Network leader;
   private final Network relay;
 
   RelayBacklogTest(int heapMib, int limitMib) {
+    heapBytes = (long) heapMib << 20;
     limitBytes = limitMib << 20;
-    leader = startService(LEADER, (long) heapMib << 20);
-    relay = startService(RELAY, (long) heapMib << 20);
+    leader = startService(LEADER, heapBytes);
+    relay = startService(RELAY, heapBytes);
   }
 
   /** Retains the size of every message for {@link #CLIENT} as backlog. */
@@ -102,6 +110,43 @@ class RelayBacklogTest {
 
     sendReplies(1, 100);
     assertThat(relay.getBacklogBytes(CLIENT)).isGreaterThan(backlogBytes);
+  }
+
+  /** The node is its cluster's only member, so it relays its own replies. */
+  @Test
+  void nodeDerivesTheLimitFromItsHeap() {
+    Address address = new Address("node", 1);
+    SimulatedProcess process = new SimulatedProcess(simulation);
+    Environment environment = network.attachProcess(process, address);
+    Network endpoint = new PausedClientNetwork(environment.network());
+    Node node =
+        new Node(
+            environment.withNetwork(endpoint),
+            new SimulatedDisk(simulation).attachProcess(process),
+            NodeConfig.builder(List.of(address))
+                .setInitialNodeCount(1)
+                .setProtocolOptions(ProtocolOptions.DEFAULT.withHeapBytes(heapBytes))
+                .build(),
+            new ApplicationRunner(ApplicationLoader.loadClasses(Till.class)));
+    process.execute(node::start);
+    simulation.runFor(Duration.ofSeconds(1));
+    process.execute(node::tryFoundCluster);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    for (int index = 0; index < 100; index++) {
+      endpoint.send(
+          address,
+          Channel.CLIENT_RELAY,
+          writer -> {
+            CLIENT.writeTo(
+                writer.writeByte(2).writeLong(node.getMap().clusterId()).writeBoolean(true));
+            writer.writeBytes(new byte[REPLY_BYTES]);
+          });
+      simulation.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(endpoint.getBacklogBytes(CLIENT))
+        .isBetween((long) limitBytes, (long) limitBytes + REPLY_BYTES);
   }
 
   @Test
