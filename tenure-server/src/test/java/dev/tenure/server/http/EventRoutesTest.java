@@ -49,8 +49,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -80,6 +82,7 @@ class EventRoutesTest {
               Some.class,
               Money.class,
               Price.class,
+              Sentence.class,
               Percentage.class,
               Profile.class,
               Token.class,
@@ -197,6 +200,16 @@ class EventRoutesTest {
 
     Price(long dollars) {
       this.cents = dollars * 100;
+    }
+  }
+
+  static final class Sentence {
+    final String text;
+    final Set<String> words;
+
+    Sentence(String text) {
+      this.text = text;
+      this.words = new TreeSet<>(List.of(text.split(" ")));
     }
   }
 
@@ -342,6 +355,10 @@ class EventRoutesTest {
 
     public Price echoPrice(Price value) {
       return value;
+    }
+
+    public int countWords(Sentence value) {
+      return value.words.size();
     }
 
     public Percentage echoPercentage(Percentage value) {
@@ -667,6 +684,13 @@ class EventRoutesTest {
   void rejectsObjectThatItsClassWouldNotBuild(String method, String json, String message)
       throws Exception {
     assertResponse(postJson("Echo/e1/" + method, "[" + json + "]"), 409, message);
+  }
+
+  @Test
+  void acceptsComputedSetThatEqualsTheInput() throws Exception {
+    String body = "[{\"text\": \"b a\", \"words\": [\"a\", \"%s\"]}]";
+    assertResponse(postJson("Echo/e1/countWords", body.formatted("b")), 200, "2");
+    assertResponse(postJson("Echo/e1/countWords", body.formatted("c")), 409, "another value");
   }
 
   @Test

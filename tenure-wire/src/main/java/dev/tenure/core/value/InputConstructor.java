@@ -181,7 +181,7 @@ final class InputConstructor {
       int index = member.index();
       if (sources[index] == Source.TYPED_PARAMETER
           || (isDerived(member) && values[index] != ABSENT)) {
-        expectedValues[index] = member.codec().encode(values[index], resolver);
+        expectedValues[index] = encodeCanonically(member, values[index], resolver);
       }
     }
     @Nullable Object[] arguments = new Object[parameters.size()];
@@ -201,7 +201,7 @@ final class InputConstructor {
       byte[] expected = expectedValues[member.index()];
       if (expected != null
           && !Arrays.equals(
-              expected, member.codec().encode(member.field().get(object), resolver))) {
+              expected, encodeCanonically(member, member.field().get(object), resolver))) {
         throw new InvalidValueException(
             "the constructor of "
                 + type.getSimpleName()
@@ -212,6 +212,11 @@ final class InputConstructor {
       }
     }
     return object;
+  }
+
+  private static byte[] encodeCanonically(
+      StructMembers.Member member, @Nullable Object value, ContextResolver resolver) {
+    return CanonicalValues.canonicalizeValues(member.codec().encode(value, resolver));
   }
 
   /** Returns the member for each parameter, or null if a parameter has none. */
