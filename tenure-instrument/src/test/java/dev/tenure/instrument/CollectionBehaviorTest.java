@@ -417,6 +417,27 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void predicateOfRemoveIfSeesWhatItSeesInTheJdk() {
+    for (String type : List.of("List ArrayList", "List LinkedList", "Deque LinkedList")) {
+      String[] names = type.split(" ", -1);
+      for (String predicate :
+          List.of(
+              "numbers.size() > 3",
+              "Collections.frequency(numbers, number) > 1",
+              "number < 3 || (number == 4 && numbers.iterator().next() == 3)",
+              "number == null || number == 1 || (number == 5 && !numbers.remove((Object) 6))",
+              "number == 1 || (number == 4 && !numbers.add(7))")) {
+        assertSameResults(
+            "final %s<Integer> numbers = new %s<>(List.of(1, 2, 1, 3, 4, 2, 5, 6));"
+                .formatted(names[0], names[1]),
+            "try { return numbers.removeIf(number -> %s); } catch (ConcurrentModificationException e) { return null; }"
+                .formatted(predicate),
+            "return numbers.toString();");
+      }
+    }
+  }
+
+  @Test
   void removeAllAsksTheLargerCollection() {
     assertSameResults(
         "final Set<String> names = new HashSet<>(Set.of(\"Ann\"));",

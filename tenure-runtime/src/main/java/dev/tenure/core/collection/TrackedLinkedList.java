@@ -65,7 +65,7 @@ final class TrackedLinkedList extends TrackedDeque implements List<@Nullable Obj
 
   @Override
   public boolean removeIf(Predicate<? super @Nullable Object> filter) {
-    return list.removeMatches(filter, /* isAtomic= */ false);
+    return list.removeEachMatch(filter);
   }
 
   @Override

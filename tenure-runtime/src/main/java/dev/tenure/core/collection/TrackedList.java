@@ -25,6 +25,9 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   private final ElementSequence sequence;
   private final EntryStore store;
 
+  /** The stored indexes that {@link #removeEachMatch} has yet to remove. Reads apply them first. */
+  private @Nullable BitSet pendingRemovals;
+
   TrackedList(ElementSequence sequence) {
     this.sequence = sequence;
     this.store = sequence.getStore();
@@ -40,6 +43,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public EntryStore getStore() {
+    applyPendingRemovals();
     return store;
   }
 
@@ -50,11 +54,13 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public Counter getSizeCounter() {
+    applyPendingRemovals();
     return store.getSizeCounter();
   }
 
   @Override
   public int size() {
+    applyPendingRemovals();
     return store.readSize();
   }
 
@@ -65,6 +71,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public @Nullable Object get(int index) {
+    applyPendingRemovals();
     return sequence.getElement(sequence.readHead() + index);
   }
 
@@ -197,8 +204,9 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
    * @param isAtomic whether nothing is removed if {@code filter} throws, rather than the earlier
    *     matches. The JDK's classes and methods differ in this
    */
-  boolean removeMatches(Predicate<? super @Nullable Object> filter, boolean isAtomic) {
+  private boolean removeMatches(Predicate<? super @Nullable Object> filter, boolean isAtomic) {
     BitSet matches = new BitSet();
+    int expectedModCount = modCount;
     try {
       for (ListIterator<@Nullable Object> elements = listIterator(); elements.hasNext(); ) {
         matches.set(elements.nextIndex(), filter.test(elements.next()));
@@ -211,7 +219,63 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
       }
       throw e;
     }
+    if (modCount != expectedModCount) {
+      throw new ConcurrentModificationException();
+    }
     return removeIndexes(matches);
+  }
+
+  /**
+   * Removes each match before the next test, as {@code LinkedList} does. The list is still
+   * compacted in one pass, unless {@code filter} reads it.
+   */
+  boolean removeEachMatch(Predicate<? super @Nullable Object> filter) {
+    int initialSize = size();
+    int keptCount = 0;
+    int pendingCount = 0;
+    try {
+      for (int testedCount = 0; testedCount < initialSize; testedCount++) {
+        int expectedModCount = modCount;
+        boolean isMatch =
+            filter.test(sequence.getElement(sequence.readHead() + keptCount + pendingCount));
+        if (modCount != expectedModCount) {
+          if (isMatch || keptCount + 1 < size()) {
+            throw new ConcurrentModificationException();
+          }
+          return keptCount < testedCount;
+        }
+        if (pendingRemovals == null) {
+          pendingRemovals = new BitSet();
+          pendingCount = 0;
+        }
+        if (isMatch) {
+          pendingRemovals.set(keptCount + pendingCount++);
+          modCount++;
+        } else {
+          keptCount++;
+        }
+      }
+      applyPendingRemovals();
+      return keptCount < initialSize;
+    } catch (RuntimeException | AssertionError e) {
+      applyPendingRemovals();
+      throw e;
+    } finally {
+      pendingRemovals = null;
+    }
+  }
+
+  private void applyPendingRemovals() {
+    BitSet indexes = pendingRemovals;
+    if (indexes == null) {
+      return;
+    }
+    pendingRemovals = null;
+    if (indexes.cardinality() == 1 && indexes.length() <= store.readSize() / 2) {
+      sequence.removeShiftingHead(sequence.readHead() + indexes.length() - 1, 1);
+    } else if (!indexes.isEmpty()) {
+      sequence.removeIndexes(indexes);
+    }
   }
 
   private boolean removeIndexes(BitSet indexes) {
