@@ -150,9 +150,10 @@ public class Department {
    * Takes a student off the waitlist, and frees the seats of the student's offer for the student.
    */
   void removeCandidate(Course course, Section section, String studentId) {
-    if (section.removeCandidate(studentId) && section.countUnheldOffers() < 0) {
+    if (section.hasHeldOffer(studentId)) {
       addHeldSeats(course, section, -1);
     }
+    section.removeCandidate(studentId);
   }
 
   void enroll(Course course, Section section, String studentId) {
@@ -205,19 +206,27 @@ public class Department {
 
   /** Offers the free seats of {@code section}, as far as the course and the quota have seats. */
   private void holdSeatsForOffers(Course course, Section section) {
-    section.offerFreeSeats();
     while (section.countUnheldOffers() < 0) {
       addHeldSeats(course, section, -1);
     }
-    while (section.countUnheldOffers() > 0) {
-      if (course.hasFreeSeats(1) && quota.hasFreeSeats(1)) {
-        addHeldSeats(course, section, 1);
-      } else {
-        section.revokeNewestOffer();
-        if (!blockedSections.contains(section.getListing())) {
-          blockedSections.add(section.getListing());
-        }
+    while (section.countUnheldOffers() > 0 || section.canOfferSeat()) {
+      if (!course.hasFreeSeats(1) || !quota.hasFreeSeats(1)) {
+        blockSection(section);
+        return;
       }
+      if (section.countUnheldOffers() == 0) {
+        section.offerSeat();
+      }
+      addHeldSeats(course, section, 1);
+    }
+  }
+
+  private void blockSection(Section section) {
+    while (section.countUnheldOffers() > 0) {
+      section.revokeNewestOffer();
+    }
+    if (!blockedSections.contains(section.getListing())) {
+      blockedSections.add(section.getListing());
     }
   }
 

@@ -128,9 +128,7 @@ public class Section {
   }
 
   void addStudent(String studentId) {
-    if (isFull()) {
-      throw new RegistrationException(Reason.SECTION_FULL);
-    }
+    requireFreeSeats(1);
     roster.add(studentId);
   }
 
@@ -162,6 +160,26 @@ public class Section {
     return offers.containsKey(studentId);
   }
 
+  /** Returns whether a student's offer is among the oldest, to which the held seats belong. */
+  boolean hasHeldOffer(String studentId) {
+    return hasOffer(studentId) && List.copyOf(offers.keySet()).indexOf(studentId) < heldSeatCount;
+  }
+
+  /** Returns how many waiting students have priority over a student. */
+  int countEarlierCandidates(String studentId) {
+    if (waitlist.isEmpty() || hasOffer(studentId) || roster.contains(studentId)) {
+      return 0;
+    }
+    int index = waitlist.indexOf(studentId);
+    return index < 0 ? waitlist.size() : index;
+  }
+
+  void requireFreeSeats(int seatCount) {
+    if (roster.size() > unreservedCapacity - seatCount) {
+      throw new RegistrationException(Reason.SECTION_FULL);
+    }
+  }
+
   /** Removes a student's offer or entry in the waitlist, and returns whether there was one. */
   boolean removeCandidate(String studentId) {
     return withdrawOffer(studentId) || waitlist.remove(studentId);
@@ -182,20 +200,23 @@ public class Section {
     waitlist.addFirst(studentId);
   }
 
-  void offerFreeSeats() {
-    while (!waitlist.isEmpty() && !isFull()) {
-      String studentId = waitlist.removeFirst();
-      offers.put(
-          studentId,
-          Tenure.scheduleEvent(
-              OFFER_DURATION, Tenure.getRef(this), Section::expireOffer, studentId));
-      unreservedCapacity--;
-    }
+  boolean canOfferSeat() {
+    return !waitlist.isEmpty() && !isFull();
+  }
+
+  void offerSeat() {
+    String studentId = waitlist.removeFirst();
+    offers.put(
+        studentId,
+        Tenure.scheduleEvent(OFFER_DURATION, Tenure.getRef(this), Section::expireOffer, studentId));
+    unreservedCapacity--;
   }
 
   /** An event that enters here cannot reach the course or the quota, so a follow-up does. */
   private void passOnFreeSeats() {
-    offerFreeSeats();
+    while (canOfferSeat()) {
+      offerSeat();
+    }
     if (countUnheldOffers() != 0) {
       Tenure.sendEvent(
           Ref.of(Department.class, listing.departmentId()),

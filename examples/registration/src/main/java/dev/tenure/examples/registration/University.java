@@ -58,8 +58,13 @@ public class University {
 
   public int swap(Student student, Section from, Section to) {
     CatalogImport.requireComplete(isImporting);
+    int earlierCount = to.countEarlierCandidates(student.getId());
     removeEnrollment(student, from);
     addEnrollment(student, to);
+    // A swap brings its own seat in the quota, for lack of which others may still be waiting.
+    if (earlierCount > 0) {
+      to.requireFreeSeats(earlierCount);
+    }
     offerFreedSeat(from);
     return student.incrementVersion();
   }
@@ -96,7 +101,6 @@ public class University {
     }
     Listing offered = section.getListing();
     Course course = findCourse(offered.courseId());
-    findDepartment(offered.departmentId()).removeCandidate(course, section, student.getId());
     for (Listing enrolled : student.getListings()) {
       if (enrolled.courseId().equals(offered.courseId())) {
         return swap(student, course.getSection(enrolled.sectionId()), section);

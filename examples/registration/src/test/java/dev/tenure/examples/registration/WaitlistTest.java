@@ -172,6 +172,15 @@ class WaitlistTest extends RegistrationFixture {
   }
 
   @Test
+  void swapInAFullCourseLeavesTheSeatToTheFirstWaitingStudent() {
+    enroll("s2", "algebra-2");
+    swap("s1", "algebra-1", "algebra-2");
+    assertRejected(Reason.SECTION_FULL, () -> swap("s1", "algebra-2", "algebra-1"));
+    swap("s2", "algebra-2", "algebra-1");
+    assertWaitlist(List.of(), List.of("s3"));
+  }
+
+  @Test
   void offerCannotBeExpiredEarly(SimulatedCluster cluster) {
     drop("s1", "algebra-1");
     assertRejected(
