@@ -100,6 +100,15 @@ public final class SystemEvents {
         .encode();
   }
 
+  /**
+   * Returns whether {@link #sendDominatorTasks} has sent {@code followUp}, a unit of the outbox.
+   */
+  public static boolean isDominatorRefresh(byte[] followUp) {
+    Invocation invocation = FollowUp.decode(followUp).invocation();
+    return invocation.kind() == Invocation.Kind.SYSTEM_EVENT
+        && invocation.methodId() == REFRESH_DOMINATORS;
+  }
+
   static void sendDominatorTasks(List<DominatorRefresh.Task> tasks, Outbox outbox) {
     for (int start = 0; start < tasks.size(); start += DominatorRefresh.MAX_TASKS_PER_EVENT) {
       List<DominatorRefresh.Task> batch =

@@ -1,6 +1,7 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.environment.Network;
+import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
@@ -101,15 +102,14 @@ public final class WriteLimits {
     long growthBytes = 0;
     for (ContextClaims claims : contexts) {
       ContextKey context = claims.context();
-      // The other system contexts, and holder units, have limits of their own.
+      // The other system contexts have limits of their own.
       if (context.isSystem()
           && !context.equals(SystemContexts.OUTBOX)
           && !context.equals(SystemContexts.DEAD_LETTERS)) {
         continue;
       }
       for (Claim claim : claims.claims()) {
-        if (claim.hasEffect()
-            && (context.isSystem() || !UnitKeys.hasPrefix(claim.key(), UnitKeys.HOLDERS))) {
+        if (claim.hasEffect() && !isRuntimeMetadata(context, claim)) {
           byte[] stored = store.getValue(context, claim.key());
           byte[] written =
               claim.effect() instanceof Effect.Add add
@@ -128,6 +128,17 @@ public final class WriteLimits {
       }
     }
     return growthBytes;
+  }
+
+  /** Holder and dominance units are bounded for each context, and a deletion may need them. */
+  private static boolean isRuntimeMetadata(ContextKey context, Claim claim) {
+    if (context.isSystem()) {
+      return context.equals(SystemContexts.OUTBOX)
+          && claim.effect() instanceof Effect.Put put
+          && SystemEvents.isDominatorRefresh(put.value());
+    }
+    return UnitKeys.hasPrefix(claim.key(), UnitKeys.HOLDERS)
+        || UnitKeys.hasPrefix(claim.key(), UnitKeys.DOMINANCE);
   }
 
   private static long measureUnit(byte[] key, byte @Nullable [] value) {

@@ -4,6 +4,7 @@ import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.ContextNotFoundException;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.RefusedException;
@@ -86,6 +87,25 @@ class StorageLimitTest {
     assertThatThrownBy(() -> client.create(Till::new, id))
         .isInstanceOf(RefusedException.class)
         .hasMessageContaining("storage full");
+  }
+
+  @Test
+  void fullShardDeletesContextsThatShareAMember() {
+    List<Ref<Till>> branches = tills.subList(1, 20);
+    for (Ref<Till> branch : branches) {
+      client.call(till, Till::addBranch, asContext(branch));
+      client.call(branch, Till::addBranch, asContext(tills.getLast()));
+    }
+    cluster.runUntilSettled();
+    submitUntilFull(_ -> client.submit(till, Till::addReceipts, asContext(till), 50));
+
+    for (Ref<Till> branch : branches.reversed()) {
+      client.call(till, Till::deleteLastBranch);
+      assertThatThrownBy(() -> client.call(branch, Till::getBalance))
+          .isInstanceOf(ContextNotFoundException.class);
+    }
+    assertThat(cluster.await(client.submit(till, Till::addReceipts, asContext(till), 1)))
+        .matches(StorageLimitTest::isStorageFull);
   }
 
   @Test

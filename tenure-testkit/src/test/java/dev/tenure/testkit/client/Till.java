@@ -2,6 +2,7 @@ package dev.tenure.testkit.client;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Tenure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,6 +62,10 @@ public class Till {
     for (int index = 0; index < receiptCount; index++) {
       receipts.add(new byte[1_000]);
     }
+  }
+
+  public void deleteLastBranch() {
+    Tenure.deleteContext(branches.removeLast());
   }
 
   public void addBranch(Till branch) {
