@@ -78,7 +78,6 @@ final class NodeServices implements ReplicationHost.Listener {
   void start() {
     routing.setLeaderSearchListener(replication::suspectLeader);
     routing.setMajorityWaitPredicate(replication::isWaitingForMajority);
-    routing.setBusyPredicate(placement::wasRecentlyBusy);
     routing.setUnreachableNodeListener(placement::relayClientComplaint);
     routing.getRouter().setSuspicionListener(placement::suspectNode);
     recordRecoveries(getMap());

@@ -114,10 +114,6 @@ final class HealthService {
     links.monitorLink(node);
   }
 
-  boolean wasRecentlyBusy() {
-    return stalls.wasRecentlyBusy();
-  }
-
   void relayClientComplaint(Address node) {
     if (getMap().findMember(node) != null) {
       maps.sendMessage(node, new Unreachable(/* isFromClient= */ true));

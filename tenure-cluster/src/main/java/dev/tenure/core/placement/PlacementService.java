@@ -71,11 +71,6 @@ public final class PlacementService {
     health.suspectNode(node);
   }
 
-  /** Returns whether this loop has recently started, paused or been saturated. */
-  public boolean wasRecentlyBusy() {
-    return health.wasRecentlyBusy();
-  }
-
   /** Tells {@code node} that a client reaches this node, but not that one. */
   public void relayClientComplaint(Address node) {
     health.relayClientComplaint(node);

@@ -77,10 +77,6 @@ final class LeaderContact {
     return unansweredProbeCount > 1 || isLagging();
   }
 
-  long getPathRoundTripNs() {
-    return router.getPathRoundTripNs(shard);
-  }
-
   boolean isLeaderMissing() {
     return router.isLeaderMissing(shard);
   }

@@ -12,12 +12,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class RequestWindow {
   private static final int MIN_CAPACITY = 16;
-  private static final long MIN_PERIOD_NS = MILLISECONDS.toNanos(250);
-  private static final long MAX_PERIOD_NS = MILLISECONDS.toNanos(2_000);
+  private static final long PERIOD_NS = MILLISECONDS.toNanos(250);
 
   private long sentSequence;
   private long acknowledgedSequence;
-  private long periodNs = MIN_PERIOD_NS;
   private long period;
 
   /** The requests that were acknowledged in {@link #period}, and in the one before it. */
@@ -30,16 +28,6 @@ final class RequestWindow {
     advancePeriod(nowNs);
     return Math.min(pendingCount, sentSequence - acknowledgedSequence)
         >= MIN_CAPACITY + previousCount + currentCount;
-  }
-
-  /** Counts acknowledgments over at least {@code roundTripNs}, in which requests are in transit. */
-  void setRoundTrip(long roundTripNs, long nowNs) {
-    long newPeriodNs = Math.clamp(roundTripNs, MIN_PERIOD_NS, MAX_PERIOD_NS);
-    if (newPeriodNs != periodNs) {
-      advancePeriod(nowNs);
-      periodNs = newPeriodNs;
-      period = Math.floorDiv(nowNs, periodNs);
-    }
   }
 
   /** Counts a sent request, and returns its sequence number. */
@@ -60,7 +48,7 @@ final class RequestWindow {
   }
 
   private void advancePeriod(long nowNs) {
-    long currentPeriod = Math.floorDiv(nowNs, periodNs);
+    long currentPeriod = Math.floorDiv(nowNs, PERIOD_NS);
     if (currentPeriod != period) {
       previousCount = currentPeriod == period + 1 ? currentCount : 0;
       currentCount = 0;

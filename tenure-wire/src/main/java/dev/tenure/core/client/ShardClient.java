@@ -401,7 +401,6 @@ final class ShardClient {
   }
 
   private void updateWindowState(long nowNs) {
-    window.setRoundTrip(contact.getPathRoundTripNs(), nowNs);
     isWindowEnforced = contact.isSlow() || (isWindowEnforced && !held.isEmpty());
     if (held.isEmpty() || (!contact.isFresh(nowNs) && !contact.isLagging())) {
       windowOpenNs = nowNs;

@@ -77,8 +77,6 @@ public final class ClusterRouter implements ShardRouter {
 
     long answeredNs;
 
-    final PathRoundTrip path = new PathRoundTrip();
-
     /** Not null exactly during a search. */
     Scheduler.@Nullable Cancellable nextQuery;
 
@@ -102,7 +100,6 @@ public final class ClusterRouter implements ShardRouter {
   private @Nullable BiConsumer<Address, Address> relayProber;
   private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;
-  private boolean isClient;
   private long minRoundTripNs = Long.MAX_VALUE;
   private long lastMapQueryNs;
   private long highestAnnouncedVersion;
@@ -125,7 +122,6 @@ public final class ClusterRouter implements ShardRouter {
       throw new IllegalArgumentException("seeds must have at least one address");
     }
     ClusterRouter router = new ClusterRouter(scheduler, network, random);
-    router.isClient = true;
     network.registerHandler(
         Channel.ROUTING,
         (sender, reader) -> router.handleReply(sender, RoutingMessage.readFrom(reader)));
@@ -265,11 +261,6 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   @Override
-  public long getPathRoundTripNs(int shard) {
-    return getRoute(shard).path.getRoundTripNs();
-  }
-
-  @Override
   public boolean isMajorityLost(int shard, long sinceNs) {
     Route route = getRoute(shard);
     if (route.nextQuery != null && route.majorityLoss.isConfirmedSince(sinceNs)) {
@@ -354,7 +345,7 @@ public final class ClusterRouter implements ShardRouter {
     Route route = getRoute(reply.shard());
     route.respondents.add(sender);
     if (reply.querySentNs() != LeaderReply.NO_QUERY) {
-      measureLag(route, sender, reply);
+      measureLag(route, sender, reply.querySentNs());
     }
     route.majorityLoss.recordReply(reply.isWaitingForMajority());
     // A lower term is normally a deposed leader's. But old or damaged disks can lose terms, so it
@@ -373,20 +364,15 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
-  /**
-   * Subtracts the fastest round trip, so that distance alone is no lag. A client's path can also
-   * become slower. A node cannot tell that from its own backlog, which has to count as lag.
-   */
-  private void measureLag(Route route, Address sender, LeaderReply reply) {
+  /** Subtracts the fastest round trip, so that distance alone is no lag. */
+  private void measureLag(Route route, Address sender, long querySentNs) {
     long nowNs = scheduler.getNowNs();
-    long roundTripNs = nowNs - reply.querySentNs();
     if (!sender.equals(network.getLocalAddress())) {
-      minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+      minRoundTripNs = Math.min(minRoundTripNs, nowNs - querySentNs);
     }
     if (sender.equals(route.leader)) {
-      route.path.recordAnswer(reply.querySentNs(), isClient && reply.hasSpareCapacity(), nowNs);
       route.answeredNs = nowNs;
-      route.lagNs = roundTripNs - Math.max(minRoundTripNs, route.path.getRoundTripNs());
+      route.lagNs = nowNs - querySentNs - minRoundTripNs;
     }
   }
 

@@ -22,8 +22,7 @@ sealed interface RoutingMessage extends Message {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readBoolean(),
-              reader.readLong(),
-              reader.readBoolean());
+              reader.readLong());
       case GenerationQuery.TAG -> new GenerationQuery(reader.readInt(), reader.readVarLong());
       case UnreachableNode.TAG -> new UnreachableNode(Address.readFrom(reader));
       default -> throw new MalformedDataException("unknown routing message " + tag);
@@ -69,16 +68,9 @@ sealed interface RoutingMessage extends Message {
    *     progress
    * @param querySentNs that of the {@link LeaderQuery} that this answers at once, or {@link
    *     #NO_QUERY}
-   * @param hasSpareCapacity whether the sender's loop has lately been neither paused nor saturated,
-   *     so that the query did not wait there
    */
   record LeaderReply(
-      int shard,
-      long term,
-      long mapVersion,
-      boolean isWaitingForMajority,
-      long querySentNs,
-      boolean hasSpareCapacity)
+      int shard, long term, long mapVersion, boolean isWaitingForMajority, long querySentNs)
       implements RoutingMessage {
     static final int TAG = 3;
     static final long NOT_LEADING = 0;
@@ -92,8 +84,7 @@ sealed interface RoutingMessage extends Message {
           .writeVarLong(term)
           .writeVarLong(mapVersion)
           .writeBoolean(isWaitingForMajority)
-          .writeLong(querySentNs)
-          .writeBoolean(hasSpareCapacity);
+          .writeLong(querySentNs);
     }
   }
 

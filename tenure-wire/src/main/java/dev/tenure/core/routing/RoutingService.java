@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -45,7 +44,6 @@ public final class RoutingService {
   private IntConsumer leaderSearchListener = _ -> {};
   private Consumer<Address> unreachableNodeListener = _ -> {};
   private IntPredicate majorityWaitPredicate = _ -> false;
-  private BooleanSupplier busyPredicate = () -> true;
 
   /** Registers the handler of {@link Channel#ROUTING}, which is silent until there is a map. */
   public RoutingService(Environment environment) {
@@ -77,11 +75,6 @@ public final class RoutingService {
   /** Sets the source of {@link LeaderReply#isWaitingForMajority}, whose argument is a shard. */
   public void setMajorityWaitPredicate(IntPredicate predicate) {
     majorityWaitPredicate = predicate;
-  }
-
-  /** Sets the negation of {@link LeaderReply#hasSpareCapacity}. */
-  public void setBusyPredicate(BooleanSupplier predicate) {
-    busyPredicate = predicate;
   }
 
   /** Sets the listener for the nodes that a client reports it cannot reach. */
@@ -168,12 +161,6 @@ public final class RoutingService {
     network.send(
         destination,
         Channel.ROUTING,
-        new LeaderReply(
-            shard,
-            term,
-            router.getMap().version(),
-            isWaitingForMajority,
-            querySentNs,
-            !busyPredicate.getAsBoolean()));
+        new LeaderReply(shard, term, router.getMap().version(), isWaitingForMajority, querySentNs));
   }
 }

@@ -78,11 +78,6 @@ public interface ShardRouter {
     return 0;
   }
 
-  /** Returns a client's round-trip time to the leader of {@code shard} without its lag, or 0. */
-  default long getPathRoundTripNs(int shard) {
-    return 0;
-  }
-
   /**
    * Returns why a replica of {@code shard} has recently failed a handshake, or null if none has.
    */

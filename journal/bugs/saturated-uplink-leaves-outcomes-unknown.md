@@ -1,0 +1,15 @@
+# A client that saturates its link gets thousands of unknown outcomes
+
+**Found by** an independent tester. A client submitted 500 writes of 1 KB a second for 30 s, through 2 Mbit/s to three healthy nodes. In three runs, 1,794 to 3,240 ended `unknown`.
+Before the [fix for an increased round trip](increased-round-trip-causes-refusals.md), 0, 211 and 0 did.
+
+**Cause.** That fix took the delay in the client's own queue for the path's round trip, and widened the request window. The wider window lengthened the queue, until sent requests outlasted their 8 s.
+
+**Fix.** It is undone, since its bug gave only explicit refusals.
+
+**Failed attempt.** Limiting the estimate to 800 ms passed in the simulator. On real nodes, two runs still had 568 and 540 unknown outcomes.
+
+**Still open.** On a simulated link that delivers evenly and queues without bound, 8,512 of those 15,000 writes end `unknown`.
+The likely cause is that a client measures lag only after 100 ms without a reply, and so does not apply its window.
+
+**Test.** `SaturatedUplinkTest`, with an expected failure for the even link.
