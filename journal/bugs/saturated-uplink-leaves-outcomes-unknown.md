@@ -5,7 +5,7 @@ Before the [fix for an increased round trip](increased-round-trip-causes-refusal
 
 **Cause.** That fix took the delay in the client's own queue for the path's round trip, and widened the request window. The wider window lengthened the queue, until sent requests outlasted their 8 s.
 
-**Fix.** It is undone, since its bug gave only explicit refusals.
+**Fix.** It is undone, since its bug gave only explicit refusals. The wire version rises to 4. One rerun had 81 unknown outcomes; two other loads had 0 and 97, against 1,028 and 468.
 
 **Failed attempt.** Limiting the estimate to 800 ms passed in the simulator. On real nodes, two runs still had 568 and 540 unknown outcomes.
 
