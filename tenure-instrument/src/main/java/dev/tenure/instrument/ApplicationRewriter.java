@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Applies the rewriting passes to validated classes, in place, and writes the class files. */
 final class ApplicationRewriter {
@@ -38,15 +40,19 @@ final class ApplicationRewriter {
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
     hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy)::rewriteClass);
+    for (ClassNode node : hierarchy.getClasses()) {
+      for (MethodNode method : List.copyOf(node.methods)) {
+        if (isOversized(node, method)) {
+          TimeCallOutliner.outlineCalls(node, method);
+        }
+      }
+    }
     CollectionRewriter collectionRewriter = new CollectionRewriter(hierarchy, identityAnalysis);
     NullTestRewriter nullTestRewriter = new NullTestRewriter(hierarchy, layout);
     hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(method ->
-          new StepRewriter(
-                  hierarchy,
-                  method,
-                  oversizedMethods.contains(new MethodName(node.name, method.name, method.desc)))
+          new StepRewriter(hierarchy, method, isOversized(node, method))
               .rewriteMethod(ContextAccessRewriter.loadScope(layout, node, method)));
     }
     hierarchy.getClasses().forEach(nullTestRewriter::rewriteClass);
@@ -67,6 +73,10 @@ final class ApplicationRewriter {
       classFiles.put(Bytecode.getClassName(node.name), writeClass(node));
     }
     return classFiles;
+  }
+
+  private boolean isOversized(ClassNode node, MethodNode method) {
+    return oversizedMethods.contains(new MethodName(node.name, method.name, method.desc));
   }
 
   private byte[] writeClass(ClassNode node) {

@@ -45,7 +45,8 @@ final class MethodReferenceRewriter {
             != null;
   }
 
-  private static Handle addBridge(ClassNode owner, InvokeDynamicInsnNode reference, Handle target) {
+  /** Adds a static method that calls {@code target}, for a method reference or a direct call. */
+  static Handle addBridge(ClassNode owner, AbstractInsnNode reference, Handle target) {
     boolean isConstructor = target.getTag() == Opcodes.H_NEWINVOKESPECIAL;
     Type returnType =
         isConstructor
@@ -84,12 +85,15 @@ final class MethodReferenceRewriter {
         Bytecode.hasFlag(owner.access, Opcodes.ACC_INTERFACE));
   }
 
-  private static Type[] getParameterTypes(InvokeDynamicInsnNode reference, Handle target) {
+  private static Type[] getParameterTypes(AbstractInsnNode reference, Handle target) {
     List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(target.getDesc())));
     if (target.getTag() != Opcodes.H_INVOKESTATIC
         && target.getTag() != Opcodes.H_NEWINVOKESPECIAL) {
       // A captured receiver must have exactly the type of the parameter that receives it.
-      Type[] capturedTypes = Type.getArgumentTypes(reference.desc);
+      Type[] capturedTypes =
+          reference instanceof InvokeDynamicInsnNode site
+              ? Type.getArgumentTypes(site.desc)
+              : new Type[0];
       types.addFirst(
           capturedTypes.length > 0 ? capturedTypes[0] : Type.getObjectType(target.getOwner()));
     }
