@@ -86,6 +86,8 @@ final class ClusterStartCommand implements Callable<Integer> {
       StartedJars jars = new StartedJars(directory);
       if (saved.isEmpty()) {
         jars.recordSuccess(bundle.getDigest());
+      } else {
+        jars.migrateDigest(options.applicationJar, bundle.getDigest());
       }
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {

@@ -1,5 +1,7 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +9,9 @@ import java.nio.file.Path;
 
 /** The digests by which {@code cluster start} recognizes a jar that it must not deploy again. */
 final class StartedJars {
+  /** Marks a digest of the classes for Java 25. That of 0.1.0 covers a jar's base classes. */
+  private static final String DIGEST_PREFIX = "java25:";
+
   /** The jar that {@code cluster start} last deployed. */
   private final Path deployedFile;
 
@@ -22,16 +27,27 @@ final class StartedJars {
     completedFile = clusterDirectory.resolve("application-completed.sha256");
   }
 
+  /** Replaces the digest that 0.1.0 recorded for {@code jarFile}, if any, by {@code digest}. */
+  void migrateDigest(Path jarFile, String digest) throws IOException {
+    if (!PrivateFiles.isPresent(deployedFile)) {
+      return;
+    }
+    String recordedDigest = Files.readString(deployedFile);
+    if (!recordedDigest.startsWith(DIGEST_PREFIX) && hasBaseDigest(jarFile, recordedDigest)) {
+      writeDigest(deployedFile, digest);
+    }
+  }
+
   boolean needsDeployment(String digest) throws IOException {
     return !containsDigest(deployedFile, digest) && !containsDigest(completedFile, digest);
   }
 
   void recordAttempt(String digest) throws IOException {
-    PrivateFiles.replaceFile(pendingFile, digest);
+    writeDigest(pendingFile, digest);
   }
 
   void recordSuccess(String digest) throws IOException {
-    PrivateFiles.replaceFile(deployedFile, digest);
+    writeDigest(deployedFile, digest);
     Files.deleteIfExists(pendingFile);
     Files.deleteIfExists(completedFile);
   }
@@ -46,11 +62,26 @@ final class StartedJars {
   /** Writes nothing unless {@code digest} is that of a failed attempt. */
   void recordDeployCommand(String digest) throws IOException {
     if (containsDigest(pendingFile, digest)) {
-      PrivateFiles.replaceFile(completedFile, digest);
+      writeDigest(completedFile, digest);
     }
   }
 
+  private static boolean hasBaseDigest(Path jarFile, String digest) {
+    try {
+      return CodeBundle.of(ApplicationLoader.selectBaseClassFiles(jarFile))
+          .getDigest()
+          .equals(digest);
+    } catch (IllegalArgumentException _) {
+      // 0.1.0 recorded no jar whose base classes are invalid.
+      return false;
+    }
+  }
+
+  private static void writeDigest(Path file, String digest) throws IOException {
+    PrivateFiles.replaceFile(file, DIGEST_PREFIX + digest);
+  }
+
   private static boolean containsDigest(Path file, String digest) throws IOException {
-    return PrivateFiles.isPresent(file) && Files.readString(file).equals(digest);
+    return PrivateFiles.isPresent(file) && Files.readString(file).endsWith(digest);
   }
 }
