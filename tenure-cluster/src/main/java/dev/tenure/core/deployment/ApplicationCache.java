@@ -13,6 +13,8 @@ import java.util.function.Supplier;
  * loop.
  */
 final class ApplicationCache {
+  static final String LOAD_FAILURE_PREFIX = "cannot load the application: ";
+
   /**
    * The current version, a staged one, and the previous one, on which a stale run may still plan.
    */
@@ -48,7 +50,7 @@ final class ApplicationCache {
       return () -> application;
     } catch (RuntimeException | LinkageError e) {
       return () -> {
-        throw new IllegalArgumentException("cannot load the application: " + e.getMessage(), e);
+        throw new IllegalArgumentException(LOAD_FAILURE_PREFIX + e.getMessage(), e);
       };
     }
   }

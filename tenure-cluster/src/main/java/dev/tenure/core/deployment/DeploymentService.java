@@ -35,6 +35,9 @@ public final class DeploymentService {
   /** 1 if the node has refused an event for its regional rules since the last deployment. */
   public static final String RULES_MISMATCH_GAUGE = "deployment.regional_rules_mismatch";
 
+  /** Starts the readiness problem of a node that cannot load the stored application. */
+  public static final String LOAD_FAILURE_PREFIX = ApplicationCache.LOAD_FAILURE_PREFIX;
+
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentService.class);
   private static final long STARTUP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);

@@ -3,6 +3,7 @@ package dev.tenure.server.local;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeStatus;
@@ -24,6 +25,9 @@ final class ReadinessProbe {
   /** Runs from the last time that a node became ready, so it suits any cluster size. */
   static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Nonzero, because a node that has missed a deployment may be loading the corrected version. */
+  private static final Duration LOAD_FAILURE_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -37,6 +41,11 @@ final class ReadinessProbe {
     NotReadyException(String message) {
       super(message);
     }
+  }
+
+  interface ProblemQuery {
+    /** Returns the readiness problem of each of {@code pendingNodes} that has one. */
+    Map<LocalNode, String> queryProblems(List<LocalNode> pendingNodes) throws IOException;
   }
 
   private ReadinessProbe() {}
@@ -68,28 +77,57 @@ final class ReadinessProbe {
       ClusterDescriptor descriptor, List<LocalNode> nodes, Duration progressTimeout)
       throws IOException {
     try (AdminSession session = new AdminSession(descriptor)) {
-      List<LocalNode> pendingNodes = nodes;
-      long lastProgressNs = System.nanoTime();
-      while (!pendingNodes.isEmpty()) {
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        requireRunning(nodes);
-        Map<LocalNode, String> problems = queryProblems(session, pendingNodes);
-        if (problems.size() < pendingNodes.size()) {
-          lastProgressNs = System.nanoTime();
-        } else if (System.nanoTime() - lastProgressNs > progressTimeout.toNanos()) {
-          LocalNode node = pendingNodes.getFirst();
-          throw new NotReadyException(
-              "%d nodes are not ready after %d s; %s: %s; see %s. The nodes keep running: 'tenure status' lists the shards without a leader, and 'tenure recover' restarts them"
-                  .formatted(
-                      problems.size(),
-                      progressTimeout.toSeconds(),
-                      node,
-                      problems.get(node),
-                      node.getLogFile()));
-        }
-        pendingNodes = List.copyOf(problems.keySet());
-      }
+      pollNodes(
+          nodes,
+          pendingNodes -> {
+            requireRunning(nodes);
+            return queryProblems(session, pendingNodes);
+          },
+          progressTimeout,
+          LOAD_FAILURE_TIMEOUT);
     }
+  }
+
+  static void pollNodes(
+      List<LocalNode> nodes,
+      ProblemQuery query,
+      Duration progressTimeout,
+      Duration loadFailureTimeout)
+      throws IOException {
+    List<LocalNode> pendingNodes = nodes;
+    long lastProgressNs = System.nanoTime();
+    long loadFailureStartNs = lastProgressNs;
+    while (!pendingNodes.isEmpty()) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      Map<LocalNode, String> problems = query.queryProblems(pendingNodes);
+      if (!hasOnlyLoadFailures(problems)) {
+        loadFailureStartNs = System.nanoTime();
+      } else if (System.nanoTime() - loadFailureStartNs > loadFailureTimeout.toNanos()) {
+        throw new NotReadyException(
+            "the application that the cluster stores does not load. The nodes keep running: replace it with 'tenure deploy' and a corrected jar. They report: "
+                + problems.values().iterator().next());
+      }
+      if (problems.size() < pendingNodes.size()) {
+        lastProgressNs = System.nanoTime();
+      } else if (System.nanoTime() - lastProgressNs > progressTimeout.toNanos()) {
+        LocalNode node = pendingNodes.getFirst();
+        throw new NotReadyException(
+            "%d nodes are not ready after %d s; %s: %s; see %s. The nodes keep running: 'tenure status' lists the shards without a leader, and 'tenure recover' restarts them"
+                .formatted(
+                    problems.size(),
+                    progressTimeout.toSeconds(),
+                    node,
+                    problems.get(node),
+                    node.getLogFile()));
+      }
+      pendingNodes = List.copyOf(problems.keySet());
+    }
+  }
+
+  private static boolean hasOnlyLoadFailures(Map<LocalNode, String> problems) {
+    return !problems.isEmpty()
+        && problems.values().stream()
+            .allMatch(problem -> problem.contains(DeploymentService.LOAD_FAILURE_PREFIX));
   }
 
   /** Waits until no node that answers is warming up, or for {@code timeout}. */
