@@ -60,6 +60,45 @@ class DroppedSubtypeTest {
     checkInvariants(cluster);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', Set, Card, new Card(id)",
+    "'', Set, int, 1",
+    "'', LinkedHashSet, Card, new Card(id)",
+    "final, Set, Card, new Card(id)",
+    "final, Set, int, 1",
+    "final, LinkedHashSet, Card, new Card(id)"
+  })
+  void assignmentReplacesASingleUnitCollectionWithADroppedSubtype(
+      String modifier, String fieldType, String componentType, String component) {
+    String members =
+        fieldType
+            + """
+            <Payment> held = new LinkedHashSet<>();
+            public void clear() { held.clear(); }
+            public int countPayments() { return held.size(); }
+            """;
+    String keptSubtype = "record ByGift(Card card) implements Payment {}";
+    CompiledVersion first =
+        compile(
+            "%s %s public void fill() { held.add(new ByCard(%s)); held.add(new ByGift(new Card(\"c\"))); }"
+                .formatted(modifier, members, component),
+            keptSubtype + "record ByCard(" + componentType + " card) implements Payment {}");
+    CompiledVersion second =
+        compile(
+            members + "public void resetPayments() { held = new LinkedHashSet<>(); }", keptSubtype);
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+    second.deploy(cluster, "ByCard");
+
+    assertThat(second.submit(cluster, "clear")).isInstanceOf(Outcome.Rejected.class);
+    second.call(cluster, "resetPayments");
+
+    assertThat(second.call(cluster, "countPayments")).isEqualTo(0);
+    deleteCard(cluster, second);
+    checkInvariants(cluster);
+  }
+
   @Test
   void writeReleasesTheContextsOfAFormerSubtype() {
     String members = "Payment held; ByCard other; public void clear() { held = null; }";
