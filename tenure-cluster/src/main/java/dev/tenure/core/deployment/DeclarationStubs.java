@@ -1,11 +1,13 @@
 package dev.tenure.core.deployment;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -44,8 +46,11 @@ final class DeclarationStubs {
             builder.transformMethod(
                 method,
                 (methodBuilder, part) -> {
-                  if (part instanceof CodeAttribute) {
-                    methodBuilder.withCode(code -> writeStub(type, method, code));
+                  if (part instanceof CodeAttribute original) {
+                    methodBuilder.withCode(code -> {
+                      copyParameterNames(original, code);
+                      writeStub(type, method, code);
+                    });
                   } else {
                     methodBuilder.with(part);
                   }
@@ -63,6 +68,22 @@ final class DeclarationStubs {
               .andThen(ClassTransform.endHandler(new EnumStub(type)::writeMethods));
     }
     return ClassFile.of().transformClass(type, transform);
+  }
+
+  /** {@code javac -g} records the parameters as the variables whose scope starts at offset 0. */
+  private static void copyParameterNames(CodeAttribute original, CodeBuilder code) {
+    // VOID allocates no slot, and returns the first free one.
+    int parameterSlotCount = code.allocateLocal(TypeKind.VOID);
+    original.findAttributes(Attributes.localVariableTable()).stream()
+        .flatMap(table -> table.localVariables().stream())
+        .filter(variable -> variable.startPc() == 0 && variable.slot() < parameterSlotCount)
+        .forEach(variable ->
+            code.localVariable(
+                variable.slot(),
+                variable.name(),
+                variable.type(),
+                code.startLabel(),
+                code.endLabel()));
   }
 
   private void writeStub(ClassModel type, MethodModel method, CodeBuilder code) {

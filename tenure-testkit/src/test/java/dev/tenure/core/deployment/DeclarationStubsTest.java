@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,15 @@ class DeclarationStubsTest {
     assertThatThrownBy(() -> loadCode(invalid)).hasMessageContaining("Thread");
     assertThat(encodeDescriptor(invalid, loadCode(DeclarationStubs.createBundle(invalid))))
         .isEqualTo(encodeDescriptor(valid, loadCode(valid)));
+  }
+
+  @Test
+  void stubsKeepTheParameterNamesOfDebugInformation() throws IOException {
+    CodeBundle bundle =
+        compileBundle(new Object[] {"", "long sum = count; sum++;", "", "", ""}, "-g");
+
+    assertThat(encodeDescriptor(bundle, loadCode(DeclarationStubs.createBundle(bundle))))
+        .isEqualTo(encodeDescriptor(bundle, loadCode(bundle)));
   }
 
   private static String createSource(Object[] bodies) {
@@ -81,6 +91,10 @@ class DeclarationStubsTest {
   }
 
   private CodeBundle compileBundle(Object[] bodies) throws IOException {
+    return compileBundle(bodies, "-parameters");
+  }
+
+  private CodeBundle compileBundle(Object[] bodies, String namesOption) throws IOException {
     Path source = Files.writeString(directory.resolve("Ledger.java"), createSource(bodies));
     String classPath = Context.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     assertThat(
@@ -90,7 +104,7 @@ class DeclarationStubsTest {
                     null,
                     null,
                     "-proc:none",
-                    "-parameters",
+                    namesOption,
                     "-cp",
                     classPath,
                     source.toString()))
