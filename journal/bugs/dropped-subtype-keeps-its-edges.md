@@ -9,4 +9,6 @@ A field that could ever hold contexts keeps removing their edges.
 
 **Cost.** The class's name stays reserved while a field may hold an instance. Freeing it would let a cached final field return the old value.
 
+**No bug.** `clear()` of a `LinkedHashSet` that holds such an instance is rejected, because the set is one unit, which the call reads. Assigning a new set works, also after a deployment removes `final`.
+
 **Test.** `DroppedSubtypeTest`.
