@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * No byte is ever written twice, which makes delivery at most once.
  */
 final class Peer {
-  static final int MAX_BACKLOG_BYTES = 16 << 20;
+  static final int MAX_BACKLOG_BYTES = Network.MAX_PEER_BACKLOG_BYTES;
 
   /** A backlog below this is accepted even if other peers have exhausted the shared limit. */
   private static final int RESERVED_BACKLOG_BYTES = 64 << 10;

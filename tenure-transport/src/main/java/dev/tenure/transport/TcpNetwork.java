@@ -67,6 +67,9 @@ public final class TcpNetwork implements Network {
   private byte[] readBuffer = new byte[0];
   private long nodeBacklogBytes;
 
+  /** The size of the undelivered messages between this loop's own shards. */
+  private long localBacklogBytes;
+
   private long nextErrorLogNs;
 
   /** Starts at random, so that a restarted node does not reuse the address of an earlier client. */
@@ -216,6 +219,9 @@ public final class TcpNetwork implements Network {
 
   @Override
   public long getBacklogBytes(Address destination) {
+    if (destination.equals(localAddress)) {
+      return localBacklogBytes;
+    }
     Peer peer = peers.get(destination);
     return peer == null ? 0 : peer.getBacklogBytes();
   }
@@ -339,9 +345,19 @@ public final class TcpNetwork implements Network {
   }
 
   private void sendLocally(Channel channel, Message message) {
+    boolean isBounded = channel == Channel.COMMIT;
+    if (isBounded && localBacklogBytes >= MAX_PEER_BACKLOG_BYTES) {
+      droppedMessages.increment();
+      return;
+    }
     localMessageBuffer.clear();
     message.writeTo(localMessageBuffer);
     ByteReader payload = new ByteReader(localMessageBuffer.takeBytes());
-    loop.execute(() -> deliverMessage(localAddress, channel, payload));
+    int byteCount = isBounded ? payload.getRemaining() : 0;
+    localBacklogBytes += byteCount;
+    loop.execute(() -> {
+      localBacklogBytes -= byteCount;
+      deliverMessage(localAddress, channel, payload);
+    });
   }
 }

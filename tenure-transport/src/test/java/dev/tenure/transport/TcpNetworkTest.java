@@ -73,6 +73,20 @@ class TcpNetworkTest {
   }
 
   @Test
+  void dropsLocalCommitMessagesBeyondTheBacklogLimit() throws InterruptedException {
+    first.sendTexts(
+        first.getAddress(),
+        Channel.COMMIT,
+        Urgency.IMMEDIATE,
+        Collections.nCopies(40, "x".repeat(1 << 20)));
+    for (int index = 0; index < 16; index++) {
+      assertThat(takeNext(first.deliveries).text()).hasSize(1 << 20);
+    }
+    first.sendText(first.getAddress(), Channel.COMMIT, "later");
+    assertThat(takeNext(first.deliveries).text().length()).isEqualTo("later".length());
+  }
+
+  @Test
   void routesEachReplyToItsOwnClient() throws InterruptedException {
     try (TestEndpoint client = TestEndpoint.startClient(tokens, Role.CLIENT);
         TestEndpoint admin = TestEndpoint.startClient(tokens, Role.ADMIN)) {

@@ -82,7 +82,9 @@ final class Prefetcher {
   }
 
   private void requestContents(ContextKey context, Set<byte[]> collectionPrefixes) {
-    requestMembers(context, UnitKeys.FIELDS);
+    if (!view.omitsLargeFields()) {
+      requestMembers(context, UnitKeys.FIELDS);
+    }
     collectionPrefixes.forEach(prefix -> requestMembers(context, prefix));
     forEachCachedUnit(
         context, UnitKeys.OWNERS, edge -> requestContext(UnitKeys.parseOwnerKey(edge.key())));

@@ -131,6 +131,7 @@ public final class SystemEvents {
       case DESCRIBE ->
           Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
       case REFRESH_DOMINATORS -> {
+        table.getTransaction().getView().omitLargeFields();
         sendDominatorTasks(
             new DominatorRefresh(graph)
                 .performTasks(arguments.readList(DominatorRefresh.Task::readFrom)),

@@ -140,7 +140,10 @@ public final class Fetcher {
           && cache.findValue(homeShard, slice.context(), UnitKeys.HEADER) == null) {
         forwarded
             .computeIfAbsent(homeShard, _ -> new ArrayList<>())
-            .add(RangeRead.ofSummary(slice.context()));
+            .add(
+                pending.fetch().reads().getLast().isGraphSummary()
+                    ? RangeRead.ofGraphSummary(slice.context())
+                    : RangeRead.ofSummary(slice.context()));
       }
     }
     sendFetches(pending.round(), forwarded, false);

@@ -34,6 +34,7 @@ import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
@@ -176,8 +177,13 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Commit commit -> participant.handleCommit(sender, commit);
       case Applied applied -> coordinator.handleApplied(fromShard, applied);
       case Answer answer -> coordinator.handleAnswer(fromShard, answer);
-      case Fetch fetch ->
+      case Fetch fetch -> {
+        // An answer may take milliseconds to build, only for the network to drop it.
+        if (leader.getEnvironment().network().getBacklogBytes(sender)
+            < Network.MAX_PEER_BACKLOG_BYTES) {
           leader.sendReply(sender, fromShard, answerFetch(sender, fetch), Urgency.IMMEDIATE);
+        }
+      }
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
       case CensusReport report -> cacheWarmer.handleCensus(sender, fromShard, report.census());
       case FetchPage request ->

@@ -40,6 +40,7 @@ public final class PlanningView implements StateView {
   private boolean hasOptionalRead;
   private boolean missesLargeValues;
   private boolean hasMissedLargeValue;
+  private boolean omitsLargeFields;
   private @Nullable CopyCursor lastCopy;
   private @Nullable RowCursor lastRow;
   private @Nullable Map<Integer, List<RangeRead>> missedReads;
@@ -155,7 +156,7 @@ public final class PlanningView implements StateView {
     if (refreshedContexts != null
         && state.getLedStore(shard) == null
         && refreshedContexts.add(context)) {
-      misses.add(new Miss(shard, RangeRead.ofSummary(context)));
+      misses.add(new Miss(shard, createSummaryRead(context)));
     }
     if (routingShard < 0) {
       routingShard = shard;
@@ -245,6 +246,16 @@ public final class PlanningView implements StateView {
     prefetches.add(context);
   }
 
+  @Override
+  public void omitLargeFields() {
+    omitsLargeFields = true;
+  }
+
+  @Override
+  public boolean omitsLargeFields() {
+    return omitsLargeFields;
+  }
+
   /** Returns what to fetch from each shard before the next run. Called after the run. */
   public Map<Integer, List<RangeRead>> collectMisses() {
     if (missedReads == null) {
@@ -265,6 +276,10 @@ public final class PlanningView implements StateView {
     return reads;
   }
 
+  private RangeRead createSummaryRead(ContextKey context) {
+    return omitsLargeFields ? RangeRead.ofGraphSummary(context) : RangeRead.ofSummary(context);
+  }
+
   /** Returns the home shard of {@code context}, or records a miss and returns -1. */
   private int findHomeShard(ContextKey context) {
     int hashShard = context.getHashShard(state.getShardCount());
@@ -282,7 +297,7 @@ public final class PlanningView implements StateView {
     if (homeShard == TableCursor.UNKNOWN_HEADER) {
       int ledShard = findLedHomeShard(context);
       if (ledShard < 0) {
-        misses.add(new Miss(hashShard, RangeRead.ofSummary(context)));
+        misses.add(new Miss(hashShard, createSummaryRead(context)));
       }
       return ledShard;
     } else if (homeShard < 0) {
@@ -293,9 +308,9 @@ public final class PlanningView implements StateView {
       return homeShard;
     } else if (header != TableCursor.UNKNOWN_HEADER) {
       // The directory and the home disagree, and either may be the stale one.
-      misses.add(new Miss(hashShard, RangeRead.ofSummary(context)));
+      misses.add(new Miss(hashShard, createSummaryRead(context)));
     }
-    misses.add(new Miss(homeShard, RangeRead.ofSummary(context)));
+    misses.add(new Miss(homeShard, createSummaryRead(context)));
     return -1;
   }
 
@@ -333,7 +348,7 @@ public final class PlanningView implements StateView {
     boolean isMissing =
         !context.isSystem() && readUnitOrAssume(shard, context, UnitKeys.MIN, UNKNOWN) == UNKNOWN;
     if (isMissing) {
-      misses.add(new Miss(shard, RangeRead.ofSummary(context)));
+      misses.add(new Miss(shard, createSummaryRead(context)));
     }
     return isMissing;
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
 
 /** A request for the first or last {@code limit} units of a context in {@code [from, to)}. */
 public record RangeRead(
@@ -12,6 +13,15 @@ public record RangeRead(
 
   public static RangeRead ofSummary(ContextKey context) {
     return new RangeRead(context, UnitKeys.MIN, UnitKeys.ENTRIES, false, SUMMARY_LIMIT);
+  }
+
+  /** Asks for the summary without its large fields, which is enough to walk the ownership graph. */
+  public static RangeRead ofGraphSummary(ContextKey context) {
+    return new RangeRead(context, UnitKeys.MIN, UnitKeys.FIELDS, false, SUMMARY_LIMIT);
+  }
+
+  public boolean isGraphSummary() {
+    return Arrays.equals(from, UnitKeys.MIN) && Arrays.equals(to, UnitKeys.FIELDS);
   }
 
   public static RangeRead readFrom(ByteReader reader) {

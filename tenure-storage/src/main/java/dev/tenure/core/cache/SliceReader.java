@@ -19,6 +19,7 @@ public final class SliceReader {
 
   private static final int SMALL_CONTEXT_BYTES = 16 << 10;
   private static final int MAX_OWNER_DEPTH = 2;
+  private static final int MAX_GRAPH_SUMMARY_FIELD_BYTES = 1 << 10;
 
   /** Reads that would make the reply larger are left out, and the next run asks for them again. */
   public static final int MAX_REPLY_BYTES = 8 << 20;
@@ -66,14 +67,37 @@ public final class SliceReader {
       // Only the header guards a final field, so the cache needs both from one incarnation.
       addSlice(new RangeRead(read.context(), UnitKeys.HEADER, UnitKeys.DOMINANCE, false, 1));
     }
-    Slice slice = addSlice(widenToSmallCollection(read));
+    Slice slice =
+        read.isGraphSummary()
+            ? addGraphSummary(read.context())
+            : addSlice(widenToSmallCollection(read));
     for (int depth = 0; depth < MAX_OWNER_DEPTH; depth++) {
       ContextKey owner = findLocalOwner(slice);
       if (owner == null || !includedOwners.add(owner)) {
         return;
       }
-      slice = addSlice(RangeRead.ofSummary(owner));
+      slice = read.isGraphSummary() ? addGraphSummary(owner) : addSlice(RangeRead.ofSummary(owner));
     }
+  }
+
+  /** Adds the slices between the large fields of the summary, and returns the last. */
+  private Slice addGraphSummary(ContextKey context) {
+    Slice summary = addSlice(RangeRead.ofSummary(context));
+    slices.removeLast();
+    byte[] from = summary.from();
+    List<Unit> units = new ArrayList<>();
+    for (Unit unit : summary.units()) {
+      if (UnitKeys.hasPrefix(unit.key(), UnitKeys.FIELDS)
+          && unit.value().length > MAX_GRAPH_SUMMARY_FIELD_BYTES) {
+        slices.add(new Slice(context, from, unit.key(), units));
+        from = UnitKeys.getSuccessor(unit.key());
+        units = new ArrayList<>();
+      } else {
+        units.add(unit);
+      }
+    }
+    slices.add(new Slice(context, from, summary.to(), units));
+    return slices.getLast();
   }
 
   private static boolean overlapsFieldsWithoutHeader(RangeRead read) {

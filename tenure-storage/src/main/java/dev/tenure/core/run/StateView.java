@@ -78,6 +78,13 @@ public interface StateView {
   /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
   void prefetchContext(ContextKey context);
 
+  /** Makes this run fetch a context's large fields only if it reads them. */
+  default void omitLargeFields() {}
+
+  default boolean omitsLargeFields() {
+    return false;
+  }
+
   /** Notes that the run depends on the event's time, which then has to be validated. */
   default void recordTimeRead() {}
 

@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 public interface Network {
   int MAX_MESSAGE_BYTES = 32 << 20;
 
+  /** Messages for a node may be dropped while its {@link #getBacklogBytes} is at least this. */
+  int MAX_PEER_BACKLOG_BYTES = 16 << 20;
+
   /** Receives the messages of one channel. */
   @FunctionalInterface
   interface Handler {
