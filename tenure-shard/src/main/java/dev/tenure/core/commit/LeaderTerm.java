@@ -36,6 +36,9 @@ public final class LeaderTerm {
     /** Reports the applied {@code claims} on the outbox. */
     void onOutboxChanged(List<Claim> claims);
 
+    /** Returns whether {@code followUp}, a unit of the outbox, only refreshes dominators. */
+    boolean isDominatorRefresh(byte[] followUp);
+
     /** Reports the contexts of a prepare from another shard. */
     void onPrepare(List<ContextClaims> contexts);
   }

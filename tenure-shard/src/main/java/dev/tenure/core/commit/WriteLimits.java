@@ -1,7 +1,6 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.environment.Network;
-import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
@@ -59,7 +58,7 @@ public final class WriteLimits {
       LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
     UnitStore store = leader.getStore();
     StorageLevel level = leader.getMemory().getStorageLevel();
-    if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(store, contexts, level) > 0) {
+    if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(leader, contexts, level) > 0) {
       leader.incrementCounter("store.full_refusals");
       return "storage full: a node of shard "
           + leader.getShard()
@@ -98,7 +97,8 @@ public final class WriteLimits {
   }
 
   private static long computeGrowth(
-      UnitStore store, List<ContextClaims> contexts, StorageLevel level) {
+      LeaderTerm leader, List<ContextClaims> contexts, StorageLevel level) {
+    UnitStore store = leader.getStore();
     long growthBytes = 0;
     for (ContextClaims claims : contexts) {
       ContextKey context = claims.context();
@@ -109,7 +109,7 @@ public final class WriteLimits {
         continue;
       }
       for (Claim claim : claims.claims()) {
-        if (claim.hasEffect() && !isRuntimeMetadata(context, claim)) {
+        if (claim.hasEffect() && !isRuntimeMetadata(leader, context, claim)) {
           byte[] stored = store.getValue(context, claim.key());
           byte[] written =
               claim.effect() instanceof Effect.Add add
@@ -131,11 +131,11 @@ public final class WriteLimits {
   }
 
   /** Holder and dominance units are bounded for each context, and a deletion may need them. */
-  private static boolean isRuntimeMetadata(ContextKey context, Claim claim) {
+  private static boolean isRuntimeMetadata(LeaderTerm leader, ContextKey context, Claim claim) {
     if (context.isSystem()) {
       return context.equals(SystemContexts.OUTBOX)
           && claim.effect() instanceof Effect.Put put
-          && SystemEvents.isDominatorRefresh(put.value());
+          && leader.getHooks().isDominatorRefresh(put.value());
     }
     return UnitKeys.hasPrefix(claim.key(), UnitKeys.HOLDERS)
         || UnitKeys.hasPrefix(claim.key(), UnitKeys.DOMINANCE);

@@ -40,6 +40,7 @@ import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.store.ShardLog;
@@ -164,6 +165,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     if (followUps != null) {
       followUps.onOutboxChanged(claims);
     }
+  }
+
+  @Override
+  public boolean isDominatorRefresh(byte[] followUp) {
+    return SystemEvents.isDominatorRefresh(followUp);
   }
 
   @Override
