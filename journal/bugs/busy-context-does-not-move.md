@@ -7,6 +7,9 @@ The stuck timeout doubles, but not often enough within 9 s.
 
 **Fix.** An operator's move has exclusive admission, like one for colocation. It then needed 6 runs, where one with runs of 300 ms had needed 24.
 
+**Second cause.** Under the tester's load, four of five moves still failed. A trace showed hundreds of fetches of one member each: the run ended at the first member for which it missed the cache.
+It now continues with the other members of that depth, so one fetch covers all. Doing so only while selecting the members, or only while moving them, was not enough.
+
 **Cost.** The context's events wait for the whole repetition, also if the move then misses its deadline.
 
 **Test.** `BusyContextMoveTest`.

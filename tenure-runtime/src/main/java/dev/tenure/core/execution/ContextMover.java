@@ -26,10 +26,14 @@ final class ContextMover {
 
   private static final int SUBTREE_BYTE_BUDGET = 4 << 20;
 
+  /** One fetch covers the uncached ones of this many members. */
+  private static final int MEMBER_BATCH_SIZE = 1_024;
+
   private final Transaction transaction;
   private final OwnershipGraph graph;
   private final int destination;
   private final Set<ContextKey> visited = new HashSet<>();
+  private int movedCount;
   private int unitCount;
   private long byteCount;
 
@@ -62,37 +66,47 @@ final class ContextMover {
       }
     }
     int rootCount = queue.size();
-    int movedCount = 0;
-    while (movedCount < queue.size()
-        && (movedCount < rootCount
-            || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET))) {
-      ContextUnits source = queue.get(movedCount++);
-      enqueueMembers(source, queue, (long) rootCount + maxDescendants);
-      moveContext(source);
+    while (movedCount < queue.size() && canMoveNext(rootCount)) {
+      transaction.forEachBatchingMisses(
+          List.copyOf(queue.subList(movedCount, queue.size())),
+          source -> {
+            if (canMoveNext(rootCount)) {
+              movedCount++;
+              enqueueMembers(source, queue, (long) rootCount + maxDescendants);
+              moveContext(source);
+            }
+          });
     }
     return movedCount;
+  }
+
+  private boolean canMoveNext(int rootCount) {
+    return movedCount < rootCount
+        || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET);
   }
 
   private void enqueueMembers(ContextUnits owner, List<ContextUnits> queue, long maxQueueSize) {
     if (queue.size() >= maxQueueSize) {
       return;
     }
-    graph.readMemberPage(
-        owner,
-        UnitKeys.MIN,
-        SUBTREE_UNIT_BUDGET,
-        key -> {
-          if (queue.size() < maxQueueSize && visited.add(key)) {
-            ContextUnits member = transaction.openContext(key);
-            // The choice of members affects no result, so it needs no guard.
-            if (member.isResident()
-                && member.getShard() == owner.getShard()
-                && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2).size()
-                    == 1) {
-              queue.add(member);
+    List<ContextKey> keys = new ArrayList<>();
+    graph.readMemberPage(owner, UnitKeys.MIN, SUBTREE_UNIT_BUDGET, keys::add);
+    for (int start = 0; start < keys.size(); start += MEMBER_BATCH_SIZE) {
+      transaction.forEachBatchingMisses(
+          keys.subList(start, Math.min(start + MEMBER_BATCH_SIZE, keys.size())),
+          key -> {
+            if (queue.size() < maxQueueSize && visited.add(key)) {
+              ContextUnits member = transaction.openContext(key);
+              // The choice of members affects no result, so it needs no guard.
+              if (member.isResident()
+                  && member.getShard() == owner.getShard()
+                  && member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2).size()
+                      == 1) {
+                queue.add(member);
+              }
             }
-          }
-        });
+          });
+    }
   }
 
   private void moveContext(ContextUnits source) {

@@ -8,6 +8,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
@@ -21,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An operator's move whose runs take 500 ms, of a context that is written every 20 ms. */
-@TenureTest(value = BusyContextMoveTest.Table.class, isBalancerEnabled = false)
+/** An operator's moves of large contexts, whose runs take time on a worker. */
+@TenureTest(
+    value = {BusyContextMoveTest.Table.class, BusyContextMoveTest.Item.class},
+    isBalancerEnabled = false)
 class BusyContextMoveTest {
   @Context
   public static class Table {
@@ -41,14 +44,48 @@ class BusyContextMoveTest {
     }
   }
 
+  @Context
+  public static class Item {
+    @Id final String id;
+    private final List<Item> members = new ArrayList<>();
+
+    public Item(String id) {
+      this.id = id;
+    }
+
+    public void createMembers(int memberCount) {
+      for (int index = 0; index < memberCount; index++) {
+        members.add(new Item(id + index));
+      }
+    }
+  }
+
+  @Test
+  void membersOfAMovedContextAreFetchedTogether(SimulatedCluster cluster, TenureClient client) {
+    Ref<Item> root = client.create(Item::new, "root");
+    int destination = findRemoteShard(cluster, root);
+    // Cache warming would fetch the members ahead of the move.
+    var _ =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.FetchedPage);
+    client.call(root, Item::createMembers, 1_000);
+    cluster.awaitLeader(destination).setWorkerDuration(Duration.ofMillis(50));
+
+    AdminResult result =
+        Clusters.runOnLeader(
+            cluster,
+            destination,
+            ContextMoveRequest.COMMAND,
+            new ContextMoveRequest(StoredNames.getContextKey(root), destination, 1_000));
+
+    assertThat(result.isSuccess()).as(result.getText()).isTrue();
+  }
+
   @Test
   void largeContextMovesWhileItIsWritten(SimulatedCluster cluster, TenureClient client) {
     Ref<Table> table = client.create(Table::new, "table");
-    int destination =
-        IntStream.range(0, cluster.getShardCount())
-            .filter(shard -> !cluster.awaitLeader(shard).equals(cluster.awaitLeader(table)))
-            .findFirst()
-            .orElseThrow();
+    int destination = findRemoteShard(cluster, table);
     cluster.awaitLeader(destination).setWorkerDuration(Duration.ofMillis(500));
     CompletableFuture<AdminResult> move = new CompletableFuture<>();
     List<CompletableFuture<Outcome<Void>>> writes = new ArrayList<>();
@@ -70,5 +107,12 @@ class BusyContextMoveTest {
     assertThat(result.isSuccess()).as(result.getText()).isTrue();
     assertThat(cluster.findHomeShard(table)).isEqualTo(destination);
     assertThat(writes).map(cluster::await).allMatch(Outcome.Committed.class::isInstance);
+  }
+
+  private static int findRemoteShard(SimulatedCluster cluster, Ref<?> context) {
+    return IntStream.range(0, cluster.getShardCount())
+        .filter(shard -> !cluster.awaitLeader(shard).equals(cluster.awaitLeader(context)))
+        .findFirst()
+        .orElseThrow();
   }
 }
