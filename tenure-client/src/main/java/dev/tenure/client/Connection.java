@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -75,7 +77,15 @@ public interface Connection {
 
   /** Blocks until {@code future} is complete. A simulation overrides this to advance its clock. */
   default <T> T await(CompletableFuture<T> future) {
-    return future.join();
+    try {
+      return future.join();
+    } catch (RejectedExecutionException _) {
+      // This thread's ForkJoinPool cannot add a thread. The event may commit, so wait without one.
+      Semaphore completionPermit = new Semaphore(0);
+      var _ = future.whenComplete((_, _) -> completionPermit.release());
+      completionPermit.acquireUninterruptibly();
+      return future.join();
+    }
   }
 
   /** Returns whether this connection was closed, or has failed and so closed itself. */
