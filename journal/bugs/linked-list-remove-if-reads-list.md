@@ -4,9 +4,11 @@
 
 **Cause.** Every tracked list tested all elements and then compacted itself, as `ArrayList` does. `LinkedList` removes each match before the next test.
 
-**Fix.** A `LinkedList`'s matches are pending removals, which any read of the list applies first. Removing through the iterator would have been simpler, but shifts the entries once for each match.
+**Fix.** A `LinkedList`'s matches are pending removals, which reads of the list skip. Removing through the iterator would have been simpler, but shifts the entries once for each match.
 The new test also showed that an `ArrayList` missed a `ConcurrentModificationException` if the predicate shortened it to the iterator's position.
 
-**Cost.** A predicate that reads the list shifts entries once for each match.
+**Failed attempt.** At first every read applied the pending removals. Another tester showed that this made `removeIf` quadratic, and got it refused from 5,000 elements.
 
-**Test.** `CollectionBehaviorTest.predicateOfRemoveIfSeesWhatItSeesInTheJdk`.
+**Cost.** None.
+
+**Test.** `CollectionBehaviorTest.predicateOfRemoveIfSeesWhatItSeesInTheJdk` and `predicateThatReadsALinkedListDoesNotShiftItForEachMatch`.

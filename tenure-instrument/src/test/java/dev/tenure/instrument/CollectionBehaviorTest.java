@@ -438,6 +438,14 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void predicateThatReadsALinkedListDoesNotShiftItForEachMatch() {
+    assertSameResults(
+        "final List<Integer> numbers = new LinkedList<>();",
+        "for (int index = 1; index <= 4_000; index++) { numbers.add(index % 2); } return null;",
+        "numbers.removeIf(number -> numbers.size() > 1 && number < numbers.getFirst()); return numbers.size();");
+  }
+
+  @Test
   void removeAllAsksTheLargerCollection() {
     assertSameResults(
         "final Set<String> names = new HashSet<>(Set.of(\"Ann\"));",

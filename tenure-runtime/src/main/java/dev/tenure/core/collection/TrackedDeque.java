@@ -42,7 +42,7 @@ class TrackedDeque extends AbstractCollection<@Nullable Object>
   }
 
   @Override
-  public Counter getSizeCounter() {
+  public @Nullable Counter getSizeCounter() {
     return list.getSizeCounter();
   }
 

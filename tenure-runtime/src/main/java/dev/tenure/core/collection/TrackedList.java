@@ -25,8 +25,8 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   private final ElementSequence sequence;
   private final EntryStore store;
 
-  /** The stored indexes that {@link #removeEachMatch} has yet to remove. Reads apply them first. */
-  private @Nullable BitSet pendingRemovals;
+  /** The matches that {@link #removeEachMatch} has yet to remove from the store. */
+  private @Nullable PendingRemovals pendingRemovals;
 
   TrackedList(ElementSequence sequence) {
     this.sequence = sequence;
@@ -43,7 +43,6 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public EntryStore getStore() {
-    applyPendingRemovals();
     return store;
   }
 
@@ -53,26 +52,23 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   }
 
   @Override
-  public Counter getSizeCounter() {
-    applyPendingRemovals();
-    return store.getSizeCounter();
+  public @Nullable Counter getSizeCounter() {
+    return pendingRemovals == null ? store.getSizeCounter() : null;
   }
 
   @Override
   public int size() {
-    applyPendingRemovals();
-    return store.readSize();
+    return store.readSize() - (pendingRemovals == null ? 0 : pendingRemovals.getCount());
   }
 
   @Override
   public boolean isEmpty() {
-    return !getSizeCounter().isPositive();
+    return pendingRemovals == null ? !store.getSizeCounter().isPositive() : size() == 0;
   }
 
   @Override
   public @Nullable Object get(int index) {
-    applyPendingRemovals();
-    return sequence.getElement(sequence.readHead() + index);
+    return sequence.getElement(readPosition(index));
   }
 
   @Override
@@ -86,7 +82,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   @Override
   public @Nullable Object set(int index, @Nullable Object element) {
     Object oldElement = get(index);
-    sequence.setElement(sequence.readHead() + index, element);
+    sequence.setElement(readPosition(index), element);
     return oldElement;
   }
 
@@ -107,6 +103,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public boolean addAll(int index, Collection<?> elements) {
+    applyPendingRemovals();
     boolean isNearHead = index == 0 || Objects.checkIndex(index, size() + 1) < size() / 2;
     List<EntryStore.OwnedValue> values = store.prepareValues(elements);
     if (values.isEmpty()) {
@@ -141,6 +138,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   public @Nullable Object removeLast() {
+    applyPendingRemovals();
     Object element = getLast();
     modCount++;
     sequence.removeShiftingTail(sequence.readTail() - 1, 1);
@@ -149,6 +147,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
 
   @Override
   protected void removeRange(int fromIndex, int toIndex) {
+    applyPendingRemovals();
     if (fromIndex >= toIndex) {
       countArrayListModification();
       return;
@@ -226,37 +225,35 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
   }
 
   /**
-   * Removes each match before the next test, as {@code LinkedList} does. The list is still
-   * compacted in one pass, unless {@code filter} reads it.
+   * Hides each match before the next test, since {@code LinkedList} removes it at once. The list is
+   * still compacted in one pass.
    */
   boolean removeEachMatch(Predicate<? super @Nullable Object> filter) {
-    int initialSize = size();
-    int keptCount = 0;
-    int pendingCount = 0;
+    applyPendingRemovals();
+    int size = size();
+    boolean hasMatch = false;
     try {
-      for (int testedCount = 0; testedCount < initialSize; testedCount++) {
+      for (int index = 0; index < size; ) {
         int expectedModCount = modCount;
-        boolean isMatch =
-            filter.test(sequence.getElement(sequence.readHead() + keptCount + pendingCount));
+        boolean isMatch = filter.test(get(index));
         if (modCount != expectedModCount) {
-          if (isMatch || keptCount + 1 < size()) {
+          if (isMatch || index + 1 < size()) {
             throw new ConcurrentModificationException();
           }
-          return keptCount < testedCount;
-        }
-        if (pendingRemovals == null) {
-          pendingRemovals = new BitSet();
-          pendingCount = 0;
+          break;
         }
         if (isMatch) {
-          pendingRemovals.set(keptCount + pendingCount++);
+          pendingRemovals = Objects.requireNonNullElseGet(pendingRemovals, PendingRemovals::new);
+          pendingRemovals.addIndex(index);
+          hasMatch = true;
           modCount++;
+          size--;
         } else {
-          keptCount++;
+          index++;
         }
       }
       applyPendingRemovals();
-      return keptCount < initialSize;
+      return hasMatch;
     } catch (RuntimeException | AssertionError e) {
       applyPendingRemovals();
       throw e;
@@ -265,16 +262,16 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
     }
   }
 
+  private long readPosition(int index) {
+    return sequence.readHead()
+        + (pendingRemovals == null ? index : pendingRemovals.toStoredIndex(index));
+  }
+
   private void applyPendingRemovals() {
-    BitSet indexes = pendingRemovals;
-    if (indexes == null) {
-      return;
-    }
-    pendingRemovals = null;
-    if (indexes.cardinality() == 1 && indexes.length() <= store.readSize() / 2) {
-      sequence.removeShiftingHead(sequence.readHead() + indexes.length() - 1, 1);
-    } else if (!indexes.isEmpty()) {
-      sequence.removeIndexes(indexes);
+    PendingRemovals removals = pendingRemovals;
+    if (removals != null) {
+      pendingRemovals = null;
+      sequence.removeIndexes(removals.toStoredIndexes());
     }
   }
 
