@@ -12,21 +12,24 @@ import org.jspecify.annotations.Nullable;
  * the caller is retrying. Thread-safe.
  */
 final class UnresolvedKeys {
+  /** Beyond this count, idle keys are evicted. Only a call that was sent adds a key. */
   private static final int MAX_KEY_COUNT = ClientProtocol.MAX_PENDING_COUNT_PER_SHARD;
 
   /** A key that has had no pending call for this long may start a new event. */
   private static final long MAX_IDLE_NS = RequestId.PROMISED_EPOCHS * RequestId.MIN_EPOCH_NS;
 
-  private record Calls(long firstEpoch, long lastCompletedNs) {}
+  private record Calls(long firstEpoch, long lastCompletedNs) {
+    boolean isIdleAt(long timeNs) {
+      return timeNs - lastCompletedNs > MAX_IDLE_NS;
+    }
+  }
 
   private final SequencedMap<UUID, Calls> callsByKey = new LinkedHashMap<>();
 
   /** Returns the epoch of the first unresolved call that the call {@code id} repeats, or null. */
   synchronized @Nullable Long findFirstEpoch(RequestId id, long submittedNs) {
     Calls calls = callsByKey.get(id.session());
-    return calls == null || submittedNs - calls.lastCompletedNs() > MAX_IDLE_NS
-        ? null
-        : calls.firstEpoch();
+    return calls == null || calls.isIdleAt(submittedNs) ? null : calls.firstEpoch();
   }
 
   /** Records a call that ended without its key's outcome. */
@@ -35,7 +38,8 @@ final class UnresolvedKeys {
     if (firstEpoch != null || wasSent) {
       callsByKey.putLast(
           id.session(), new Calls(firstEpoch == null ? id.epoch() : firstEpoch, completedNs));
-      if (callsByKey.size() > MAX_KEY_COUNT) {
+      while (callsByKey.size() > MAX_KEY_COUNT
+          && callsByKey.firstEntry().getValue().isIdleAt(submittedNs)) {
         callsByKey.pollFirstEntry();
       }
     }
