@@ -10,6 +10,7 @@
 **Fix.** A refresh fetches summaries without the fields over 1 KiB. A loop's commit messages to itself have the limit of any other peer, and a leader builds no answer that the network would drop.
 
 **Wrong guesses.** The first version changed nothing, because the prefetcher of bulk events fetched the fields again. That same prefetch made a second change needless, which refilled the omitted fields for later events.
+Another tester then showed that the fix missed the refresh inside an event, which was always refused if its members had 700 large owners together. It now omits their fields too.
 
 **Cost.** An event that reads an omitted field has one more miss. A refresh still fetches the fields of up to 64 descendants at a time, to find their members.
 

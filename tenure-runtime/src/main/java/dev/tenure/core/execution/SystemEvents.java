@@ -131,7 +131,6 @@ public final class SystemEvents {
       case DESCRIBE ->
           Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
       case REFRESH_DOMINATORS -> {
-        table.getTransaction().getView().omitLargeFields();
         sendDominatorTasks(
             new DominatorRefresh(graph)
                 .performTasks(arguments.readList(DominatorRefresh.Task::readFrom)),

@@ -47,6 +47,7 @@ public final class DominatorRefresh {
   public DominatorRefresh(OwnershipGraph graph) {
     this.graph = graph;
     this.dominators = new Dominators(graph);
+    graph.getTransaction().getView().omitLargeFields();
   }
 
   /**
