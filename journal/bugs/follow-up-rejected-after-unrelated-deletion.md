@@ -12,14 +12,15 @@ That change stays, since without it some follow-ups never take effect.
 one event that deletes 150,000 contexts could exceed the largest log entry. Nine deletions still gave the dead letter.
 
 **Fix.** A deletion writes a tombstone for its own id, which counts towards the event's size. It stays while the id is in use again, and otherwise expires into the shared time after 10 minutes,
-or after 30 s above 2 MiB. A context without a tombstone was therefore created at least that long after its id's last deletion, which proves that an early context is no successor, however late the timer is due.
-The first design let a tombstone expire while the successor's creation was prepared and not yet applied, so the expiry also asks the access table. The shared times of formats 2 and 3 keep their meaning and no longer grow.
+or after 30 s [if there are many](tombstones-fill-storage.md). A context without a tombstone was therefore created at least that long after its id's last deletion, which proves that an early context is no successor, however late the timer is due.
+The first design let a tombstone expire while the successor's creation was prepared and not yet applied, so the expiry also asks the access table. The shared times of formats 2 and 3 keep their meaning.
 Expiries were first appended lazily, and seed 413 of `ScenarioTest` compared the replicas in between. They are now appended at once.
 
 **Cost.** Format 4. A deleted id stays in memory and in backups until it expires, and a reused id keeps one more unit. An event that deletes thousands of contexts with very long ids reaches the limit of a log entry at half as many.
 
-**Still open.** Two cases end as dead letters, whose reason now says "may have been created". Each is indistinguishable from a reuse, unless senders wait for silent shards or tombstones never expire:
-an id that was reused within the difference of two clocks before the sending, and an unused id that is taken after a tombstone with its hash has expired.
+**Still open.** Three cases end as dead letters, whose reason now says "may have been created". Each is indistinguishable from a reuse, unless senders wait for silent shards or tombstones never expire:
+an id that was reused within the difference of two clocks before the sending, and an unused id that is taken after a tombstone with its hash has expired, which takes no time on a nearly full node.
+A tester found the third: a participant that applies a deletion after its outage records that later time. The time of its prepare would be unsafe, since the deletion may commit after the sender.
 
-**Tests.** `SharedDeletionKeyTest.followUpIsDeliveredAfterADeletionWithTheSameKey` was the expected failure, and the two open cases are now. `TombstoneTest` fails if a prepared creation does not delay the expiry,
+**Tests.** `SharedDeletionKeyTest.followUpIsDeliveredAfterADeletionWithTheSameKey` was the expected failure, and the three open cases are now. `TombstoneTest` fails if a prepared creation does not delay the expiry,
 and `TombstoneSizeTest` if tombstones are not counted.

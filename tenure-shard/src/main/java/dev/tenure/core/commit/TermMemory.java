@@ -69,6 +69,10 @@ public final class TermMemory {
     return node.maxWriteBytes;
   }
 
+  long getStorageLimitBytes() {
+    return node.storage.getLimitBytes();
+  }
+
   long getMaxPreparedBytes() {
     return node.maxPreparedBytes;
   }

@@ -5,6 +5,7 @@ import static dev.tenure.core.unit.SystemContexts.DELETIONS;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.ClusterClock;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
@@ -23,6 +24,9 @@ import java.util.List;
  * created at least a {@link TombstoneRetention} after the last deletion of its id.
  */
 final class Tombstones {
+  /** The long retention applies up to this fraction of a node's storage limit, over all shards. */
+  private static final int STORAGE_LIMIT_DIVISOR = 16;
+
   private static final long MAX_LONG_RETENTION_BYTES = 2 << 20;
   private static final long SCAN_INTERVAL_NS = 10_000_000_000L;
   private static final int PAGE_UNITS = 512;
@@ -50,10 +54,29 @@ final class Tombstones {
 
   /** The caller has exclusive access to the header of {@code context}, which it deletes. */
   void recordDeletion(ContextKey context) {
-    if (context.getHashShard(leader.getLinks().getShardCount()) == leader.getShard()) {
-      raiseTime(SystemContexts.createTombstoneKey(context), getTimeMs());
+    if (context.getHashShard(leader.getLinks().getShardCount()) != leader.getShard()) {
+      return;
+    }
+    byte[] key = SystemContexts.createTombstoneKey(context);
+    if (selectRetention() == TombstoneRetention.NONE
+        && log.getStore().getValue(DELETIONS, key) == null) {
+      raiseTime(SystemContexts.createDeletionKey(context, TombstoneRetention.NONE), getTimeMs());
+    } else {
+      raiseTime(key, getTimeMs());
       requestScan();
     }
+  }
+
+  private TombstoneRetention selectRetention() {
+    TermMemory memory = leader.getMemory();
+    if (memory.getStorageLevel().isAtLeast(StorageLevel.NEARLY_FULL)) {
+      return TombstoneRetention.NONE;
+    }
+    long maxBytes =
+        memory.getStorageLimitBytes() / STORAGE_LIMIT_DIVISOR / leader.getLinks().getShardCount();
+    return log.getStore().getByteCount(DELETIONS) > Math.min(maxBytes, MAX_LONG_RETENTION_BYTES)
+        ? TombstoneRetention.SHORT
+        : TombstoneRetention.LONG;
   }
 
   private void requestScan() {
@@ -93,10 +116,7 @@ final class Tombstones {
     if (log.getStore().getValue(context, UnitKeys.HEADER) != null) {
       return;
     }
-    TombstoneRetention retention =
-        log.getStore().getByteCount(DELETIONS) > MAX_LONG_RETENTION_BYTES
-            ? TombstoneRetention.SHORT
-            : TombstoneRetention.LONG;
+    TombstoneRetention retention = selectRetention();
     long deletedMs = CounterCodec.decode(tombstone.value());
     long minAgeMs = getTimeMs() - deletedMs - ClusterClock.MAX_DIFFERENCE_MS;
     if (minAgeMs < retention.getDurationMs() || !leader.getAccessTable().isUnused(context)) {

@@ -7,6 +7,7 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.unit.SystemContexts;
@@ -27,6 +28,7 @@ class SharedDeletionKeyTest {
   public static class Counter {
     @Id final String id;
     private int count;
+    private Counter member;
 
     public Counter(String id) {
       this.id = id;
@@ -46,6 +48,13 @@ class SharedDeletionKeyTest {
 
     public int getCount() {
       return count;
+    }
+
+    public void deleteOther(Counter other) {
+      member = other;
+      Tenure.deleteContext(member);
+      member = null;
+      count++;
     }
 
     public void deleteCounter() {
@@ -94,6 +103,28 @@ class SharedDeletionKeyTest {
     PacketFilter filter = holdCommitMessages();
     client.call(sender, Counter::sendIncrement, target);
     filter.releasePackets();
+
+    assertDelivery(target);
+  }
+
+  @Test
+  @ExpectedFailure(message = "sent to an earlier context with its id")
+  void timerForAnUnusedIdIsDeliveredAlthoughItsShardAppliedTheDeletionLater() {
+    Ref<Counter> sender = createSender();
+    PacketFilter decisions =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.findShardMessage() instanceof ShardMessage.Commit
+                    || packet.findShardMessage() instanceof ShardMessage.Inquire);
+    client.call(sender, Counter::deleteOther, TenureClient.asContext(target));
+    cluster.runFor(Duration.ofSeconds(10));
+    PacketFilter filter = holdCommitMessages();
+    client.call(sender, Counter::scheduleIncrement, target);
+    filter.releasePackets();
+    decisions.releasePackets();
+    client.create(Counter::new, target.getId());
+    cluster.advanceClock(Duration.ofHours(1));
 
     assertDelivery(target);
   }

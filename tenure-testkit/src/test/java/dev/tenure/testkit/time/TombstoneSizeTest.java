@@ -8,8 +8,11 @@ import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TombstoneSizeTest {
@@ -38,9 +41,35 @@ class TombstoneSizeTest {
       member = null;
     }
 
+    public void replaceMember(int index) {
+      if (member != null) {
+        Tenure.deleteContext(member);
+      }
+      member = new Item(formatId(index));
+    }
+
     private static String formatId(int index) {
       return index + "€".repeat(1_000);
     }
+  }
+
+  @Test
+  void tombstonesDoNotFillTheStorage() {
+    long heapBytes = 16 << 20;
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Item.class))
+            .configureNodes(config ->
+                config.setProtocolOptions(ProtocolOptions.DEFAULT.withHeapBytes(heapBytes)))
+            .start();
+    TenureClient client = cluster.getClient();
+    Ref<Item> root = client.create(Item::new, "root");
+    for (int index = 0; index < 2_000; index++) {
+      client.call(root, Item::replaceMember, index);
+    }
+    cluster.runFor(Duration.ofMinutes(1));
+
+    Map<String, Long> gauges = cluster.getNodes().getFirst().getCounters().readGauges();
+    assertThat(gauges.get("store.used_bytes")).isLessThan(gauges.get("store.limit_bytes") / 2);
   }
 
   @Test

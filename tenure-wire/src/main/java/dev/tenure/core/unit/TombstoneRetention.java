@@ -7,7 +7,7 @@ import java.time.Duration;
  * that it shares with other ids.
  */
 public enum TombstoneRetention {
-  /** Formats 2 and 3 wrote no tombstones. */
+  /** Applies while the storage is nearly full. Formats 2 and 3 had no other. */
   NONE(0, Duration.ZERO),
   /** Applies while a shard has many tombstones. It exceeds the duration of a client's event. */
   SHORT(1, Duration.ofSeconds(30)),
