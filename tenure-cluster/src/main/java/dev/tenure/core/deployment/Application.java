@@ -5,16 +5,30 @@ import dev.tenure.core.execution.RegionalRulesCheck;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.hook.ApplicationCode;
 
-/** One version of the application, loaded on this node. */
+/**
+ * One version of the application, loaded on this node.
+ *
+ * @param isStub whether {@code code} consists of the {@link DeclarationStubs} of {@code bundle}
+ */
 public record Application(
     CodeBundle bundle,
     ApplicationCode code,
     ApplicationRunner runner,
-    RegionalRulesCheck rulesCheck) {
+    RegionalRulesCheck rulesCheck,
+    boolean isStub) {
   static Application of(CodeBundle bundle, ApplicationCode code, VersionHistory history) {
     RegionalRulesCheck rulesCheck = new RegionalRulesCheck(history.rules());
     return new Application(
-        bundle, code, new ApplicationRunner(code, history, rulesCheck), rulesCheck);
+        bundle,
+        code,
+        new ApplicationRunner(code, history, rulesCheck),
+        rulesCheck,
+        /* isStub= */ false);
+  }
+
+  /** Returns these loaded stubs as the description of {@code original}. */
+  Application toStubOf(CodeBundle original) {
+    return new Application(original, code, runner, rulesCheck, /* isStub= */ true);
   }
 
   /**

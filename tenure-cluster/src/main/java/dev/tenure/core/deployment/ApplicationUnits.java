@@ -68,7 +68,8 @@ final class ApplicationUnits {
       stored.evolveTo(
           SchemaDescriptor.of(application),
           droppedNames,
-          ParameterOrderCheck.of(requireRunning(), application));
+          ParameterOrderCheck.of(requireRunning(), application),
+          requireRunning().isStub());
       status = DeploymentStatus.of(current, stored, /* generationSum= */ 0);
     }
     byte[] previous = own.readUnit(ApplicationKeys.STAGED_DIGEST);
@@ -91,7 +92,10 @@ final class ApplicationUnits {
     SchemaDescriptor declared = SchemaDescriptor.of(application);
     SchemaDescriptor evolved =
         stored.evolveTo(
-            declared, droppedNames, ParameterOrderCheck.of(requireRunning(), application));
+            declared,
+            droppedNames,
+            ParameterOrderCheck.of(requireRunning(), application),
+            requireRunning().isStub());
     boolean isSameCode = next.digest().equals(current.digest());
     RegionalRules recordedRules = readHistory().rules();
     RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();

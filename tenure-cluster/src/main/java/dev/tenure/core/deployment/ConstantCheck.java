@@ -128,6 +128,20 @@ final class ConstantCheck {
     }
   }
 
+  /** Reports each constant of {@code next} whose former content {@code previous} may lack. */
+  static void reportUnverifiedConstants(
+      SchemaDescriptor previous, SchemaDescriptor next, Problems problems) {
+    Set<String> previousPaths = listPaths(previous);
+    for (StoredConstant constant : next.getConstants()) {
+      if (!previousPaths.contains(constant.path())) {
+        reportConstant(
+            constant,
+            "cannot be compared with the constants of the stored application, which does not load. Confirm it if it keeps its name and content, and no removed constant had that content.",
+            problems);
+      }
+    }
+  }
+
   /** The content hash of {@code constant} includes the removed fields, which decoding ignores. */
   private static void checkRemovedFields(
       StoredConstant constant,

@@ -1,6 +1,7 @@
 package dev.tenure.core.deployment;
 
 import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
@@ -65,9 +66,22 @@ final class DeclarationStubs {
               .andThen(
                   ClassTransform.dropping(element ->
                       element instanceof MethodModel method && EnumStub.replacesMethod(method)))
-              .andThen(ClassTransform.endHandler(new EnumStub(type)::writeMethods));
+              .andThen(ClassTransform.endHandler(new EnumStub(type)::writeMethods))
+              .andThen(ClassTransform.endHandler(builder -> writeEnumReferences(type, builder)));
     }
     return ClassFile.of().transformClass(type, transform);
+  }
+
+  /** Keeps the references of the methods that {@link EnumStub} replaces, in one that never runs. */
+  private void writeEnumReferences(ClassModel type, ClassBuilder builder) {
+    builder.withMethodBody(
+        "$referToClasses",
+        ConstantDescs.MTD_void,
+        ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC,
+        code -> {
+          writeReferences(type.methods().stream().filter(EnumStub::replacesMethod), code);
+          code.return_();
+        });
   }
 
   /** {@code javac -g} records the parameters as the variables whose scope starts at offset 0. */
@@ -91,17 +105,22 @@ final class DeclarationStubs {
       ClassDesc superclass = type.superclass().orElseThrow().asSymbol();
       code.aload(0).invokespecial(superclass, ConstantDescs.INIT_NAME, ConstantDescs.MTD_void);
     }
-    // A class belongs to the application only while some code refers to it.
-    InitializerSurvey.listInstructions(method).stream()
-        .flatMap(DeclarationStubs::findOwner)
-        .filter(applicationClasses::contains)
-        .distinct()
-        .forEach(owner -> code.ldc(owner).pop());
+    writeReferences(Stream.of(method), code);
     if (isInitializer(method)) {
       code.return_();
     } else {
       code.aconst_null().athrow();
     }
+  }
+
+  /** A class belongs to the application only while some code refers to it. */
+  private void writeReferences(Stream<MethodModel> methods, CodeBuilder code) {
+    methods
+        .flatMap(method -> InitializerSurvey.listInstructions(method).stream())
+        .flatMap(DeclarationStubs::findOwner)
+        .filter(applicationClasses::contains)
+        .distinct()
+        .forEach(owner -> code.ldc(owner).pop());
   }
 
   private static Stream<ClassDesc> findOwner(Instruction instruction) {

@@ -3,7 +3,6 @@ package dev.tenure.core.deployment;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
-import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.run.EventInput;
@@ -172,8 +171,7 @@ final class DeploymentEvents {
     try {
       return applications.loadApplication(bundle);
     } catch (IllegalArgumentException _) {
-      Application stubs = applications.loadApplication(DeclarationStubs.createBundle(bundle));
-      return Application.of(bundle, stubs.code(), VersionHistory.EMPTY);
+      return applications.loadApplication(DeclarationStubs.createBundle(bundle)).toStubOf(bundle);
     }
   }
 

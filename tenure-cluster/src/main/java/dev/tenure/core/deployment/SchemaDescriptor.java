@@ -179,14 +179,21 @@ final class SchemaDescriptor {
    * one.
    *
    * @param droppedNames the classes, members and methods whose state the operator gives up
+   * @param mayLackConstants whether {@link DeclarationStubs} completed this descriptor
    * @throws SchemaException if stored state or a pending follow-up event would change its meaning
    */
   SchemaDescriptor evolveTo(
-      SchemaDescriptor next, Collection<String> droppedNames, ParameterOrderCheck orderCheck) {
+      SchemaDescriptor next,
+      Collection<String> droppedNames,
+      ParameterOrderCheck orderCheck,
+      boolean mayLackConstants) {
     DroppedNames drops = new DroppedNames(droppedNames, this);
     Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
     ConstantCheck.checkConstants(this, next, problems);
+    if (mayLackConstants) {
+      ConstantCheck.reportUnverifiedConstants(this, next, problems);
+    }
     SharingCheck.checkSharing(this, next, problems);
     orderCheck.reportUnverifiedMethods(problems);
     CallCheck callCheck = new CallCheck(this, next, orderCheck, problems);
@@ -213,7 +220,7 @@ final class SchemaDescriptor {
 
   /** Compares only the descriptors, and not the code of the two versions. */
   SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
-    return evolveTo(next, droppedNames, ParameterOrderCheck.EMPTY);
+    return evolveTo(next, droppedNames, ParameterOrderCheck.EMPTY, /* mayLackConstants= */ false);
   }
 
   private void mergeClasses(SchemaDescriptor previous, DroppedNames droppedNames) {

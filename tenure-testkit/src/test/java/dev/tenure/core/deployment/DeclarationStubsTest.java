@@ -10,8 +10,10 @@ import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,73 @@ class DeclarationStubsTest {
         .isEqualTo(encodeDescriptor(bundle, loadCode(bundle)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BASIC(Reminder::scheduleReminder)", "BASIC(new Reminder())"})
+  void stubsKeepAFollowUpThatOnlyAnEnumConstantRefersTo(String constant) throws IOException {
+    CodeBundle bundle =
+        compileSource(
+            """
+            import dev.tenure.*;
+            import java.util.function.Consumer;
+            @Context public class Ledger {
+              @Id final String id;
+              public Ledger(String id) { this.id = id; }
+              public void startPlan() { Plan.BASIC.action.accept(this); }
+              public void sendReminder() {}
+            }
+            enum Plan {
+              %s;
+              final Consumer<Ledger> action;
+              Plan(Consumer<Ledger> action) { this.action = action; }
+            }
+            class Reminder implements Consumer<Ledger> {
+              public void accept(Ledger ledger) { scheduleReminder(ledger); }
+              static void scheduleReminder(Ledger ledger) {
+                Tenure.scheduleEvent(java.time.Duration.ofDays(1), Tenure.getRef(ledger), Ledger::sendReminder);
+              }
+            }
+            """
+                .formatted(constant),
+            "-parameters");
+
+    assertThat(encodeDescriptor(bundle, loadCode(DeclarationStubs.createBundle(bundle))))
+        .isEqualTo(encodeDescriptor(bundle, loadCode(bundle)));
+  }
+
+  @Test
+  void constantThatStubsCannotDescribeNeedsConfirmation() throws IOException {
+    CodeBundle previous = compileConstant(1);
+    SchemaDescriptor stored =
+        SchemaDescriptor.decode(
+            encodeDescriptor(previous, loadCode(DeclarationStubs.createBundle(previous))));
+    CodeBundle changed = compileConstant(2);
+    SchemaDescriptor next = SchemaDescriptor.decode(encodeDescriptor(changed, loadCode(changed)));
+    Function<List<String>, SchemaDescriptor> evolveDescriptor =
+        droppedNames ->
+            stored.evolveTo(
+                next, droppedNames, ParameterOrderCheck.EMPTY, /* mayLackConstants= */ true);
+
+    assertThatThrownBy(() -> evolveDescriptor.apply(List.of("identity")))
+        .hasMessageContaining("--drop Level.TOP");
+    assertThat(evolveDescriptor.apply(List.of("identity", "Level.TOP")).getConstants())
+        .isEqualTo(next.getConstants());
+  }
+
+  private CodeBundle compileConstant(int rank) throws IOException {
+    return compileSource(
+        """
+        @dev.tenure.Context public class Ledger {
+          @dev.tenure.Id final String id;
+          Level level;
+          public Ledger(String id) { this.id = id; level = Level.TOP; }
+          public boolean isTop() { return level == Level.TOP; }
+        }
+        record Level(int rank) { static final Level TOP = new Level(%d); }
+        """
+            .formatted(rank),
+        "-parameters");
+  }
+
   private static String createSource(Object[] bodies) {
     return """
     @dev.tenure.Context public class Ledger {
@@ -95,7 +164,11 @@ class DeclarationStubsTest {
   }
 
   private CodeBundle compileBundle(Object[] bodies, String namesOption) throws IOException {
-    Path source = Files.writeString(directory.resolve("Ledger.java"), createSource(bodies));
+    return compileSource(createSource(bodies), namesOption);
+  }
+
+  private CodeBundle compileSource(String sourceText, String namesOption) throws IOException {
+    Path source = Files.writeString(directory.resolve("Ledger.java"), sourceText);
     String classPath = Context.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     assertThat(
             ToolProvider.getSystemJavaCompiler()
