@@ -2,6 +2,7 @@ package dev.tenure.core.backup;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.commit.RestoreMarker.Phase;
 import dev.tenure.core.commit.RestoredAttempts;
@@ -9,9 +10,11 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.store.WriteBatch;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -51,11 +54,16 @@ public final class RestoreClient {
   /** The shards that have lost the restore, beside others that may have served since. */
   private List<Integer> emptiedShards = List.of();
 
+  /** Whether the backup's data may descend from a forced recovery. Complete once it is loaded. */
+  private boolean mayBeRecovered;
+
   /** {@code restoreId} is a random number that distinguishes this run from others. */
   public RestoreClient(ClusterConnection connection, BackupFile backup, long restoreId) {
     this.connection = connection;
     this.backup = backup;
     this.restoreId = restoreId;
+    // Format version 1 records no recoveries.
+    this.mayBeRecovered = backup.getHeader().clusterId() == ClusterMap.NO_CLUSTER;
   }
 
   /** Restores the backup into the cluster that has {@code map}, and returns once it serves. */
@@ -154,8 +162,11 @@ public final class RestoreClient {
       WriteBatch.decode(
           batch,
           (context, key, value) -> {
-            if (!attempts.interceptWrite(shard, context, key, value)
-                && !context.equals(SystemContexts.RESTORE)) {
+            if (context.equals(SystemContexts.RESTORE)) {
+              mayBeRecovered |=
+                  Arrays.equals(key, RecoveryMarker.KEY)
+                      || Arrays.equals(key, SystemContexts.RECOVERED_SOURCE_KEY);
+            } else if (!attempts.interceptWrite(shard, context, key, value)) {
               addWrite(shard, context, key, value);
             }
           });
@@ -164,6 +175,15 @@ public final class RestoreClient {
     for (RestoredAttempts.Write write : attempts.renumberRecords()) {
       addWrite(write.shard(), write.context(), write.unit().key(), write.unit().value());
       flushIfFull(write.shard());
+    }
+    if (mayBeRecovered) {
+      for (int shard : statuses.keySet()) {
+        addWrite(
+            shard,
+            SystemContexts.RESTORE,
+            SystemContexts.RECOVERED_SOURCE_KEY,
+            CounterCodec.encode(1));
+      }
     }
     flushBatches();
   }

@@ -73,13 +73,11 @@ public final class PlanningView implements StateView {
     return state.isPlacedByOwnership();
   }
 
-  /** A backup does not record whether its cluster was recovered, so any restore counts. */
   @Override
   public boolean mayHaveStaleEdges() {
     return state.hasRecoveredShard()
-        || !scanUnits(
-                coordinatorShard, SystemContexts.RESTORE, UnitKeys.MIN, UnitKeys.MAX, false, 1)
-            .isEmpty();
+        || readUnit(coordinatorShard, SystemContexts.RESTORE, SystemContexts.RECOVERED_SOURCE_KEY)
+            != null;
   }
 
   @Override

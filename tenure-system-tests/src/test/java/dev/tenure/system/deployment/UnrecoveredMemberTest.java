@@ -70,8 +70,10 @@ class UnrecoveredMemberTest {
     cluster.checkInvariants();
   }
 
-  @Test
-  void staleEdgeInABackupDoesNotPreventTheDeletion(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void staleEdgeInABackupDoesNotPreventTheDeletion(int restoreCount, @TempDir Path directory)
+      throws IOException {
     CompiledVersion version = new CompiledVersion(directory, "", MEMBERS, CARD);
     SimulatedCluster cluster = startCluster(version);
     ForcedRecoveries.recoverWithout(
@@ -79,12 +81,40 @@ class UnrecoveredMemberTest {
         1,
         /* isSurvivorEmpty= */ false,
         () -> callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL));
-    byte[] backup = SimulatedBackups.takeBackup(cluster, new AdminConnection(cluster));
-    SimulatedCluster restored = startEmptyCluster(version);
+    SimulatedCluster restored = cluster;
 
-    SimulatedBackups.restoreBackup(restored, new AdminConnection(restored), backup);
+    for (int count = 0; count < restoreCount; count++) {
+      restored = restoreIntoNewCluster(version, restored);
+    }
 
     assertThat(deleteCard(version, restored)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** A large owner's fields can exceed the memory for the state of other shards. */
+  @Test
+  void rejectionAfterAPlainRestoreDoesNotReadTheOwnersFields(@TempDir Path directory)
+      throws IOException {
+    String members =
+        """
+        final List<Card> cards = new ArrayList<>();
+        public int addCard(String cardId) { while (cards.size() < 50_000) { cards.add(null); } cards.add(new Card(cardId)); return 0; }
+        """;
+    CompiledVersion version = new CompiledVersion(directory, "", members, CARD);
+    SimulatedCluster cluster = startCluster(version);
+    callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
+    SimulatedCluster restored = restoreIntoNewCluster(version, cluster);
+
+    assertThatThrownBy(deleteCard(version, restored)::getOrThrow)
+        .isInstanceOf(OwnershipException.class);
+    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L)).isLessThan(3);
+  }
+
+  private static SimulatedCluster restoreIntoNewCluster(
+      CompiledVersion version, SimulatedCluster source) throws IOException {
+    byte[] backup = SimulatedBackups.takeBackup(source, new AdminConnection(source));
+    SimulatedCluster restored = startEmptyCluster(version);
+    SimulatedBackups.restoreBackup(restored, new AdminConnection(restored), backup);
+    return restored;
   }
 
   /** The member records two references, of which the owner has lost one. */

@@ -30,6 +30,12 @@ public final class SystemContexts {
   /** The progress of a restore from a backup. */
   public static final ContextKey RESTORE = new ContextKey(8, "");
 
+  /**
+   * In {@link #RESTORE} of every shard, if the restored data may descend from a forced recovery.
+   */
+  @SuppressWarnings("MutablePublicArray")
+  public static final byte[] RECOVERED_SOURCE_KEY = {2};
+
   /** The terms of other shards whose staged plans this shard's grants no longer commit. */
   public static final ContextKey TERM_FENCES = new ContextKey(9, "");
 
