@@ -50,8 +50,8 @@ class SharedDeletionKeyTest {
       return count;
     }
 
-    public void deleteOther(Counter other) {
-      member = other;
+    public void deleteOther(String otherId) {
+      member = Tenure.findContext(Counter.class, otherId).orElseThrow();
       Tenure.deleteContext(member);
       member = null;
       count++;
@@ -117,7 +117,7 @@ class SharedDeletionKeyTest {
             .holdPackets(packet ->
                 packet.findShardMessage() instanceof ShardMessage.Commit
                     || packet.findShardMessage() instanceof ShardMessage.Inquire);
-    client.call(sender, Counter::deleteOther, TenureClient.asContext(target));
+    client.call(sender, Counter::deleteOther, target.getId());
     cluster.runFor(Duration.ofSeconds(10));
     PacketFilter filter = holdCommitMessages();
     client.call(sender, Counter::scheduleIncrement, target);
