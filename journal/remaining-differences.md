@@ -37,8 +37,8 @@ change after it was sent; a snapshot detects that, and rejects the event. An obj
 | Refuse `==` on collection types at load | Any comparison of two `Object`s would be refused |
 | Reject the event if both are unmodifiable and equal | Chosen. In every other case two stored collections are distinct |
 
-`first == second || first.equals(second)` is exempt, since its result does not depend on identity. The exemption is a
-pattern (a boolean method whose next call is `equals`), not a proof.
+`first == second || first.equals(second)` is exempt, since its result does not depend on identity. The exemption applies to
+boolean methods, and [checks the operands and the branches](bugs/unrelated-equals-exempts-a-comparison.md).
 
 ## Constructors that modify an argument in place
 

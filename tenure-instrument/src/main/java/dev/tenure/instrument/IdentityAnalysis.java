@@ -10,6 +10,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -18,6 +19,9 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
 import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.Interpreter;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.Value;
 
 /**
  * Finds the classes whose instances the application can compare by identity although they override
@@ -36,6 +40,10 @@ final class IdentityAnalysis {
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(method -> findComparisons(node, method));
     }
+  }
+
+  ClassHierarchy getHierarchy() {
+    return hierarchy;
   }
 
   static boolean isEquals(String name, String descriptor) {
@@ -83,15 +91,11 @@ final class IdentityAnalysis {
     return type.matches("java/(util/.*|lang/(Object|Iterable)|io/Serializable)");
   }
 
-  /** Recognizes {@code return first == second || first.equals(second)}, with any null tests. */
-  private static boolean isShortcut(AbstractInsnNode comparison, MethodNode method) {
-    AbstractInsnNode next = comparison.getNext();
-    while (next != null && !(next instanceof MethodInsnNode)) {
-      next = next.getNext();
-    }
+  private static boolean isShortcut(JumpInsnNode comparison, ClassNode owner, MethodNode method) {
     return method.desc.endsWith(")Z")
-        && next instanceof MethodInsnNode call
-        && call.name.equals("equals");
+        && new ShortcutAnalysis(
+                method.instructions, computeFrames(owner, method, new SourceInterpreter()))
+            .isShortcut(comparison);
   }
 
   private void findComparisons(ClassNode owner, MethodNode method) {
@@ -106,7 +110,7 @@ final class IdentityAnalysis {
         if (isContentEquality && comparesThis(instructions[index])) {
           continue;
         }
-        frames = frames != null ? frames : inferTypes(owner, method);
+        frames = frames != null ? frames : computeFrames(owner, method, new TypeInterpreter());
         Frame<BasicValue> frame = frames[index];
         if (frame != null) {
           Comparison comparison =
@@ -114,7 +118,7 @@ final class IdentityAnalysis {
           comparisons.add(comparison);
           if (mayBeContainer(comparison.firstType())
               && mayBeContainer(comparison.secondType())
-              && !isShortcut(instructions[index], method)) {
+              && !isShortcut((JumpInsnNode) instructions[index], owner, method)) {
             containerComparisons.add(instructions[index]);
           }
         }
@@ -146,9 +150,10 @@ final class IdentityAnalysis {
     return frame.getStack(frame.getStackSize() - depth).getType().getInternalName();
   }
 
-  private @Nullable Frame<BasicValue>[] inferTypes(ClassNode owner, MethodNode method) {
+  private static <V extends Value> @Nullable Frame<V>[] computeFrames(
+      ClassNode owner, MethodNode method, Interpreter<V> interpreter) {
     try {
-      return new Analyzer<>(new TypeInterpreter()).analyzeAndComputeMaxs(owner.name, method);
+      return new Analyzer<>(interpreter).analyzeAndComputeMaxs(owner.name, method);
     } catch (AnalyzerException e) {
       throw new InvalidApplicationException(
           Bytecode.getClassName(owner.name) + "." + method.name + " has invalid bytecode", e);
