@@ -148,7 +148,7 @@ final class ClassHierarchy {
         });
   }
 
-  private static boolean declaresMethod(ClassNode node, String name, String descriptor) {
+  static boolean declaresMethod(ClassNode node, String name, String descriptor) {
     return node.methods.stream()
         .anyMatch(method -> method.name.equals(name) && method.desc.equals(descriptor));
   }

@@ -2,6 +2,7 @@ package dev.tenure.instrument;
 
 import dev.tenure.core.value.ClassTraits;
 import dev.tenure.core.value.ConstructorHash;
+import dev.tenure.core.value.ReachableCode;
 import dev.tenure.core.value.RecordObject;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
@@ -34,12 +35,14 @@ final class ValueClassRewriter {
       Type.getMethodDescriptor(
           Type.VOID_TYPE, Type.getType(Object[].class), Type.getType(RecordObject.class));
 
+  private final ClassHierarchy hierarchy;
   private final IdentityAnalysis identityAnalysis;
   private final List<Type> comparedLibraryTypes;
   private final Function<String, byte @Nullable []> classFileFinder;
 
   ValueClassRewriter(
       IdentityAnalysis identityAnalysis, Function<String, byte @Nullable []> classFileFinder) {
+    this.hierarchy = identityAnalysis.getHierarchy();
     this.classFileFinder = classFileFinder;
     this.identityAnalysis = identityAnalysis;
     this.comparedLibraryTypes = identityAnalysis.listComparedLibraryTypes();
@@ -70,8 +73,25 @@ final class ValueClassRewriter {
           ConstructorHash.computeHash(
               ClassDesc.ofInternalName(node.name),
               getConstructorDescriptor(node),
-              classFileFinder));
+              classFileFinder,
+              this::mayReachOverride));
     }
+  }
+
+  /** Counts the creation of a comparator or a function, whose method a library calls. */
+  private boolean mayReachOverride(ReachableCode.MethodName target) {
+    String owner = Type.getType(target.owner().descriptorString()).getInternalName();
+    if (target.name().startsWith("<")) {
+      return target.name().equals(Bytecode.CONSTRUCTOR)
+          && hierarchy.getApplicationSupertypes(owner).stream()
+              .flatMap(node -> node.interfaces.stream())
+              .anyMatch(name -> name.startsWith("java/util/"));
+    }
+    return hierarchy.getClasses().stream()
+        .anyMatch(node ->
+            !node.name.equals(owner)
+                && ClassHierarchy.declaresMethod(node, target.name(), target.descriptor())
+                && hierarchy.isSubtype(node.name, owner));
   }
 
   static void addRecordMembers(ClassNode node) {

@@ -57,6 +57,44 @@ class ClientCopiesTest {
     assertThat(first.call(cluster, "getText, new Account.Note(\" A&b \")")).isEqualTo(expectedText);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "enum Fee { FLAT { long apply(long cents) { return %s; } }; abstract long apply(long cents); } static final Fee FEE = Fee.FLAT;",
+        "interface Fee { long apply(long cents); } record Flat() implements Fee { public long apply(long cents) { return %s; } } static final Fee FEE = new Flat();",
+        "record Flat() implements java.util.function.LongFunction<Long> { public Long apply(long cents) { return %s; } } static final java.util.function.LongFunction<Long> FEE = new Flat();"
+      })
+  void changedOverrideCountsAsAChangedConstructor(String feeDeclaration) {
+    String members =
+        feeDeclaration
+            + "public record Amount(long cents) { public Amount { cents = FEE.apply(cents); } } public long getCents(Amount amount) { return amount.cents(); }";
+    CompiledVersion first = compileVersion(members.formatted("cents - 2"));
+    SimulatedCluster cluster = first.startCluster(1);
+    assertThat(first.call(cluster, "getCents, new Account.Amount(150)")).isEqualTo(148L);
+    assertThat(first.call(cluster, "getCents, new Account.Amount(2)")).isEqualTo(0L);
+    compileVersion(members.formatted("cents - 100")).deploy(cluster);
+
+    assertThatThrownBy(() -> first.call(cluster, "getCents, new Account.Amount(150)"))
+        .hasMessageContaining("update the client");
+  }
+
+  @Test
+  void changedComparatorCountsAsAChangedConstructor() {
+    String members =
+        """
+        record Order() implements Comparator<Integer> { public int compare(Integer first, Integer second) { return %s; } }
+        public record Ranks(List<Integer> values) { public Ranks { values = values.stream().sorted(new Order()).toList(); } }
+        public int getFirstRank(Ranks ranks) { return ranks.values().getFirst(); }
+        """;
+    String call = "getFirstRank, new Account.Ranks(List.of(2, 1))";
+    CompiledVersion first = compileVersion(members.formatted("first - second"));
+    SimulatedCluster cluster = first.startCluster(1);
+    assertThat(first.call(cluster, call)).isEqualTo(1);
+    compileVersion(members.formatted("second - first")).deploy(cluster);
+
+    assertThatThrownBy(() -> first.call(cluster, call)).hasMessageContaining("update the client");
+  }
+
   @Test
   void argumentThatBothConstructorsWouldChangeIsRejected() {
     CompiledVersion first = compileVersion(AMOUNT.formatted(2, ""));

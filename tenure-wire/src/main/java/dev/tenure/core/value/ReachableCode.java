@@ -51,7 +51,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReachableCode {
   record MethodCode(String name, List<Instruction> instructions) {}
 
-  private record MethodName(ClassDesc owner, String name, String descriptor) {}
+  /** A method as an instruction names it, which a class can inherit or override. */
+  public record MethodName(ClassDesc owner, String name, String descriptor) {}
 
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Function<ClassDesc, List<ClassDesc>> subtypeFinder;
@@ -94,6 +95,11 @@ public final class ReachableCode {
   /** Returns the starting method first, or no method if its class file is missing. */
   List<MethodCode> getMethods() {
     return methods;
+  }
+
+  /** Includes the methods of libraries. */
+  Set<MethodName> getNamedMethods() {
+    return visitedMethods;
   }
 
   /** Returns a hash that is independent of constant pools and debug information. */
