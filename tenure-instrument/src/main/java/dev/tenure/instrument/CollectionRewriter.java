@@ -1,6 +1,7 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.CollectionHooks;
+import dev.tenure.core.hook.NullTestHooks;
 import dev.tenure.core.value.Projection;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,6 +32,9 @@ final class CollectionRewriter {
 
   private static final Pattern COLLECTION_TYPES =
       Pattern.compile("java/util/(\\w*(Collection|List|Queue|Deque|Map|Set))");
+
+  private static final Pattern COLLECTION_SUPERTYPES =
+      Pattern.compile("java/(lang/(Object|Iterable|Cloneable)|io/Serializable|util/RandomAccess)");
 
   /** The library methods that copy the elements of their only argument, or test them. */
   private static final Set<String> COPYING_METHODS =
@@ -159,6 +163,10 @@ final class CollectionRewriter {
           test,
           new CodeBuilder().pushConstant(type).call(CollectionHooks.class, "isInstance").build());
       method.instructions.remove(test);
+    } else if (test.getOpcode() == Opcodes.INSTANCEOF
+        && COLLECTION_SUPERTYPES.matcher(test.desc).matches()) {
+      method.instructions.insertBefore(
+          test, new CodeBuilder().call(NullTestHooks.class, "hideUnassigned").build());
     } else if (test.getOpcode() == Opcodes.CHECKCAST && isImplementationType(type)) {
       method.instructions.insertBefore(test, checkClassTest(new CodeBuilder(), type).build());
     }

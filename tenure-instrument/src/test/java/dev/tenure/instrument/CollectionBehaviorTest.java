@@ -453,6 +453,26 @@ class CollectionBehaviorTest {
   }
 
   @Test
+  void removeAllOfASortedSetComparesOnlyTheElementsOfASmallerCollection() {
+    assertSameResults(
+        "final SortedSet<Integer> numbers = new TreeSet<>(Set.of(1, 2, 3)); final Set<Integer> others = new TreeSet<>(numbers);",
+        "return numbers.removeAll(Arrays.asList(null, 1));",
+        "return numbers.removeAll(Arrays.asList(null, 1, 5)) + \" \" + numbers;",
+        "return others.removeAll(Arrays.asList(null, 1, 5)) + \" \" + others;",
+        "return numbers.removeAll(List.of(\"a\", 2)) + \" \" + numbers;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Iterable", "Iterable<?> all", "Object", "RandomAccess"})
+  void unassignedFieldIsNoInstance(String type) {
+    assertSameResults(
+        "List<String> items;",
+        "return items instanceof %s;".formatted(type),
+        "return items = new ArrayList<>();",
+        "return items instanceof %s;".formatted(type));
+  }
+
+  @Test
   void listThatMovesToATrackedFieldStaysOneObject() {
     assertSameResults(
         "ArrayList<Integer> spare; List<Integer> numbers;",

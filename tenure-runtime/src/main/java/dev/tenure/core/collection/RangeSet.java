@@ -1,6 +1,7 @@
 package dev.tenure.core.collection;
 
 import dev.tenure.core.value.Wrapper;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Set;
@@ -15,20 +16,22 @@ abstract class RangeSet<E extends @Nullable Object> extends RangeCollection<E> i
 
   /**
    * Takes time in proportion to {@code elements}, however large this set is, unless the two can
-   * disagree on which keys are equal. Then the larger one decides, as in {@link
+   * disagree on which keys are equal or valid. Then the larger one decides, as in {@link
    * java.util.AbstractSet}.
    */
   @Override
   public boolean removeAll(Collection<?> elements) {
+    @Nullable Object[] removedElements = elements.toArray();
     boolean mayDisagree =
-        store.getModel().keyCodec().getStoredKeys().ignoresScale()
+        (store.getModel().keyCodec().isSorted() && Arrays.asList(removedElements).contains(null))
+            || store.getModel().keyCodec().getStoredKeys().ignoresScale()
             || (Wrapper.unwrapContainer(elements) instanceof SortedSet<?> sorted
                 && (sorted.comparator() != null || !store.getModel().keyCodec().hasOrderedForm()));
     if (mayDisagree && size() <= elements.size()) {
       return removeIf(elements::contains);
     }
     boolean isChanged = false;
-    for (Object element : elements.toArray()) {
+    for (Object element : removedElements) {
       isChanged |= remove(element);
     }
     return isChanged;
