@@ -21,6 +21,9 @@ public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
   /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
+  /** The two-letter abbreviations of days that consist of day letters. */
+  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(TU|FR|SU)+");
+
   private static final Pattern DAYS =
       Pattern.compile(
           "[" + Meeting.DAY_LETTERS + "]+|[" + Meeting.DAY_LETTERS.toLowerCase(Locale.ROOT) + "]+");
@@ -154,6 +157,12 @@ public final class CatalogReader {
               + " for each day, got '"
               + days
               + "'");
+    }
+    if (AMBIGUOUS_DAYS.matcher(days).matches()) {
+      throw new InputException(
+          "days "
+              + days
+              + " can be read with one or two letters for each day; write T, F or U for Tuesday, Friday or Sunday, and UT, RF or US for two days");
     }
     int startMinute = row.getMinuteOfDay("start_time");
     int endMinute = row.getMinuteOfDay("end_time");

@@ -122,6 +122,10 @@ class CatalogReaderTest {
           courses.csv     | sets,Math,Sets,4,5          | 6: department_id 'Math' is not defined
           courses.csv     | sets,math,Sets,3.5,5        | 6: credits must be a whole number
           sections.csv    | x,logic,5,Tu,09:00,10:00    | 7: days must be one letter of MTWRFSU
+          sections.csv    | x,logic,5,TU,09:00,10:00    | 7: days TU can be
+          sections.csv    | x,logic,5,SU,09:00,10:00    | 7: days SU can be
+          sections.csv    | x,logic,5,FR,09:00,10:00    | 7: days FR can be
+          sections.csv    | x,logic,5,TUFR,09:00,10:00  | 7: days TUFR can be
           sections.csv    | x,logic,5,MTWTF,09:00,10:00 | 7: days must be one letter of MTWRFSU
           sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
