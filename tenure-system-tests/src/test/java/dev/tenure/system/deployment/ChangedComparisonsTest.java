@@ -62,6 +62,26 @@ class ChangedComparisonsTest {
   }
 
   @Test
+  void firstComparisonOfStringsNeedsConfirmation() {
+    String members = "String host, guest; public boolean isHost() { return host%s(guest); }";
+    SimulatedCluster cluster = compileVersion(members.formatted(".equals")).startCluster(1);
+
+    assertThat(compileVersion(members.formatted("==")).tryDeploy(cluster))
+        .contains("java.lang.String", "--drop identity");
+  }
+
+  @Test
+  @ExpectedFailure(message = "--drop Account.UNLIMITED")
+  void changedBoxConstantNeedsConfirmation() {
+    String members =
+        "static final Long UNLIMITED = %dL; Long limit = UNLIMITED; public boolean isUnlimited() { return limit == UNLIMITED; }";
+    SimulatedCluster cluster = compileVersion(members.formatted(-1000)).startCluster(1);
+
+    assertThat(compileVersion(members.formatted(-2000)).tryDeploy(cluster))
+        .contains("--drop Account.UNLIMITED");
+  }
+
+  @Test
   void mapStaysReadableAfterTheLastComparisonOfItsKeys() {
     CompiledVersion second = compileVersion(STATE);
     SimulatedCluster cluster = compileVersion(STATE + COMPARISON).startCluster(1);

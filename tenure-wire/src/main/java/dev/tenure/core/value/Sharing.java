@@ -31,7 +31,9 @@ public enum Sharing {
       Stream.<Class<?>>concat(Scalars.listClasses().stream(), Stream.of(Ref.class))
           .filter(type ->
               declared.rawClass().isAssignableFrom(type)
-                  && (LibraryConstants.supportsClass(type) || LibraryConstants.isUncachedBox(type)))
+                  && (type == String.class
+                      || LibraryConstants.supportsClass(type)
+                      || LibraryConstants.isUncachedBox(type)))
           .forEach(type ->
               sharingByClass.put(
                   type.getName(), codecs.isComparedByIdentity(type) ? OBJECT_ID : COPIES));
