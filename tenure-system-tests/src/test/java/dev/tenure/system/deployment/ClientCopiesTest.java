@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.client.UnreadableResultException;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,19 @@ class ClientCopiesTest {
     compileVersion(members.formatted("second - first")).deploy(cluster);
 
     assertThatThrownBy(() -> first.call(cluster, call)).hasMessageContaining("update the client");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the client has another constructor")
+  void olderClientThatCopiesByAStreamGetsANormalization() {
+    String members =
+        "public record Note(String text, List<String> tags) { public Note { tags = tags.stream().toList(); %s } } public String getText(Note note) { return note.text(); }";
+    CompiledVersion first = compileVersion(members.formatted(""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("text = text.strip();")).deploy(cluster);
+
+    assertThat(first.submit(cluster, "getText, new Account.Note(\" x \", List.of())").toString())
+        .contains("result=x,");
   }
 
   @Test

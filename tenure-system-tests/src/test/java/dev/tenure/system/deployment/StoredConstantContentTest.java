@@ -2,6 +2,7 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,43 @@ class StoredConstantContentTest {
 
     assertThat(first.call(cluster, "rewritePlans"))
         .isEqualTo("Plan[cents=1000, months=12] Plan[cents=1000, months=24]");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the constant that was assigned without the component")
+  void newlyAssignedConstantHasNoRemovedComponent() {
+    String members =
+        """
+        record Plan(int cents%s) { static final Plan BASIC = new Plan(1000%s); }
+        Plan plan = Plan.BASIC, laterPlan;
+        public int assignLaterPlan() { int cents = plan.cents(); laterPlan = Plan.BASIC; return cents; }
+        public String formatLaterPlan() { return laterPlan.toString(); }
+        """
+            + COMPARISON;
+    CompiledVersion first = compileVersion(members.formatted(", int months", ", 12"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
+    first.call(cluster, "assignLaterPlan");
+    first.deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "formatLaterPlan"))
+        .as("the constant that was assigned without the component")
+        .isEqualTo("Plan[cents=1000, months=0]");
+  }
+
+  @Test
+  void constantKeepsItsIdentityWithoutARemovedComponent() {
+    String members =
+        """
+        record Plan(int cents%s) { static final Plan BASIC = new Plan(1000%s); }
+        Plan plan = Plan.BASIC;
+        public boolean isBasic() { return plan == Plan.BASIC; }
+        """;
+    CompiledVersion first = compileVersion(members.formatted(", int months", ", 12"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "isBasic")).isEqualTo(true);
   }
 
   @Test
