@@ -8,4 +8,4 @@
 
 **Cost.** A catalog must spell Saturday and Sunday `US`. Stored sections are unchanged.
 
-**Test.** Four rows of `CatalogReaderTest`.
+**Test.** Five rows of `CatalogReaderTest`.

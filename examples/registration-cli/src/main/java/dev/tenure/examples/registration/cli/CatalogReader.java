@@ -20,10 +20,10 @@ import java.util.regex.Pattern;
 public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
-  /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
   /** The two-letter abbreviations of days that consist of day letters. */
-  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(TU|FR|SU)+");
+  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(?i)(TU|FR|SU)+");
 
+  /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
   private static final Pattern DAYS =
       Pattern.compile(
           "[" + Meeting.DAY_LETTERS + "]+|[" + Meeting.DAY_LETTERS.toLowerCase(Locale.ROOT) + "]+");

@@ -126,6 +126,7 @@ class CatalogReaderTest {
           sections.csv    | x,logic,5,SU,09:00,10:00    | 7: days SU can be
           sections.csv    | x,logic,5,FR,09:00,10:00    | 7: days FR can be
           sections.csv    | x,logic,5,TUFR,09:00,10:00  | 7: days TUFR can be
+          sections.csv    | x,logic,5,tu,09:00,10:00    | 7: days tu can be
           sections.csv    | x,logic,5,MTWTF,09:00,10:00 | 7: days must be one letter of MTWRFSU
           sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
