@@ -17,3 +17,6 @@ the earlier jar then counted as changed, and a jar was skipped although it had n
 
 **Without the fix.** `StartedJarsTest` fails if a completed jar is deployed again, if any deployment completes the attempt, or if a skipped start records nothing.
 It does not run the commands, so `RepeatedStartIT` was added. That fails if `deploy` or a skipped `cluster start` omits its record.
+
+**A start that fails earlier.** Another tester found that the attempt was recorded only after the nodes had started, so an application that did not load brought the bug back.
+It is now recorded first (`repeatedStartUndoesNoDeploymentIfItFirstFailedBeforeDeploying`).

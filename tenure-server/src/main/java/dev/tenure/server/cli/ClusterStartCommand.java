@@ -89,6 +89,9 @@ final class ClusterStartCommand implements Callable<Integer> {
       } else {
         jars.migrateDigest(options.applicationJar, bundle.getDigest());
       }
+      if (jars.needsDeployment(bundle.getDigest())) {
+        jars.recordAttempt(bundle.getDigest());
+      }
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {
         // The default depends on the loops that the nodes have chosen, so only the map has it.
@@ -142,7 +145,6 @@ final class ClusterStartCommand implements Callable<Integer> {
       jars.recordSkippedStart(bundle.getDigest());
       return;
     }
-    jars.recordAttempt(bundle.getDigest());
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
       DeployCommand.deployBundle(session, bundle, List.of());
     }

@@ -34,13 +34,39 @@ class RepeatedStartIT {
     assertThat(startCluster(firstJar, 1)).contains("Account.credit");
   }
 
+  @Test
+  void repeatedStartUndoesNoDeploymentIfItFirstFailedBeforeDeploying() throws IOException {
+    Path secondJar = writeJar("int balance, credit;");
+    Path descriptorFile = directory.resolve("cluster/cluster.json");
+    startCluster(writeJar("int balance;"), /* nodeCount= */ 2, 0);
+    assertThat(startCluster(secondJar, /* nodeCount= */ 1, 1)).contains("--nodes is 1");
+    runTenure(0, "deploy", "--cluster", descriptorFile, "--app", secondJar);
+    runTenure(
+        0, "deploy", "--cluster", descriptorFile, "--app", writeJar("int balance, credit, limit;"));
+
+    assertThat(startCluster(secondJar, /* nodeCount= */ 2, 0))
+        .doesNotContain("runs application version");
+  }
+
   private Path writeJar(String members) {
     return new CompiledVersion(directory, "", members, "").writeJar();
   }
 
   private String startCluster(Path jar, int expectedExitCode) throws IOException {
+    return startCluster(jar, /* nodeCount= */ 1, expectedExitCode);
+  }
+
+  private String startCluster(Path jar, int nodeCount, int expectedExitCode) throws IOException {
     Path dataDirectory = directory.resolve("cluster");
     return runTenure(
-        expectedExitCode, "cluster", "start", "--nodes", 1, "--data", dataDirectory, "--app", jar);
+        expectedExitCode,
+        "cluster",
+        "start",
+        "--nodes",
+        nodeCount,
+        "--data",
+        dataDirectory,
+        "--app",
+        jar);
   }
 }
