@@ -13,3 +13,5 @@ So did a swap that renamed both parameters, and a client without names whose clu
 **Cost.** Most deployments of a jar without names need the confirmation. No stored format changed.
 
 **Test.** `ParameterOrderTest`.
+
+**A missed case.** A tester swapped `List<Integer>` and `List<Long>` while widening the first, since only the previous version's types were compared. The successor's now count too (`swapWithAWidenedTypeIsRefused`).

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +71,12 @@ final class ParameterOrderCheck {
       return "changed the position of its parameter '" + movedName + "'.";
     }
     return isSupported
-            || isOrderVerified(
-                call.shape().arguments().types(), call.parameterNames(), successor.parameterNames())
+            || Stream.of(call, successor)
+                .allMatch(version ->
+                    isOrderVerified(
+                        version.shape().arguments().types(),
+                        call.parameterNames(),
+                        successor.parameterNames()))
         ? null
         : "may have changed the positions of its parameters.";
   }
@@ -96,10 +101,12 @@ final class ParameterOrderCheck {
     if (movedName != null
         && previous.declaration().getFingerprint() != successor.declaration().getFingerprint()) {
       movedParameters.put(key, movedName);
-    } else if (!isOrderVerified(
-            previous.declaration().getParameterTypes(),
-            previous.parameterNames(),
-            successor.parameterNames())
+    } else if (!Stream.of(previous, successor)
+            .allMatch(version ->
+                isOrderVerified(
+                    version.declaration().getParameterTypes(),
+                    previous.parameterNames(),
+                    successor.parameterNames()))
         && previous.codeHash().getAsInt() != successor.codeHash().getAsInt()) {
       unverifiedMethods.add(successor.declaration().toString());
     }

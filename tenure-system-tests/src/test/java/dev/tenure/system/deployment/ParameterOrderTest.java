@@ -35,6 +35,19 @@ class ParameterOrderTest {
   }
 
   @Test
+  void swapWithAWidenedTypeIsRefused() {
+    String members = "public String formatInvoice(%s) { return counts + \" at \" + prices; }";
+    SimulatedCluster cluster =
+        compileVersion(members.formatted("List<Integer> counts, List<Long> prices"), NO_NAMES)
+            .startCluster(1);
+
+    assertThat(
+            compileVersion(members.formatted("List<Long> prices, List<Long> counts"), NO_NAMES)
+                .tryDeploy(cluster))
+        .contains("--drop parameter-order");
+  }
+
+  @Test
   void swapWithNewNamesIsRefused() {
     SimulatedCluster cluster = compileVersion(ORIGINAL, NAMES).startCluster(1);
     String renamed = SWAPPED.replace("source", "from").replace("target", "to");
