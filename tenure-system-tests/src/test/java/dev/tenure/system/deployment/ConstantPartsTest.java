@@ -44,7 +44,16 @@ class ConstantPartsTest {
     assertThat(compileVersion(extended.replace("\"a\"", "\"a\", \"en\"")).tryDeploy(cluster))
         .contains("--drop Account.CLOSED");
 
-    compileVersion(extended.replace("\"a\"", "\"a\", null")).deploy(cluster, "Label.language");
+    CompiledVersion second = compileVersion(extended.replace("\"a\"", "\"a\", null"));
+    if (type.equals("Object")) {
+      // A location that is declared Object may hold a set, whose elements would change.
+      assertThat(second.tryDeploy(cluster))
+          .contains("--drop Label.language")
+          .doesNotContain("Account.CLOSED");
+      second.deploy(cluster, "Label.language");
+    } else {
+      second.deploy(cluster);
+    }
     assertThat(first.call(cluster, "isClosed")).isEqualTo(true);
   }
 
@@ -57,6 +66,7 @@ class ConstantPartsTest {
                 .tryDeploy(compileVersion(members).startCluster(1)))
         .contains("changed its content")
         .doesNotContain("gained a field");
+    compileVersion(members + "int count;").deploy(compileVersion(members).startCluster(1));
   }
 
   private CompiledVersion compileVersion(String members) {
