@@ -29,4 +29,16 @@ The same comparison was repeated with the later fixes, on a host that other tena
 | steal, cores | 1.2, 1.7, 0.2 | 2.9, 1.2, 0.2 |
 
 The median is higher in each pair: by 1.2 ms in the quiet one, with 7% more CPU. The records that let `recover` list partial events add writes to every event across shards,
-and are the first suspect. No fix was timed by itself, and the highest sustained rate was not measured.
+and are the first suspect.
+
+The fixes from 5425cd4 to 8dc8bdd cost nothing that three pairs could show. Every history passed, and nothing was refused or unknown.
+
+| | 5425cd4 | 8dc8bdd |
+| --- | --- | --- |
+| p99 in the worst second, ms | 38, 38, 18 | 36, 23, 20 |
+| p99, ms | 25.3, 29.2, 13.5 | 26.9, 18.4, 15.9 |
+| p50, ms | 12.2, 10.3, 6.3 | 12.0, 8.4, 7.5 |
+| nodes' CPU for a request, µs | 895, 976, 1,045 | 897, 1,013, 1,016 |
+| mean sync, ms | 1.44, 1.23, 0.99 | 1.42, 1.04, 1.11 |
+
+No fix was timed by itself, and the highest sustained rate was not measured.
