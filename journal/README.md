@@ -100,6 +100,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
 - [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
 - [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
+- [`==` of a stored list was silently false before any call of `equals`](bugs/unrelated-equals-exempts-a-comparison.md)
 - [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
 - [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
 - [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
@@ -109,23 +110,32 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
 - [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
 - [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
+- [`deploy` does not check a constant of a box class](bugs/box-constants-are-not-checked.md)
 - [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
+- [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
 - [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
 - [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
+- [`joinWaitlist` slowed with the length of the queue while the quota was exhausted](bugs/waitlist-offers-and-revokes-every-seat.md)
+- [`move context` of a large, busy context missed its deadline](bugs/busy-context-does-not-move.md)
 - [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
 - [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
 - [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
 - [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
 - [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md)
 - [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
+- [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
+- [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
 - [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
 - [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
 - [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
 - [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
 - [A benchmark's check passed without the events, and refusals lowered its latency](bugs/benchmark-check-misses-lost-events.md)
+- [A blocking call in a dependent stage commits and throws](bugs/blocking-call-commits-and-throws.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
-- [A client refuses requests after its round trip rises above 500 ms](bugs/increased-round-trip-causes-refusals.md)
+- [A client forgot an unresolved key that its caller still retried](bugs/unresolved-key-evicted.md)
+- [A client refuses requests after its round trip rises above 500 ms (open)](bugs/increased-round-trip-causes-refusals.md)
+- [A client that saturates its link gets thousands of unknown outcomes](bugs/saturated-uplink-leaves-outcomes-unknown.md)
 - [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
 - [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
 - [A collection in a generic result loses its class, or is rejected](bugs/generic-result-loses-collection-class.md)
@@ -133,12 +143,14 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
 - [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md)
+- [A constant in a pending timer was a copy after a deployment added `==`](bugs/timer-argument-first-compared-by-identity.md)
 - [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
+- [A deployment over an unloadable application missed timers and constants](bugs/stubs-hide-timers-and-constants.md)
 - [A deployment that narrowed a sorted type merged tied contexts](bugs/narrowed-wrapper-loses-elements.md)
 - [A deployment turned a shared object into copies](bugs/deployment-splits-shared-object.md)
 - [A deposit committed to a context whose constructor had thrown](bugs/failed-constructor-keeps-id.md)
@@ -159,6 +171,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A forced recovery replaces the restored application](bugs/recovery-replaces-restored-application.md)
 - [A forced recovery revives dropped state under a new type](bugs/recovery-revives-dropped-state.md)
 - [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
+- [A full cluster refused to delete a context that shares a member](bugs/full-cluster-refuses-deletion.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
 - [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md)
@@ -169,6 +182,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A keyed HTTP call that a deployment overtakes after 3.5 s ends unknown](bugs/overtaken-keyed-call-ends-unknown.md)
 - [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
+- [A leader behind two relays is reported as `no majority`](bugs/unreachable-leader-called-lost-majority.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
 - [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
 - [A long follow-up missed the cache in every try](bugs/long-follow-up-misses-in-every-try.md)
@@ -176,11 +190,14 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
 - [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
 - [A look-up returns the outcome of a later call with its expired key](bugs/look-up-gets-outcome-of-later-call.md)
+- [A map is unreadable after a drop makes its keys equal](bugs/dropped-key-component-makes-map-unreadable.md)
 - [A map was unreadable once a deployment removed the last `==` of its keys](bugs/removed-comparison-makes-a-map-unreadable.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
 - [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md)
+- [A newly assigned constant gets the removed field of a stored one](bugs/assigned-constant-inherits-removed-field.md)
+- [A node ignored a changed override that a record's constructor calls](bugs/constructor-hash-ignores-overrides.md)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
 - [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
@@ -190,6 +207,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
 - [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md)
+- [A record of an unassigned collection was rejected as shared](bugs/unassigned-collection-in-record-rejected.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
 - [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
@@ -198,6 +216,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md)
 - [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
 - [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md)
+- [A renamed constant lost its identity in a later deployment](bugs/renamed-constant-loses-identity-later.md)
 - [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md)
 - [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
 - [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
@@ -205,9 +224,11 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
 - [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
+- [A rollback to a version that compares strings with `==` needed no confirmation](bugs/first-comparison-of-strings.md)
 - [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
+- [A sender of follow-ups waited for each unavailable shard in turn](bugs/sender-waits-for-each-silent-shard.md)
 - [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
@@ -217,7 +238,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
 - [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
 - [A stored array lost its class](bugs/array-loses-its-class.md)
+- [A stored constant became another one when a field was removed too](bugs/renumbered-constant-beside-removed-field.md)
 - [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md)
+- [A stored constant silently lost its identity when its content changed](bugs/changed-constant-loses-identity.md)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
@@ -234,9 +257,11 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md)
 - [A view of another field was unreadable after `SortedMap` became `NavigableMap`](bugs/narrowed-view-is-unreadable.md)
 - [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
+- [A write erased a removed component inside a stored constant](bugs/write-erases-removed-field-of-constant-part.md)
 - [After `recover`, contexts in a dropped subtype or component stay owned](bugs/recovery-revives-contexts-in-dropped-values.md)
 - [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
+- [After a plain restore, deleting a member of a large owner was `overloaded`](bugs/deletion-is-overloaded-after-restore.md)
 - [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
 - [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
@@ -247,8 +272,10 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [An event commits in part after `recover` has listed the partial ones](bugs/event-commits-after-the-audit.md)
 - [An event of one second starved beside five writes a second](bugs/long-run-starves-beside-writes.md)
 - [An event was refused as too large from a stale cache](bugs/size-refusal-from-a-stale-cache.md)
+- [An event was refused for a limit that it exceeded only on stale state](bugs/limit-refusal-from-stale-state.md)
 - [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
 - [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
+- [An export during writes held a state that never existed](bugs/export-is-not-one-state.md)
 - [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
 - [An HTTP endpoint behind a relay cannot load a deployment](bugs/schema-download-at-cut-link.md)
 - [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
@@ -256,11 +283,14 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
 - [An import into a full cluster neither ended nor reported anything](bugs/import-into-a-full-cluster.md)
 - [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
+- [An import that 0.1.0 left in its first phase could not resume](bugs/import-of-the-first-release-cannot-resume.md)
 - [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
 - [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
+- [An older client whose constructor only copies is rejected](bugs/copying-constructor-counts-as-converting.md)
 - [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
+- [An unassigned collection field was `instanceof Iterable`](bugs/unassigned-field-is-iterable.md)
 - [Assigning an unassigned collection stored null](bugs/copied-unassigned-collection-is-null.md)
 - [Backup and restore fail on a slow link](bugs/commands-on-slow-link.md)
 - [Bulk writes starved an unrelated event that read the time](bugs/bulk-writes-advance-unrelated-times.md)
@@ -270,6 +300,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
+- [Contention gets requests refused on idle nodes (open)](bugs/contention-refuses-unrelated-requests.md)
 - [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
 - [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)
@@ -288,10 +319,13 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [General-purpose libraries do not load (open)](bugs/bundled-libraries-are-refused.md)
 - [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
 - [HTTP answers late under faults, or on a joining node](bugs/http-answers-late-or-undocumented.md)
+- [HTTP rejected an object whose computed set equalled the input](bugs/http-rejects-equal-computed-set.md)
 - [HTTP results are ambiguous, or are refused as arguments](bugs/http-result-names-ambiguous.md)
 - [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
 - [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
+- [In a full course, a `swap` took the seat of a waiting student](bugs/swap-overtakes-waitlist.md)
 - [Keyed HTTP requests are `unknown` while a deployment removes their method](bugs/removed-method-makes-keyed-requests-unknown.md)
+- [Large contexts that share a member exhausted the heap of several nodes](bugs/large-owners-exhaust-heap.md)
 - [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
 - [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
 - [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
@@ -314,7 +348,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
-- [Scalar keys and strings do not keep their exact identity (open)](bugs/scalar-key-loses-identity.md)
+- [Scalar keys, strings and boxes did not keep their identity](bugs/scalar-key-loses-identity.md)
 - [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
 - [Snapshots dropped the deletion times, and a restore hung its nodes](bugs/system-keys-above-every-scan.md)
 - [Snapshots outgrow the data](bugs/snapshots-follow-a-queue.md)
@@ -324,14 +358,18 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
+- [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md)
+- [Tens of thousands of owners of one member starve the nodes](bugs/redundant-dominator-refreshes.md)
 - [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
 - [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
 - [The days `MTWTF` were imported without Thursday](bugs/repeated-day-letter-drops-a-day.md)
+- [The days `TU`, `FR` and `SU` were imported as two days each](bugs/two-letter-day-is-two-days.md)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
+- [The holder of a reserved seat was rejected with `COURSE_FULL`](bugs/newer-offer-takes-held-seat.md)
 - [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
 - [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
 - [The load generator's dry run sent no event](bugs/dry-run-sends-no-event.md)
@@ -342,6 +380,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
 - [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
+- [Tombstones filled the storage of an almost empty cluster](bugs/tombstones-fill-storage.md)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
-- [Two versions of a record's constructor both deduct a discount (open)](bugs/two-idempotent-constructors-both-apply.md)
+- [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)

@@ -48,8 +48,9 @@ class EqualsShortcutTest {
         static final List<Integer> DEFAULT = List.of(1);
         Object tags = DEFAULT;
         public boolean compareTags() { %s }
-        """;
-    CompiledVersion version = new CompiledVersion(directory, "", members.formatted(body), "");
+        """
+            .formatted(body);
+    CompiledVersion version = new CompiledVersion(directory, "", members, "");
     return version.call(version.startCluster(1), "compareTags");
   }
 }

@@ -7,6 +7,7 @@ import dev.tenure.OwnershipException;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.system.backup.SimulatedBackups;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import java.io.IOException;
@@ -94,6 +95,18 @@ class UnrecoveredMemberTest {
   @Test
   void rejectionAfterAPlainRestoreDoesNotReadTheOwnersFields(@TempDir Path directory)
       throws IOException {
+    checkRejectionAfterRestore(directory, /* isRecovered= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(message = "fetches of the rejected deletion")
+  void rejectionAfterARecoveryDoesNotFetchTheOwnersFields(@TempDir Path directory)
+      throws IOException {
+    checkRejectionAfterRestore(directory, /* isRecovered= */ true);
+  }
+
+  private static void checkRejectionAfterRestore(Path directory, boolean isRecovered)
+      throws IOException {
     String members =
         """
         final List<Card> cards = new ArrayList<>();
@@ -102,11 +115,16 @@ class UnrecoveredMemberTest {
     CompiledVersion version = new CompiledVersion(directory, "", members, CARD);
     SimulatedCluster cluster = startCluster(version);
     callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
+    if (isRecovered) {
+      ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+    }
     SimulatedCluster restored = restoreIntoNewCluster(version, cluster);
 
     assertThatThrownBy(deleteCard(version, restored)::getOrThrow)
         .isInstanceOf(OwnershipException.class);
-    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L)).isLessThan(3);
+    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L))
+        .as("fetches of the rejected deletion")
+        .isLessThan(3);
   }
 
   private static SimulatedCluster restoreIntoNewCluster(
