@@ -147,6 +147,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
+- [A correct shortcut before `equals` rejects its event](bugs/shortcut-before-type-test-rejected.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)

@@ -1,9 +1,12 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +43,15 @@ class EqualsShortcutTest {
       })
   void shortcutIsAccepted(String body) {
     assertThat(runMethod(body)).isEqualTo(true);
+  }
+
+  @Test
+  @ExpectedFailure(message = "compared with ==")
+  void shortcutBeforeATypeTestIsAccepted() {
+    String body =
+        "if (tags == DEFAULT) { return true; } if (!(tags instanceof List)) { return false; } return DEFAULT.equals(tags);";
+
+    assertThatCode(() -> assertThat(runMethod(body)).isEqualTo(true)).doesNotThrowAnyException();
   }
 
   private Object runMethod(String body) {
