@@ -140,11 +140,15 @@ abstract class ContainerCodec extends ValueCodec {
     Object[] storedKeys = keys.toArray();
     Collection<@Nullable Object> distinctKeys = shape.createCollection(true);
     Collections.addAll(distinctKeys, storedKeys);
-    Collection<?> decodedKeys =
-        distinctKeys.size() < storedKeys.length && keepsTiedKeys()
-            ? new TiedKeys(shape, keyCodec, resolver).createSet(Arrays.asList(storedKeys))
-            : distinctKeys;
-    if (!Arrays.equals(decodedKeys.toArray(), storedKeys)) {
+    Collection<?> decodedKeys = distinctKeys;
+    boolean hasNewDuplicates = false;
+    if (distinctKeys.size() < storedKeys.length && keepsTiedKeys()) {
+      TiedKeys tiedKeys = new TiedKeys(shape, keyCodec, resolver);
+      decodedKeys = tiedKeys.createSet(Arrays.asList(storedKeys));
+      hasNewDuplicates =
+          tiedKeys.hasDuplicates() && !(Wrapper.unwrapContainer(value) instanceof TiedContainer);
+    }
+    if (hasNewDuplicates || !Arrays.equals(decodedKeys.toArray(), storedKeys)) {
       throw new InvalidValueException(
           "a key or element of a "
               + getType()

@@ -165,7 +165,7 @@ final class TiedHashMap extends LinkedHashMap<@Nullable Object, @Nullable Object
   }
 
   private HashKey wrapKey(@Nullable Object key) {
-    return keyFactory.wrapKey(key, super::containsKey);
+    return keyFactory.wrapKey(key, super::containsKey, super.sequencedKeySet());
   }
 
   private @Nullable Object wrapEntry(@Nullable Object object) {

@@ -105,6 +105,7 @@ final class TiedHashSet extends LinkedHashSet<@Nullable Object> implements TiedC
   }
 
   private HashKey wrapKey(@Nullable Object element) {
-    return keyFactory.wrapKey(element, super::contains);
+    Iterable<@Nullable Object> wrappers = super::iterator;
+    return keyFactory.wrapKey(element, super::contains, wrappers);
   }
 }

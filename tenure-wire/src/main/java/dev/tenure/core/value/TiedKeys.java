@@ -33,7 +33,7 @@ final class TiedKeys {
       return new TreeSet<>(sortEntries(elements, elements, shape.comparator()).navigableKeySet());
     }
     TiedHashSet set = new TiedHashSet(shape.implementation().getShape(), keyFactory);
-    elements.forEach(element -> set.add(keyFactory.wrapExactly(element)));
+    elements.forEach(element -> set.add(keyFactory.wrapStoredKey(element)));
     return set;
   }
 
@@ -45,9 +45,14 @@ final class TiedKeys {
     }
     TiedHashMap map = new TiedHashMap(shape.implementation().getShape(), keyFactory);
     for (int index = 0; index < keys.size(); index++) {
-      map.put(keyFactory.wrapExactly(keys.get(index)), values.get(index));
+      map.put(keyFactory.wrapStoredKey(keys.get(index)), values.get(index));
     }
     return map;
+  }
+
+  /** Returns whether the created hash table has a {@linkplain HashKey duplicate}. */
+  boolean hasDuplicates() {
+    return keyFactory.hasDuplicates();
   }
 
   /** The JDK copies a {@link SortedMap} or its keys with their comparator, and compares nothing. */
