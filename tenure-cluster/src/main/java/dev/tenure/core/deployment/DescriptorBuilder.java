@@ -94,7 +94,8 @@ final class DescriptorBuilder {
             schema.getCodecs(),
             valueClasses.keySet().stream()
                 .filter(type -> valueClasses.get(type) != StoredClass.Use.RESULT)
-                .toList());
+                .toList(),
+            sharingByClass);
     return Stream.concat(
             compared.stream(),
             StoredConstant.listClientConstants(schema.getCodecs(), resultClasses).stream())

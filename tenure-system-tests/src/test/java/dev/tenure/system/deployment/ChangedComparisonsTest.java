@@ -7,6 +7,9 @@ import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deployments that add or remove the only {@code ==} for a class of stored values. */
 class ChangedComparisonsTest {
@@ -62,6 +65,18 @@ class ChangedComparisonsTest {
   }
 
   @Test
+  void instanceThatEqualsAConstantStaysDistinctAfterTheFirstComparison() {
+    String state = STATE.replace("status = Status.FROZEN", "status = new Status(\"frozen\")");
+    CompiledVersion first = compileVersion(state);
+    CompiledVersion second = compileVersion(state + COMPARISON);
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "copyStatus");
+    second.deploy(cluster, "identity");
+
+    assertThat(second.call(cluster, "isFrozen")).isEqualTo(false);
+  }
+
+  @Test
   void firstComparisonOfStringsNeedsConfirmation() {
     String members = "String host, guest; public boolean isHost() { return host%s(guest); }";
     SimulatedCluster cluster = compileVersion(members.formatted(".equals")).startCluster(1);
@@ -71,7 +86,6 @@ class ChangedComparisonsTest {
   }
 
   @Test
-  @ExpectedFailure(message = "--drop Account.UNLIMITED")
   void changedBoxConstantNeedsConfirmation() {
     String members =
         "static final Long UNLIMITED = %dL; Long limit = UNLIMITED; public boolean isUnlimited() { return limit == UNLIMITED; }";
@@ -79,6 +93,53 @@ class ChangedComparisonsTest {
 
     assertThat(compileVersion(members.formatted(-2000)).tryDeploy(cluster))
         .contains("--drop Account.UNLIMITED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Long UNLIMITED = -1000L                | Long UNLIMITED = -1L
+          Integer UNLIMITED = -1                 | Integer UNLIMITED = -2
+          Double UNLIMITED = 0.0, UNKNOWN = 0.0  | Double NO_LIMIT = 0.0, UNKNOWN = 0.0
+          String UNLIMITED = "-".repeat(2)       | String UNLIMITED = "-".repeat(3)
+          """)
+  void constantThatLosesItsStoredValuesNeedsConfirmation(String oldFields, String newFields) {
+    String members =
+        "static final %s; Object limit; public boolean hasLimit(Object other) { return limit == other; }";
+    SimulatedCluster cluster = compileVersion(members.formatted(oldFields)).startCluster(1);
+
+    assertThat(compileVersion(members.formatted(newFields)).tryDeploy(cluster))
+        .contains("--drop Account.UNLIMITED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1L", "-1000L", "Long.MAX_VALUE"})
+  void renamedBoxConstantKeepsItsIdentityBesideAnEqualPrimitive(String value) {
+    String members =
+        "static final long VALUE = %s; static final Long %s = VALUE; Long limit = %<s; public boolean isUnlimited() { return limit == %<s; }";
+    SimulatedCluster cluster =
+        compileVersion(members.formatted(value, "UNLIMITED")).startCluster(1);
+    CompiledVersion second = compileVersion(members.formatted(value, "NO_LIMIT"));
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "isUnlimited")).isEqualTo(true);
+  }
+
+  @Test
+  void changedPrimitivesAndLiteralsNeedNoConfirmation() {
+    String members =
+        """
+        static final long MAX_CENTS = %d000;
+        static final String LABEL = "version %<d";
+        static final List<Integer> SIZES = List.of(%<d);
+        Object limit;
+        public boolean hasLimit(Object other) { return limit == other; }
+        """;
+    SimulatedCluster cluster = compileVersion(members.formatted(1)).startCluster(1);
+
+    assertThat(compileVersion(members.formatted(2)).tryDeploy(cluster)).isEmpty();
   }
 
   @Test

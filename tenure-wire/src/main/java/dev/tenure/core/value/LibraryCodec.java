@@ -91,7 +91,7 @@ abstract class LibraryCodec extends ValueCodec {
   }
 
   @SuppressWarnings({"ReferenceEquality", "BoxedPrimitiveEquality"})
-  private static boolean isCachedStringOrBox(Object value) {
+  static boolean isCachedStringOrBox(Object value) {
     return switch (value) {
       // Interning the value itself could add it to the pool.
       case String text -> new String(text).intern() == value;

@@ -54,7 +54,7 @@ final class StaticConstants {
     for (Field field : listFields(type, true)) {
       boolean isReadable =
           !ClassCatalog.isJdkClass(type) || Modifier.isPublic(field.getModifiers());
-      Object value = isReadable ? readField(field, null) : null;
+      Object value = isReadable ? readReference(field, null) : null;
       if (value != null && hasType.test(value) && declared.add(value)) {
         instances.put(getPath(field), value);
       }
@@ -71,13 +71,13 @@ final class StaticConstants {
     IdentityHashMap<Object, String> paths = new IdentityHashMap<>();
     for (Class<?> type : classes) {
       listFields(type, true)
-          .forEach(field -> addPaths(readField(field, null), getPath(field), paths));
+          .forEach(field -> addPaths(readReference(field, null), getPath(field), paths));
     }
     // The name of a field is more stable than an index in a collection.
     IdentityHashMap<Object, String> fieldPaths = new IdentityHashMap<>();
     for (Class<?> type : classes) {
       listFields(type, true)
-          .forEach(field -> fieldPaths.putIfAbsent(readField(field, null), getPath(field)));
+          .forEach(field -> fieldPaths.putIfAbsent(readReference(field, null), getPath(field)));
     }
     paths.replaceAll(fieldPaths::getOrDefault);
     return paths;
@@ -168,7 +168,7 @@ final class StaticConstants {
       for (Class<?> type = value.getClass();
           !ClassCatalog.isJdkClass(type);
           type = type.getSuperclass()) {
-        listFields(type, false).forEach(field -> parts.add(readField(field, value)));
+        listFields(type, false).forEach(field -> parts.add(readReference(field, value)));
       }
     } else if (value instanceof Collection<?> collection) {
       parts.addAll(collection);
@@ -195,6 +195,11 @@ final class StaticConstants {
     return StoredNames.getStoredName(field.getDeclaringClass())
         + "."
         + StoredNames.getStoredName(field);
+  }
+
+  /** Returns null for a primitive {@code field}, whose box the application never refers to. */
+  private static @Nullable Object readReference(Field field, @Nullable Object target) {
+    return field.getType().isPrimitive() ? null : readField(field, target);
   }
 
   static @Nullable Object readField(Field field, @Nullable Object target) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -23,10 +24,18 @@ public record StoredConstant(String className, String path, long contentHash) {
   /**
    * Returns the constants of {@code valueClasses} and of library classes whose identity the
    * application can observe.
+   *
+   * @param sharingByClass says whether strings and each box class are stored with ids
    */
   public static List<StoredConstant> listConstants(
-      ValueCodecs codecs, Collection<Class<?>> valueClasses) {
-    IdentityHashMap<Object, String> paths = codecs.getConstantPaths();
+      ValueCodecs codecs, Collection<Class<?>> valueClasses, Map<String, Sharing> sharingByClass) {
+    IdentityHashMap<Object, String> paths = new IdentityHashMap<>(codecs.getConstantPaths());
+    // Literals and cached boxes are compared by value. Only a box with its own field is checked.
+    paths
+        .entrySet()
+        .removeIf(entry ->
+            LibraryCodec.isCachedStringOrBox(entry.getKey())
+                && (entry.getKey() instanceof String || isIndexedPath(entry.getValue())));
     Set<Class<?>> types = new TreeSet<>(Comparator.comparing(Class::getName));
     valueClasses.stream()
         .filter(type ->
@@ -36,7 +45,11 @@ public record StoredConstant(String className, String path, long contentHash) {
     paths.keySet().stream()
         .map(BuiltInClasses::getStoredClass)
         .distinct()
-        .filter(type -> LibraryConstants.supportsClass(type) && codecs.isComparedByIdentity(type))
+        .filter(type ->
+            LibraryConstants.supportsClass(type)
+                ? codecs.isComparedByIdentity(type)
+                : ClassCatalog.isJdkClass(type)
+                    && sharingByClass.get(type.getName()) == Sharing.OBJECT_ID)
         .forEach(types::add);
     return describeConstants(codecs, types, paths);
   }
@@ -91,6 +104,10 @@ public record StoredConstant(String className, String path, long contentHash) {
 
   /** Returns whether {@code path} ends in an index, which an insertion can shift. */
   public boolean hasIndexedPath() {
+    return isIndexedPath(path);
+  }
+
+  private static boolean isIndexedPath(String path) {
     return path.matches(".*[.][0-9]+");
   }
 
