@@ -8,4 +8,4 @@
 
 **Cost.** That confirmation.
 
-**Test.** `ChangedComparisonsTest.firstComparisonOfStringsNeedsConfirmation`.
+**Test.** `ChangedComparisonsTest.firstComparisonOfStringsNeedsConfirmation`. It fails if `Sharing` omits strings.

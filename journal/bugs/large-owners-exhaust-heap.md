@@ -14,4 +14,4 @@ Another tester then showed that the fix missed the refresh inside an event, whic
 
 **Cost.** An event that reads an omitted field has one more miss. A refresh still fetches the fields of up to 64 descendants at a time, to find their members.
 
-**Tests.** `LargeOwnersTest`, and `TcpNetworkTest.dropsLocalCommitMessagesBeyondTheBacklogLimit`.
+**Tests.** `LargeOwnersTest`, and `TcpNetworkTest.dropsLocalCommitMessagesBeyondTheBacklogLimit`, which fails if local commit messages have no limit.

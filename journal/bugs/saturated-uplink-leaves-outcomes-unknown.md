@@ -9,6 +9,9 @@ Before the [fix for an increased round trip](increased-round-trip-causes-refusal
 
 **Failed attempt.** Limiting the estimate to 800 ms passed in the simulator. On real nodes, two runs still had 568 and 540 unknown outcomes.
 
+**A false `no majority`.** In the simulator, 407 of those writes had that reason, since no leader query was answered in time. [Silence no longer gives it](unreachable-leader-called-lost-majority.md).
+Two runs on real nodes behind a kernel queue of 2 Mbit/s then had no such reason, and no unknown outcome.
+
 **Still open.** On a simulated link that delivers evenly and queues without bound, 8,512 of those 15,000 writes end `unknown`.
 The likely cause is that a client measures lag only after 100 ms without a reply, and so does not apply its window.
 

@@ -32,3 +32,4 @@ The other hooks preserve Java's semantics, so they cannot be omitted, and a call
 **Cost.** Such a method or initializer can occupy its thread for as long as one library call takes, as in 0.1.0.
 
 **Test.** `StepLimitTest.methodThatItsChecksWouldPushOverTheSizeLimitRunsOnAWorker`, `StaticInitializationTest.limitsOnLibraryCallsDoNotApply`, `StepLimitTest.timeZoneHooksDoNotPushAMethodOverTheSizeLimit`, `ReadinessProbeTest` and `DeclarationStubsTest`.
+`ReadinessProbeTest` fails, after 120 s, if the probe ignores load failures.

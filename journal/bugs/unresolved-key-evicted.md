@@ -8,4 +8,4 @@
 
 **Cost.** The table is bounded by the keyed calls that are sent and end `unknown` within five minutes, or that the caller keeps retrying, and no longer by a count.
 
-**Test.** `UnresolvedKeysTest`.
+**Test.** `UnresolvedKeysTest`. It fails if a key that is not idle is evicted.

@@ -2,10 +2,13 @@ package dev.tenure.system;
 
 import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
+import dev.tenure.client.RefusedException;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.testkit.SimulatedCluster;
@@ -14,9 +17,11 @@ import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +56,30 @@ class SilentShardReasonTest {
                 .distinct())
         .anyMatch(reason -> reason.contains("more prepares than it can answer"))
         .noneMatch(reason -> reason.startsWith("no majority"));
+    filter.stopCapture();
+  }
+
+  /** The followers of the member's shard keep answering the coordinator's leader queries. */
+  @Test
+  void leaderThatNoRelayReachesIsNotSaidToLackAMajority(SimulatedCluster cluster) {
+    TenureClient client = cluster.getClient();
+    Ref<Vertex> owner = createVertex(client, shard -> shard == 0);
+    Ref<Vertex> member =
+        createVertex(client, shard -> !cluster.awaitLeader(shard).equals(cluster.awaitLeader(0)));
+    client.call(owner, Vertex::setNext, asContext(member));
+    cluster.runUntilSettled();
+    Address memberLeader = cluster.awaitLeader(member).getAddress();
+    Set<Channel> heldChannels = Set.of(Channel.COMMIT, Channel.ROUTING, Channel.RELAY);
+    PacketFilter filter =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.destination().equals(memberLeader)
+                    && heldChannels.contains(packet.channel()));
+
+    assertThatThrownBy(() -> client.call(owner, Vertex::incrementChain))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageMatching("deadline exceeded: shard \\d+ has no reachable leader");
     filter.stopCapture();
   }
 

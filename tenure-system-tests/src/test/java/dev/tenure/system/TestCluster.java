@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 
 /** Six node processes, on which leaders and replicas move only because of a fault. */
 final class TestCluster {
+  private static final String UNREACHABLE_LEADER_PATTERN =
+      "(no majority|deadline exceeded): shard \\d+ has no .*";
+
   static final int NODE_COUNT = 6;
 
   private TestCluster() {}
@@ -39,6 +42,8 @@ final class TestCluster {
     return cluster
         .getRetrier()
         .submitWithRetries(
-            request, reason -> reason.startsWith("overloaded") || reason.startsWith("no majority"));
+            request,
+            reason ->
+                reason.startsWith("overloaded") || reason.matches(UNREACHABLE_LEADER_PATTERN));
   }
 }

@@ -352,7 +352,7 @@ public final class FollowUpScheduler {
     scheduleScan();
     if (run.isLong) {
       run.stream.wasLongRunStalled =
-          run.isWaitingForSilentShard || (outcome != null && outcome.isNoMajorityRefusal());
+          run.isWaitingForSilentShard || (outcome != null && outcome.isUnreachableShardRefusal());
       releaseSlot();
     }
     Stream stream = run.stream;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One node's contact with the leaders of all shards: sends to them, and notices which are silent.
  */
 public final class ShardLinks {
+  /** Ends the reason of a refusal for a shard whose leader does not answer queries. */
+  public static final String UNREACHABLE_SUFFIX = " has no reachable leader";
+
   /** After this long without an answer, a shard's leader is looked up again. */
   static final long SILENCE_TIMEOUT_NS = 100_000_000;
 
@@ -198,9 +201,11 @@ public final class ShardLinks {
 
   /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */
   public String describeUnreachable(int shard) {
-    return router.isLeaderAnswering(shard)
-        ? describeOverload(shard)
-        : "no majority: shard " + shard + " has no reachable leader";
+    if (router.isLeaderAnswering(shard)) {
+      return describeOverload(shard);
+    }
+    String category = router.isMajorityLossReported(shard) ? "no majority" : "deadline exceeded";
+    return category + ": shard " + shard + UNREACHABLE_SUFFIX;
   }
 
   public Address getLeader(int shard) {

@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import java.nio.charset.StandardCharsets;
@@ -60,9 +61,9 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
   }
 
   /** Returns whether the event was refused because a shard is unreachable. */
-  public boolean isNoMajorityRefusal() {
+  public boolean isUnreachableShardRefusal() {
     return status == Reply.Status.REFUSED
-        && new String(body, StandardCharsets.UTF_8).startsWith("no majority");
+        && new String(body, StandardCharsets.UTF_8).endsWith(ShardLinks.UNREACHABLE_SUFFIX);
   }
 
   /** Returns whether a follow-up reached its time limit in a run whose reads were not valid. */

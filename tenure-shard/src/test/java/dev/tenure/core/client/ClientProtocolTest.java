@@ -190,7 +190,8 @@ class ClientProtocolTest {
     cluster.runFor(9_000);
     assertThat(cluster.sent).hasSize(1);
     assertStatuses(REFUSED, UNKNOWN);
-    assertThat(completions.getFirst().getReason()).startsWith("no majority");
+    assertThat(completions.getFirst().getReason())
+        .matches("deadline exceeded: shard \\d+ has no leader that this client can reach");
   }
 
   @Test

@@ -273,7 +273,7 @@ class OverloadTest {
     List<String> reasons = listRefusals(blocked);
     assertThat(reasons).hasSameSizeAs(blocked);
     assertThat(reasons.stream().distinct()).allMatch(reason -> reason.contains("shard 1 "));
-    assertThat(reasons.getLast()).startsWith("no majority");
+    assertThat(reasons.getLast()).isEqualTo("deadline exceeded: shard 1 has no reachable leader");
   }
 
   /**

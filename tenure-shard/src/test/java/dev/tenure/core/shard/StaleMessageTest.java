@@ -186,7 +186,7 @@ class StaleMessageTest {
     Call call = cluster.submitEvent(0, run -> run.incrementField(first, 0));
     cluster.clock.runFor(9_000);
     assertThat(new String(call.awaitReply().body(), StandardCharsets.UTF_8))
-        .contains("no majority", "shard 1");
+        .isEqualTo("deadline exceeded: shard 1 has no reachable leader");
 
     prepare.deliverMessages();
     cluster.clock.runFor(10);

@@ -54,7 +54,26 @@ class SaturatedUplinkTest {
     assertNoOutcomeIsUnknown(250_000, 500, 1_000, /* burstIntervalNs= */ 1);
   }
 
+  @Test
+  void noOutcomeReportsALostMajority() {
+    assertThat(
+            submitWrites(250_000, 500, 1_000, /* burstIntervalNs= */ 1).stream()
+                .filter(outcome -> outcome.toString().contains("no majority"))
+                .count())
+        .isZero();
+  }
+
   private void assertNoOutcomeIsUnknown(
+      long bytesPerSecond, int requestsPerSecond, int argumentBytes, long burstIntervalNs) {
+    List<Outcome<Long>> outcomes =
+        submitWrites(bytesPerSecond, requestsPerSecond, argumentBytes, burstIntervalNs);
+    long committedCount = outcomes.stream().filter(Outcome.Committed.class::isInstance).count();
+    long unknownCount = outcomes.stream().filter(Outcome.Unknown.class::isInstance).count();
+    assertThat(unknownCount).as("unknown outcomes").isZero();
+    assertThat(committedCount * argumentBytes).isGreaterThan(30 * bytesPerSecond / 2);
+  }
+
+  private List<Outcome<Long>> submitWrites(
       long bytesPerSecond, int requestsPerSecond, int argumentBytes, long burstIntervalNs) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Sink.class)).start();
@@ -71,11 +90,7 @@ class SaturatedUplinkTest {
       cluster.runFor(Duration.ofSeconds(1).dividedBy(requestsPerSecond));
     }
 
-    List<Outcome<Long>> outcomes = calls.stream().map(cluster::await).toList();
-    long committedCount = outcomes.stream().filter(Outcome.Committed.class::isInstance).count();
-    long unknownCount = outcomes.stream().filter(Outcome.Unknown.class::isInstance).count();
-    assertThat(unknownCount).as("unknown outcomes").isZero();
-    assertThat(committedCount * argumentBytes).isGreaterThan(30 * bytesPerSecond / 2);
+    return calls.stream().map(cluster::await).toList();
   }
 
   /** Sends all packets of the client through one unbounded FIFO queue. */

@@ -1,10 +1,14 @@
 package dev.tenure.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
+import dev.tenure.client.RefusedException;
+import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -72,6 +76,31 @@ class EndpointAtCutLinkTest {
         .map(outcome -> ((Outcome.Refused<Long>) outcome).reason())
         .isNotEmpty()
         .allMatch(reason -> reason.startsWith("deadline exceeded"));
+  }
+
+  /** The links form a chain: the client, node 0, node 1, and the three other nodes. */
+  @Test
+  void replicasBehindTwoRelaysAreNotReportedAsALostMajority() {
+    startCluster(5);
+    List<Address> nodes = cluster.getNodes().stream().map(SimulatedNode::getAddress).toList();
+    List<Address> distantNodes = nodes.subList(2, 5);
+    ClusterMap map = cluster.getNodes().getFirst().getNode().getMap();
+    Ref<Till> distantTill =
+        tills.stream()
+            .filter(till ->
+                distantNodes.containsAll(map.getAssignment(cluster.findHomeShard(till)).getHosts()))
+            .findFirst()
+            .orElseThrow();
+    cluster
+        .getNetwork()
+        .partition(List.of(cluster.getClients().getFirst().getAddress()), nodes.subList(1, 5));
+    cluster.getNetwork().partition(nodes.subList(0, 1), distantNodes);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> cluster.getClient().call(distantTill, Till::getBalance))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageStartingWith("deadline exceeded");
+    new TenureClient(cluster.addClient()).call(distantTill, Till::getBalance);
   }
 
   /** Cuts the link between the first two nodes, and returns the end that remains a leader. */

@@ -161,7 +161,8 @@ class TenureClientTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThatThrownBy(() -> client.call(account, Account::addAmount, 1000L))
         .isInstanceOf(RefusedException.class)
-        .hasMessageStartingWith("no majority");
+        .hasMessageMatching(
+            "deadline exceeded: shard \\d+ has no leader that this client can reach");
     cluster.runFor(Duration.ofMillis(1_500));
     assertThatThrownBy(() -> deposits.getLast().resultNow().getOrThrow())
         .isInstanceOf(UnknownOutcomeException.class);

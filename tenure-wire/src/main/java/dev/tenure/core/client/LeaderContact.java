@@ -64,8 +64,8 @@ final class LeaderContact {
     return router.isMajorityLost(shard, sinceNs);
   }
 
-  boolean isMajorityLossContradicted() {
-    return router.isMajorityLossContradicted(shard);
+  boolean isMajorityLossReported() {
+    return router.isMajorityLossReported(shard);
   }
 
   boolean isLagging() {

@@ -182,8 +182,7 @@ final class ShardClient {
     if (handshakeFailure != null) {
       return "not connected: " + reason + "; " + handshakeFailure;
     }
-    return (contact.isMajorityLossContradicted() ? "deadline exceeded: " : "no majority: ")
-        + reason;
+    return (contact.isMajorityLossReported() ? "no majority: " : "deadline exceeded: ") + reason;
   }
 
   private String describeTimeout(long nowNs) {

@@ -274,9 +274,9 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   @Override
-  public boolean isMajorityLossContradicted(int shard) {
+  public boolean isMajorityLossReported(int shard) {
     Route route = getRoute(shard);
-    return route.nextQuery != null && route.majorityLoss.isContradicted();
+    return route.nextQuery != null && route.majorityLoss.isReported();
   }
 
   /** {@inheritDoc} It is never called for the metadata group. */

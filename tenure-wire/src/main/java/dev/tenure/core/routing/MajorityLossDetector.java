@@ -15,7 +15,7 @@ final class MajorityLossDetector {
 
   private boolean hasWaitingReply;
   private boolean hasOtherReply;
-  private boolean isContradicted;
+  private boolean isReported;
   private long waitingNs;
   private long lastConfirmedQueryNs;
 
@@ -33,7 +33,7 @@ final class MajorityLossDetector {
    * Counts the {@code intervalNs} that followed the query at {@code queryNs}, if it was answered.
    */
   void endQueryInterval(long queryNs, long intervalNs) {
-    isContradicted = hasOtherReply;
+    isReported = !hasOtherReply && (isReported || hasWaitingReply);
     hasOtherReply = false;
     if (hasWaitingReply) {
       hasWaitingReply = false;
@@ -42,14 +42,14 @@ final class MajorityLossDetector {
     }
   }
 
-  /** Returns whether a replica that answered the last query was not waiting for a majority. */
-  boolean isContradicted() {
-    return isContradicted;
+  /** Returns whether every reply in the last interval that had one was waiting for a majority. */
+  boolean isReported() {
+    return isReported;
   }
 
   void clearEvidence() {
     hasOtherReply = false;
-    isContradicted = false;
+    isReported = false;
     hasWaitingReply = false;
     waitingNs = 0;
   }

@@ -52,8 +52,11 @@ public interface ShardRouter {
     return false;
   }
 
-  /** Returns whether a replica tells the current search that it is not waiting for a majority. */
-  default boolean isMajorityLossContradicted(int shard) {
+  /**
+   * Returns whether the replicas that last answered the current search were all waiting for a
+   * majority. It is false if none has answered.
+   */
+  default boolean isMajorityLossReported(int shard) {
     return false;
   }
 
