@@ -4,6 +4,12 @@
 
 **Cause.** Removed fields are retained by object, and both locations hold one object. Moving the stored value cannot be told from assigning the constant.
 
-**Open.** Reading a value with a removed field as a copy passed the test. But no such value was then `==` to its constant, which is worse, and `constantKeepsItsIdentityWithoutARemovedComponent` failed.
+**Fix, for records.** Such a value is read as an alias: a copy that has the constant's id, and that a rewritten `==` treats as the constant. See `ConstantAliases`.
 
-**Test.** `StoredConstantContentTest.newlyAssignedConstantHasNoRemovedComponent`, an expected failure.
+**Rejected.** A plain copy. No such value was then `==` to its constant, which is worse.
+
+**Cost.** Each `==` that can compare records calls a hook. `AtomicReference.compareAndSet` tells an alias from its constant, a loss of identity that the removal makes the operator confirm.
+
+**Open, for plain classes.** The JDK's collections call their inherited `equals` and `hashCode`, which would tell an alias from its constant.
+
+**Test.** `StoredConstantContentTest`, whose `newlyAssignedConstantOfAPlainClassHasNoRemovedField` is an expected failure.

@@ -33,9 +33,9 @@ final class ApplicationRewriter {
   NavigableMap<String, byte[]> rewriteClasses(Function<String, byte @Nullable []> classFileFinder) {
     LinkedListMarker.markFields(hierarchy, layout);
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
-    hierarchy
-        .getClasses()
-        .forEach(new ValueClassRewriter(identityAnalysis, classFileFinder)::addTraits);
+    ValueClassRewriter valueClassRewriter =
+        new ValueClassRewriter(identityAnalysis, classFileFinder);
+    hierarchy.getClasses().forEach(valueClassRewriter::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
@@ -57,6 +57,7 @@ final class ApplicationRewriter {
     }
     hierarchy.getClasses().forEach(nullTestRewriter::rewriteClass);
     hierarchy.getClasses().forEach(collectionRewriter::rewriteClass);
+    hierarchy.getClasses().forEach(valueClassRewriter::rewriteComparisons);
     hierarchy.getClasses().forEach(new ZoneCallRewriter(hierarchy)::rewriteClass);
     hierarchy.getClasses().forEach(CurrencyCallRewriter::rewriteClass);
     hierarchy.getClasses().forEach(LibraryCallRewriter::rewriteClass);

@@ -31,6 +31,7 @@ final class IdentityAnalysis {
   private final ClassHierarchy hierarchy;
   private final Set<Comparison> comparisons = new HashSet<>();
   private final Set<AbstractInsnNode> containerComparisons = new HashSet<>();
+  private final Set<AbstractInsnNode> recordComparisons = new HashSet<>();
 
   /** The static types of the operands of a comparison, as internal names. */
   private record Comparison(String firstType, String secondType) {}
@@ -51,10 +52,21 @@ final class IdentityAnalysis {
   }
 
   boolean isComparedByIdentity(ClassNode node) {
-    return comparisons.stream()
-        .anyMatch(comparison ->
-            hierarchy.isSubtype(node.name, comparison.firstType())
-                && hierarchy.isSubtype(node.name, comparison.secondType()));
+    return comparisons.stream().anyMatch(comparison -> fitsOperands(node, comparison));
+  }
+
+  private boolean fitsOperands(ClassNode node, Comparison comparison) {
+    return hierarchy.isSubtype(node.name, comparison.firstType())
+        && hierarchy.isSubtype(node.name, comparison.secondType());
+  }
+
+  /** Returns whether {@code instruction} is a {@code ==} whose operands can be records. */
+  boolean mayCompareRecords(AbstractInsnNode instruction) {
+    return recordComparisons.contains(instruction);
+  }
+
+  private static boolean isRecord(ClassNode node) {
+    return node.superName.equals(Type.getInternalName(Record.class));
   }
 
   /**
@@ -108,6 +120,9 @@ final class IdentityAnalysis {
         comparisons.add(new Comparison(owner.name, owner.name));
       } else if (opcode == Opcodes.IF_ACMPEQ || opcode == Opcodes.IF_ACMPNE) {
         if (isContentEquality && comparesThis(instructions[index])) {
+          if (isRecord(owner)) {
+            recordComparisons.add(instructions[index]);
+          }
           continue;
         }
         frames = frames != null ? frames : computeFrames(owner, method, new TypeInterpreter());
@@ -116,6 +131,10 @@ final class IdentityAnalysis {
           Comparison comparison =
               new Comparison(getOperandType(frame, 1), getOperandType(frame, 2));
           comparisons.add(comparison);
+          if (hierarchy.getClasses().stream()
+              .anyMatch(node -> isRecord(node) && fitsOperands(node, comparison))) {
+            recordComparisons.add(instructions[index]);
+          }
           if (mayBeContainer(comparison.firstType())
               && mayBeContainer(comparison.secondType())
               && !isShortcut((JumpInsnNode) instructions[index], owner, method)) {

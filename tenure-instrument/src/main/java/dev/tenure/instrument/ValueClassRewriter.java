@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import dev.tenure.core.hook.Hooks;
 import dev.tenure.core.value.ClassTraits;
 import dev.tenure.core.value.ConstructorHash;
 import dev.tenure.core.value.ReachableCode;
@@ -25,7 +26,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Adds what the codecs need: {@link ClassTraits} to each class, and the methods of {@link
- * RecordObject} to each record. It inspects the code as it was compiled.
+ * RecordObject} to each record, whose comparisons it hooks. It inspects the code as it was
+ * compiled.
  */
 final class ValueClassRewriter {
   private static final String RECORD = "java/lang/Record";
@@ -75,6 +77,23 @@ final class ValueClassRewriter {
               getConstructorDescriptor(node),
               classFileFinder,
               this::mayReachOverride));
+    }
+  }
+
+  /** Makes each {@code ==} of records treat a constant and its aliases as one object. */
+  void rewriteComparisons(ClassNode node) {
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (identityAnalysis.mayCompareRecords(instruction)) {
+          method.instructions.insertBefore(
+              instruction,
+              new CodeBuilder()
+                  .add(Opcodes.SWAP)
+                  .add(Opcodes.DUP_X1)
+                  .call(Hooks.class, "unifyConstantOperands")
+                  .build());
+        }
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tenure.core.hook;
 import dev.tenure.core.escrow.Counted;
 import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.escrow.Tag;
+import dev.tenure.core.value.ConstantAliases;
 import dev.tenure.core.value.InvalidValueException;
 import java.lang.reflect.Array;
 import java.util.Spliterator;
@@ -34,6 +35,20 @@ public final class Hooks {
     if (object instanceof ContextObject context) {
       context.tenure$setState(RunScope.getCurrent().getHandler().beginConstruction(context));
     }
+  }
+
+  /**
+   * Returns the second operand of a comparison: {@code first} if both stand for one {@linkplain
+   * ConstantAliases constant}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public static @Nullable Object unifyConstantOperands(
+      @Nullable Object second, @Nullable Object first) {
+    return first instanceof Record
+            && second instanceof Record
+            && ConstantAliases.resolveAlias(first) == ConstantAliases.resolveAlias(second)
+        ? first
+        : second;
   }
 
   /** Called when an exception leaves a constructor of a context or of one of its superclasses. */

@@ -6,6 +6,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.escrow.TagChannel;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.value.ClassCatalog;
+import dev.tenure.core.value.ConstantAliases;
 import dev.tenure.core.value.ContainerOrigin;
 import dev.tenure.core.value.InvalidValueException;
 import java.util.ArrayList;
@@ -284,6 +285,7 @@ public final class RunScope implements AutoCloseable {
     }
     tagChannel.settleResultTag();
     ContainerOrigin.forgetViews();
+    ConstantAliases.forgetAliases();
     CURRENT.set(Objects.requireNonNull(enclosingScope));
   }
 

@@ -14,6 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredConstantContentTest {
   private static final String COMPARISON =
       "public boolean isSame(Object first, Object second) { return first == second; }";
+  private static final String PLAN_WITH_MONTHS =
+      """
+      final int months;
+      Plan(int months) { this.months = months; }
+      public String toString() { return "months=" + months; }
+      """;
 
   @TempDir Path directory;
 
@@ -131,7 +137,6 @@ class StoredConstantContentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the constant that was assigned without the component")
   void newlyAssignedConstantHasNoRemovedComponent() {
     String members =
         """
@@ -150,6 +155,77 @@ class StoredConstantContentTest {
     assertThat(first.call(cluster, "formatLaterPlan"))
         .as("the constant that was assigned without the component")
         .isEqualTo("Plan[cents=1000, months=0]");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the constant that was assigned without the field")
+  void newlyAssignedConstantOfAPlainClassHasNoRemovedField() {
+    String members =
+        """
+        static final class Plan { static final Plan BASIC = new Plan(12); %s }
+        Plan plan = Plan.BASIC, laterPlan;
+        public boolean assignLaterPlan() { boolean isBasic = plan == Plan.BASIC; laterPlan = Plan.BASIC; return isBasic; }
+        public String formatLaterPlan() { return laterPlan.toString(); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted(PLAN_WITH_MONTHS));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("Plan(int months) {}")).deploy(cluster, "Plan.BASIC");
+    first.call(cluster, "assignLaterPlan");
+    first.deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "formatLaterPlan"))
+        .as("the constant that was assigned without the field")
+        .isEqualTo("months=0");
+  }
+
+  @Test
+  void constantOfAPlainClassStaysAHashKeyWithoutARemovedField() {
+    String members =
+        """
+        static final class Plan { static final Plan BASIC = new Plan(12); %s }
+        Plan plan = Plan.BASIC;
+        public boolean isBasic() { return new HashSet<>(List.of(Plan.BASIC)).contains(plan); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted(PLAN_WITH_MONTHS));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("Plan(int months) {}")).deploy(cluster, "Plan.BASIC");
+
+    assertThat(first.call(cluster, "isBasic")).isEqualTo(true);
+  }
+
+  @Test
+  void movedConstantKeepsItsRemovedComponentAndItsIdentity() {
+    String members =
+        """
+        record Plan(int cents%s) {
+          static final Plan BASIC = new Plan(1000%s), OTHER = new Plan(5%<s);
+          public boolean equals(Object other) { return this == other || (other instanceof Plan plan && plan.cents < 0); }
+        }
+        Plan plan = Plan.BASIC;
+        final List<Plan> plans = new ArrayList<>();
+        public Plan getPlan() { return plan; }
+        public String movePlan() {
+          Plan moved = plan;
+          plan = null;
+          plans.addAll(List.of(Plan.BASIC, moved));
+          return List.of(moved == Plan.BASIC, Plan.BASIC != moved, isSame(moved, Plan.BASIC), moved == Plan.OTHER,
+              Set.of(Plan.BASIC).contains(moved), plans.get(0) == plans.get(1)).toString();
+        }
+        public String formatPlans() { return plans + " " + (plans.get(1) == Plan.BASIC); }
+        """
+            + COMPARISON;
+    CompiledVersion first = compileVersion(members.formatted(", int months", ", 12"));
+    CompiledVersion second = compileVersion(members.formatted("", ""));
+    SimulatedCluster cluster = first.startCluster(1);
+    second.deploy(cluster, "Plan.BASIC", "Plan.OTHER");
+
+    assertThat(second.call(cluster, "getPlan"))
+        .isSameAs(second.evaluate(cluster, "Account.Plan.BASIC"));
+    assertThat(second.call(cluster, "movePlan"))
+        .isEqualTo("[true, false, true, false, true, true]");
+    first.deploy(cluster, "Plan.BASIC", "Plan.OTHER");
+    assertThat(first.call(cluster, "formatPlans"))
+        .isEqualTo("[Plan[cents=1000, months=0], Plan[cents=1000, months=12]] true");
   }
 
   @Test

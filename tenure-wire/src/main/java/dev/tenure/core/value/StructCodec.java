@@ -179,7 +179,9 @@ final class StructCodec extends ValueCodec {
       Object constant =
           getConstants().findConstant(metadata, values, isRewritten && !reader.isClientInput);
       if (constant != null && !reader.hasOtherRetainedMembers(constant)) {
-        return constant;
+        return metadata.hasUnknownMembers && reader.resolver instanceof ObjectIdentities.Provider
+            ? createAlias(constant)
+            : constant;
       }
     }
     Object object;
@@ -231,10 +233,20 @@ final class StructCodec extends ValueCodec {
         || (isRewritten && !hasIdentity && (writer.isStoredState || writer.isArgument))) {
       return ObjectIdentities.NO_ID;
     }
-    long constantId = getConstants().getId(value);
+    long constantId = getConstants().getId(ConstantAliases.resolveAlias(value));
     return constantId == ObjectIdentities.NO_ID && hasIdentity
         ? writer.registerShareable(value)
         : constantId;
+  }
+
+  /** A plain object has no alias, since the JDK can call its inherited {@code equals}. */
+  private Object createAlias(Object constant) {
+    if (recordFactory == null || !isRewritten) {
+      return constant;
+    }
+    Object alias = recordFactory.createExact(getMembers().getValues(constant));
+    ConstantAliases.registerAlias(alias, constant);
+    return alias;
   }
 
   private StaticConstants getConstants() {

@@ -1,0 +1,38 @@
+package dev.tenure.core.value;
+
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The aliases of record constants that this thread's run has decoded.
+ *
+ * <p>Unknown members are retained by object. A stored constant that has any is therefore decoded as
+ * an <em>alias</em>: a copy that rewritten code cannot tell from the constant with {@code ==}, and
+ * that is encoded with the constant's id. The constant itself retains nothing.
+ */
+public final class ConstantAliases {
+  private static final ThreadLocal<@Nullable IdentityHashMap<Object, Object>> CONSTANTS_BY_ALIAS =
+      new ThreadLocal<>();
+
+  private ConstantAliases() {}
+
+  static void registerAlias(Object alias, Object constant) {
+    IdentityHashMap<Object, Object> constants = CONSTANTS_BY_ALIAS.get();
+    if (constants == null) {
+      constants = new IdentityHashMap<>();
+      CONSTANTS_BY_ALIAS.set(constants);
+    }
+    constants.put(alias, constant);
+  }
+
+  /** Returns the constant of which {@code object} is an alias, or else {@code object}. */
+  public static Object resolveAlias(Object object) {
+    IdentityHashMap<Object, Object> constants = CONSTANTS_BY_ALIAS.get();
+    return constants == null ? object : constants.getOrDefault(object, object);
+  }
+
+  /** Forgets the aliases that this thread has registered. */
+  public static void forgetAliases() {
+    CONSTANTS_BY_ALIAS.set(null);
+  }
+}
