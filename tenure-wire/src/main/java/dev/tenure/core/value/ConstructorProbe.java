@@ -74,6 +74,9 @@ final class ConstructorProbe {
     if (constructorHash == ConstructorHash.NONE) {
       return constructorHash;
     }
+    if (!resolver.hasContextState() && factory.mayConvertArguments()) {
+      requireNoContextRead(record.getClass());
+    }
     long changeHash =
         probeConstructor(
             record,
@@ -82,6 +85,16 @@ final class ConstructorProbe {
             members,
             resolver);
     return changeHash << CONSTRUCTOR_HASH_BITS | constructorHash;
+  }
+
+  /** The node would keep a component that the client has computed from an unset field. */
+  private static void requireNoContextRead(Class<?> recordClass) {
+    String fieldName = ContextReads.findReadField(recordClass).orElse(null);
+    if (fieldName != null) {
+      throw new InvalidValueException(
+          "the constructor of %s computes a component and reads %s, but a context has no state in a client; compute it in the called method"
+              .formatted(recordClass.getSimpleName(), fieldName));
+    }
   }
 
   /**

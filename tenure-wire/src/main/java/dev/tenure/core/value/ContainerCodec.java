@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -74,7 +75,9 @@ abstract class ContainerCodec extends ValueCodec {
     ContainerShape shape =
         writer.keepsShapes()
             ? ShapeClassifier.classifyStored(value)
-            : ShapeClassifier.classifyCopy(value);
+            : isDeclaredAs(Queue.class)
+                ? ShapeClassifier.classifyQueueCopy(value)
+                : ShapeClassifier.classifyCopy(value);
     Class<?> enumClass = shape.enumClass();
     if (enumClass != null
         && enumClass != keyCodec.getType().rawClass()

@@ -25,12 +25,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link ContainerShape} of a collection or map, and refuses what it does not know. */
 public final class ShapeClassifier {
   private static final Class<?> SET_FROM_MAP_CLASS =
       Collections.newSetFromMap(new HashMap<>()).getClass();
+  private static final Class<?> LIFO_QUEUE_CLASS =
+      Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final Class<?> ARRAY_VIEW_CLASS = Arrays.asList(1, 2).getClass();
 
   /** The classes whose nested views have no order. {@code Map.of} uses those of the last. */
@@ -133,6 +137,24 @@ public final class ShapeClassifier {
           (content instanceof List ? Implementation.ARRAY_LIST : Implementation.HASH).getShape();
       default -> shape.wrapper() == Wrapper.NONE ? shape : shape.withWrapper(Wrapper.NONE, false);
     };
+  }
+
+  /**
+   * Like {@link #classifyCopy}, for a copy that must also add and poll as {@code queue} does.
+   *
+   * @throws InvalidValueException if there is no such shape
+   */
+  static ContainerShape classifyQueueCopy(Object queue) {
+    Object content = Wrapper.unwrapContainer(queue);
+    if (content instanceof PriorityBlockingQueue<?> heap) {
+      return ContainerShape.ofComparator(Implementation.PRIORITY_QUEUE, heap.comparator());
+    } else if (LIFO_QUEUE_CLASS.isInstance(content) || content instanceof DelayQueue) {
+      throw new InvalidValueException(
+          "a "
+              + content.getClass().getName()
+              + " is not a value, because its copy would be a FIFO queue; use a Deque or a PriorityQueue");
+    }
+    return classifyCopy(queue);
   }
 
   static void checkComparator(ContainerShape shape) {

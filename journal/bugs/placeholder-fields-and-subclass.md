@@ -1,0 +1,15 @@
+# A placeholder has the wrong subclass, and its fields read as 0
+
+**Found by** an independent tester. `record Order { Order { total = product.cents * quantity; } }` read a package-private field of a placeholder, and a total of 0 was committed.
+In a result, such a field reads as 0 too, and `instanceof` or a `switch` sees the declared class, or any subclass of a sealed one.
+
+**Cause.** A placeholder can override methods, but not field reads. The node keeps what the client's constructor has computed. A result has only a context's key, which names the root class.
+
+**Fix, for the committed value.** The client refuses a record whose canonical constructor computes a component and reads a context's field directly. See `ContextReads`. A constructor that only validates is still sent, and runs on the node.
+
+**Cost.** It is refused even if the component does not depend on the field.
+
+**Open, for the client's own reads and type tests.** No fix was implemented. Refusing every such result would break programs that only pass the placeholder on, which the first manual allows.
+Sending the subclass changes the encoding of results, which older clients decode and the outcome table stores.
+
+**Test.** `PlaceholderStateTest`, whose `nonPublicFieldDoesNotReadAsZero` and `placeholderHasTheSubclassOfItsContext` are expected failures.
