@@ -48,7 +48,7 @@ final class GraphCompletion {
         deleted, context -> contents.put(context, releaseMembers(context)));
     listRecordedOwners(contents).forEach(this::requireStaleEdges);
     SystemEvents.sendDominatorTasks(
-        new DominatorRefresh(graph).refreshChangedMembers(deleted), outbox);
+        new DominatorRefresh(graph, outbox).refreshChangedMembers(deleted), outbox);
     contents.forEach(this::deleteUnits);
     if (transaction.getView().isPlacedByOwnership()) {
       placeNewContexts();

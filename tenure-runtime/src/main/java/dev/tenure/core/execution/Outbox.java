@@ -1,6 +1,8 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.Timer;
+import dev.tenure.core.ownership.DominatorRefresh;
+import dev.tenure.core.ownership.SharedRefreshes;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.transaction.ContextUnits;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * target's shard, where each follows the last in one log, and need not wait for a replication
  * round. A stream with a timer is on the shard that the timer's id names.
  */
-final class Outbox {
+final class Outbox implements SharedRefreshes.FollowUps {
   private static final int DEAD_LETTER_PAGE_SIZE = 32;
   private static final Duration MAX_DELAY = Duration.ofDays(365_000);
 
@@ -123,6 +125,29 @@ final class Outbox {
   void sendCall(Invocation invocation) {
     transaction.countBytes(SENT_CALL_BYTES + invocation.arguments().length);
     addCall(new SentCall(invocation, sentCount++, false, null));
+  }
+
+  @Override
+  public byte[] sendRefresh(ContextUnits member) {
+    Invocation refresh =
+        SystemEvents.createDominatorRefresh(
+            List.of(new DominatorRefresh.Task(member.getKey(), UnitKeys.MIN)));
+    ContextUnits outbox = openOutbox(member);
+    long nonce = OutboxKeys.computeNonce(input.randomSeed(), member.getKey());
+    byte[] key = createUnusedKey(outbox, 0, nonce, sentCount++);
+    outbox.writeUnit(key, new FollowUp(refresh, false, List.of()).encode());
+    return key;
+  }
+
+  @Override
+  public boolean isPending(ContextUnits member, byte[] key) {
+    return openOutbox(member).isUnitPresentOrAssume(key, true);
+  }
+
+  @Override
+  public boolean isCurrentFollowUp(byte[] key) {
+    return input.origin() == EventInput.Origin.FOLLOW_UP
+        && Arrays.equals(key, OutboxKeys.removeShard(input.payload()));
   }
 
   /** Reads the recipients of this run's calls, before any deletion. One batch fetches for all. */

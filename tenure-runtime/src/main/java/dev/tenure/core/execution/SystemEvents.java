@@ -114,12 +114,14 @@ public final class SystemEvents {
       List<DominatorRefresh.Task> batch =
           tasks.subList(
               start, Math.min(tasks.size(), start + DominatorRefresh.MAX_TASKS_PER_EVENT));
-      byte[] arguments =
-          new ByteWriter().writeList(batch, DominatorRefresh.Task::writeTo).toByteArray();
-      outbox.scheduleEvent(
-          Duration.ZERO,
-          Invocation.ofSystemEvent(batch.getFirst().context(), REFRESH_DOMINATORS, arguments));
+      outbox.scheduleEvent(Duration.ZERO, createDominatorRefresh(batch));
     }
+  }
+
+  static Invocation createDominatorRefresh(List<DominatorRefresh.Task> tasks) {
+    byte[] arguments =
+        new ByteWriter().writeList(tasks, DominatorRefresh.Task::writeTo).toByteArray();
+    return Invocation.ofSystemEvent(tasks.getFirst().context(), REFRESH_DOMINATORS, arguments);
   }
 
   /** Runs the system event {@code invocation} and returns its result. */
@@ -132,7 +134,7 @@ public final class SystemEvents {
           Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
       case REFRESH_DOMINATORS -> {
         sendDominatorTasks(
-            new DominatorRefresh(graph)
+            new DominatorRefresh(graph, outbox)
                 .performTasks(arguments.readList(DominatorRefresh.Task::readFrom)),
             outbox);
         yield new byte[0];

@@ -17,7 +17,7 @@ import java.util.Set;
  * refreshes leaves and new contexts itself, and leaves any subtree to follow-up events, each of
  * which does a bounded amount of work. All their reads are guarded, so each context's last refresh
  * follows the last change above it. A walk passes a context with several owners once, however many
- * paths lead there.
+ * paths lead there. A context with many owners is refreshed only by {@link SharedRefreshes}.
  */
 public final class DominatorRefresh {
   /** The most tasks that one follow-up event performs. */
@@ -28,6 +28,7 @@ public final class DominatorRefresh {
 
   private final OwnershipGraph graph;
   private final Dominators dominators;
+  private final SharedRefreshes sharedRefreshes;
 
   /**
    * Refreshes the members that {@code context} holds from unit {@code startKey} on, with their
@@ -44,9 +45,10 @@ public final class DominatorRefresh {
     }
   }
 
-  public DominatorRefresh(OwnershipGraph graph) {
+  public DominatorRefresh(OwnershipGraph graph, SharedRefreshes.FollowUps followUps) {
     this.graph = graph;
     this.dominators = new Dominators(graph);
+    this.sharedRefreshes = new SharedRefreshes(followUps);
     graph.getTransaction().getView().omitLargeFields();
   }
 
@@ -71,7 +73,9 @@ public final class DominatorRefresh {
                 dominators.refreshContext(member);
               } else {
                 dominators.recordOwnerChange(member);
-                tasks.add(new Task(member.getKey(), UnitKeys.MIN));
+                if (!isShared(member) || !sharedRefreshes.tryDeferRefresh(member)) {
+                  tasks.add(new Task(member.getKey(), UnitKeys.MIN));
+                }
               }
             });
     return tasks;
@@ -96,6 +100,12 @@ public final class DominatorRefresh {
   private void performTask(Task task, List<Task> queue, Set<ContextKey> queuedMembers) {
     ContextUnits context = graph.findContext(task.context());
     if (context == null) {
+      return;
+    }
+    if (task.startKey().length == 0
+        && !sharedRefreshes.tryRemoveMarker(context)
+        && hasStoredOwners(context, MAX_OWNERS_REFRESHED_INLINE)
+        && sharedRefreshes.tryDeferRefresh(context)) {
       return;
     }
     if (graph.getCatalog().mayHaveMembers(context.peekHeader().classId())) {
@@ -123,10 +133,16 @@ public final class DominatorRefresh {
 
   private boolean isLeafWithFewOwners(ContextUnits member) {
     return !graph.getCatalog().mayHaveMembers(member.peekHeader().classId())
-        && member
-                .peekStoredUnits(
-                    UnitKeys.OWNERS, UnitKeys.ENTRIES, false, MAX_OWNERS_REFRESHED_INLINE)
-                .size()
-            < MAX_OWNERS_REFRESHED_INLINE;
+        && !hasStoredOwners(member, MAX_OWNERS_REFRESHED_INLINE);
+  }
+
+  /** Guards a negative result, because a cached copy of {@code member} may lack recent owners. */
+  private boolean isShared(ContextUnits member) {
+    return hasStoredOwners(member, 2) || graph.readOwners(member, 2).size() == 2;
+  }
+
+  private static boolean hasStoredOwners(ContextUnits member, int minCount) {
+    return member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, minCount).size()
+        == minCount;
   }
 }

@@ -191,12 +191,16 @@ public final class Dominators {
   }
 
   private void addToOpenCounts(Set<Ancestor> ancestors, Set<Ancestor> excluded, int delta) {
-    for (Ancestor ancestor : ancestors) {
-      ContextUnits context =
-          excluded.contains(ancestor) ? null : graph.findContext(ancestor.context());
-      if (context != null && context.peekHeader().incarnation() == ancestor.incarnation()) {
-        context.openCounter(OPEN_COUNT_KEY).add(delta);
-      }
-    }
+    graph
+        .getTransaction()
+        .forEachBatchingMisses(
+            ancestors,
+            ancestor -> {
+              ContextUnits context =
+                  excluded.contains(ancestor) ? null : graph.findContext(ancestor.context());
+              if (context != null && context.peekHeader().incarnation() == ancestor.incarnation()) {
+                context.openCounter(OPEN_COUNT_KEY).add(delta);
+              }
+            });
   }
 }

@@ -34,7 +34,6 @@ class RedundantRefreshTest {
   }
 
   @Test
-  @ExpectedFailure(message = "pending refreshes of one member")
   void newOwnersShareARefresh(SimulatedCluster cluster) {
     TenureClient client = cluster.getClient();
     Ref<Item> member = client.create(Item::new, "member", (Item) null);

@@ -9,6 +9,7 @@ import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.codec.ByteWriter;
@@ -163,10 +164,10 @@ final class SerialCluster implements Connection {
   /** Advances the clock by {@code duration} and runs follow-ups until none is due. */
   void advanceTime(Duration duration) {
     timeMs += duration.toMillis();
-    for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      while (runNextFollowUp(shard)) {
-        // A follow-up sends further ones only to its own shard's outbox.
-      }
+    int shard = 0;
+    while (shard < SHARD_COUNT) {
+      // A follow-up may send further ones to any shard's outbox.
+      shard = runNextFollowUp(shard) ? 0 : shard + 1;
     }
   }
 
@@ -190,6 +191,18 @@ final class SerialCluster implements Connection {
     Header header =
         Header.decode(Objects.requireNonNull(stores.get(hashShard).getValue(key, UnitKeys.HEADER)));
     return header instanceof Header.Forward forward ? forward.homeShard() : hashShard;
+  }
+
+  /**
+   * Leaves only the header of {@code ref} in the cache of {@code coordinator}, as a correction
+   * does.
+   */
+  void cacheOnlyHeader(int coordinator, Ref<?> ref) {
+    ContextKey key = StoredNames.getContextKey(ref);
+    int shard = getHomeShard(ref);
+    UnitCache cache = nodes.get(coordinator).getCache();
+    cache.correctHeader(
+        shard, key, stores.get(shard).getValue(key, UnitKeys.HEADER), cache.createPins());
   }
 
   int getLastRunCount() {
