@@ -15,4 +15,5 @@ The purge now decodes each partly released unit before it writes it, and uses on
 **Test.** `DroppedMembersTest`, which counts events, since the simulator's runs share the heap of the test.
 
 **The merge was not reproduced.** Decoding refuses a stored map whose keys have become equal, so the purge leaves its unit as it is. That held for a changed `equals` and for a dropped component of the keys.
-`MergedEntriesPurgeTest` fails without that refusal. It passes without the check of a partly released unit, for which no input is known.
+`MergedEntriesPurgeTest` fails without that refusal. A record constructor that [omits contexts](purge-misses-added-references.md) does reach the check of a partly released unit:
+`CompletedRecordPurgeTest.listStaysReadableIfTheConstructorOmitsMoreContextsThanOneEventReleases` fails without it.

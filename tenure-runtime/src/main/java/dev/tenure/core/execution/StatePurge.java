@@ -200,15 +200,20 @@ public final class StatePurge {
     if (!hasSameKey) {
       context.deleteUnit(unit.key());
     }
-    releasedCounts.values().removeIf(count -> count <= 0);
+    releasedCounts.values().removeIf(count -> count == 0);
     releasedMemberCount += releasedCounts.size();
     table
         .getTransaction()
         .forEachBatchingMisses(
             releasedCounts.entrySet(),
-            entry ->
-                IntStream.range(0, entry.getValue())
-                    .forEach(_ -> graph.removeReference(context, entry.getKey())));
+            entry -> updateEdge(context, entry.getKey(), entry.getValue()));
+  }
+
+  /** {@code releasedCount} is negative if a record's constructor has added references. */
+  private void updateEdge(ContextUnits owner, ContextKey member, int releasedCount) {
+    IntStream.range(0, releasedCount).forEach(_ -> graph.removeReference(owner, member));
+    IntStream.range(releasedCount, 0)
+        .forEach(_ -> graph.addReference(owner, table.getTransaction().openContext(member)));
   }
 
   private boolean isClassDropped(int classId) {
