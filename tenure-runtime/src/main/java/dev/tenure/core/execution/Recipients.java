@@ -85,7 +85,8 @@ final class Recipients {
     }
     long earliestSentMs = recipient.sentMs() - ClusterClock.MAX_DIFFERENCE_MS;
     long latestCreatedMs = header.getCreationTimeUs() / 1_000 + MAX_CREATION_DELAY_MS;
-    if (!header.hasCreationTime() || latestCreatedMs < earliestSentMs) {
+    if (!header.hasCreationTime()
+        || latestCreatedMs + ClusterClock.MAX_BACKWARD_STEP_MS < earliestSentMs) {
       return true;
     }
     // The id may have been unused, or the context new, so a reuse also takes a later deletion.

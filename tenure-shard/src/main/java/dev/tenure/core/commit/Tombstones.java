@@ -58,11 +58,13 @@ final class Tombstones {
       return;
     }
     byte[] key = SystemContexts.createTombstoneKey(context);
+    // A follow-up that was sent before the clocks were set back must still seem older.
+    long deletedMs = leader.getEnvironment().clock().getHighestTimeUs() / 1_000;
     if (selectRetention() == TombstoneRetention.NONE
         && log.getStore().getValue(DELETIONS, key) == null) {
-      raiseTime(SystemContexts.createDeletionKey(context, TombstoneRetention.NONE), getTimeMs());
+      raiseTime(SystemContexts.createDeletionKey(context, TombstoneRetention.NONE), deletedMs);
     } else {
-      raiseTime(key, getTimeMs());
+      raiseTime(key, deletedMs);
       requestScan();
     }
   }

@@ -129,6 +129,22 @@ class SharedDeletionKeyTest {
     assertDelivery(target);
   }
 
+  @Test
+  @ExpectedFailure(message = "count of the successor")
+  void timerReachesNoSuccessorAfterTheClocksAreSetBackByAnHour() {
+    Ref<Counter> sender = createSender();
+    PacketFilter filter = holdCommitMessages();
+    client.call(sender, Counter::scheduleIncrement, target);
+    filter.releasePackets();
+    cluster.getNodes().forEach(node -> node.setClockSkew(Duration.ofHours(-1)));
+    cluster.runFor(Duration.ofSeconds(3));
+    client.call(target, Counter::deleteCounter);
+    client.create(Counter::new, target.getId());
+    cluster.advanceClock(Duration.ofHours(3));
+
+    assertThat(client.call(target, Counter::getCount)).as("count of the successor").isZero();
+  }
+
   private void assertDeliveryAfterDeletion(boolean isKeyShared) {
     Ref<Counter> sender = createSender();
     Ref<Counter> unrelated = client.create(Counter::new, findUnrelatedRef(isKeyShared).getId());

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follow-ups and timers for a context that is deleted, and created again under its id. */
@@ -174,6 +175,23 @@ class DeletedRecipientTest extends RecorderScenario {
     cluster.advanceClock(DELAY);
 
     assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "300, false", "300, true"})
+  void timerForASilentShardReachesNoSuccessorAfterTheClocksAreSetBack(
+      int stepSeconds, boolean isRecreated) {
+    cluster.runFor(Duration.ofSeconds(3));
+    scheduleWhileShardIsSilent();
+    cluster.getNodes().forEach(node -> node.setClockSkew(Duration.ofSeconds(-stepSeconds)));
+    cluster.runFor(Duration.ofSeconds(3));
+    if (isRecreated) {
+      recreateContext(remote);
+    }
+    cluster.advanceClock(DELAY.multipliedBy(2));
+
+    assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
+    assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
   }
 
   @Test
