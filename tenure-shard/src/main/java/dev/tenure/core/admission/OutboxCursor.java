@@ -19,6 +19,9 @@ final class OutboxCursor {
   private byte[] immediatePosition = UnitKeys.MIN;
   private byte[] timerPosition = TIMER_LOWER_BOUND;
 
+  /** Every timer with a negative delay before this or {@link #timerPosition} has been visited. */
+  private byte[] negativeDelayPosition = TIMER_LOWER_BOUND;
+
   OutboxCursor(UnitStore store) {
     this.row = store.openCursor(SystemContexts.OUTBOX);
   }
@@ -34,11 +37,37 @@ final class OutboxCursor {
       timerPosition = UnitKeys.getPrefixEnd(prefix);
       return prefix;
     } else if (immediate != null) {
+      byte[] earlierPrefix =
+          timer == null ? null : pollNegativeDelayBatch(OutboxKeys.getDueMs(immediate));
+      if (earlierPrefix != null) {
+        return earlierPrefix;
+      }
       byte[] prefix = OutboxKeys.getBatchPrefix(immediate);
       immediatePosition = UnitKeys.getPrefixEnd(prefix);
       return prefix;
     }
     return null;
+  }
+
+  /**
+   * Returns and passes the next batch that has a negative delay and is due before {@code endMs}, or
+   * returns null. It ignores this node's clock, which may be behind the sender's.
+   */
+  private byte @Nullable [] pollNegativeDelayBatch(long endMs) {
+    if (UnitKeys.compare(negativeDelayPosition, timerPosition) < 0) {
+      negativeDelayPosition = timerPosition;
+    }
+    while (true) {
+      byte[] timer = findFirstKey(negativeDelayPosition, UnitKeys.MAX);
+      if (timer == null || OutboxKeys.getDueMs(timer) >= endMs) {
+        return null;
+      }
+      byte[] prefix = OutboxKeys.getBatchPrefix(timer);
+      negativeDelayPosition = UnitKeys.getPrefixEnd(prefix);
+      if (OutboxKeys.hasNegativeDelay(timer)) {
+        return prefix;
+      }
+    }
   }
 
   /** Returns the key of the next timer, due or not, or null. */
@@ -57,6 +86,9 @@ final class OutboxCursor {
       immediatePosition = findMinimum(immediatePosition, addedKey);
     } else {
       timerPosition = findMinimum(timerPosition, addedKey);
+      if (OutboxKeys.hasNegativeDelay(addedKey)) {
+        negativeDelayPosition = findMinimum(negativeDelayPosition, addedKey);
+      }
     }
   }
 

@@ -88,7 +88,8 @@ class CompletedRecordPurgeTest {
             public int usePrimary() { return ++wallet.primary().useCount; }
             """,
             DECLARATIONS
-                + "record Wallet(List<Slot> slots, Card primary) { Wallet { %s } }".formatted(constructorBody));
+                + "record Wallet(List<Slot> slots, Card primary) { Wallet { %s } }"
+                    .formatted(constructorBody));
     cluster = first.startCluster(1, PlacementPolicy.OWNERSHIP);
     first.call(cluster, "addSlots, " + slotCount);
     second.deploy(cluster, "Wallet.spare");

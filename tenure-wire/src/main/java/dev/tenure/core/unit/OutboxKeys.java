@@ -52,6 +52,11 @@ public final class OutboxKeys {
     return new ByteReader(key).readLong() != 0;
   }
 
+  /** Returns whether {@code key} is that of a timer that was due before it was sent. */
+  public static boolean hasNegativeDelay(byte[] key) {
+    return getDueMs(key) < getStreamId(key).sentMs();
+  }
+
   /** Returns the due time of a timer, or else the time of sending. */
   public static long getDueMs(byte[] key) {
     return isTimer(key) ? new ByteReader(key).readLong() : getStreamId(key).sentMs();
