@@ -211,9 +211,13 @@ final class Exporter {
     return studentIds;
   }
 
+  /** Returns the ids sorted, since the order of a result map depends on that of the replies. */
   private <T> List<String> listMemberIds(
       Class<T> ownerType, List<String> ownerIds, Function0<T, List<String>> method) {
-    return callEach(ownerType, ownerIds, method).values().stream().flatMap(List::stream).toList();
+    return callEach(ownerType, ownerIds, method).values().stream()
+        .flatMap(List::stream)
+        .sorted()
+        .toList();
   }
 
   private <T, R> Map<String, R> callEach(

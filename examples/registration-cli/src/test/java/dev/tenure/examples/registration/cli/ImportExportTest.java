@@ -5,6 +5,7 @@ import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static dev.tenure.examples.registration.cli.Operation.asDepartment;
 import static dev.tenure.examples.registration.cli.Operation.asSection;
 import static dev.tenure.examples.registration.cli.Operation.asStudent;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,9 +33,11 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,7 +59,7 @@ class ImportExportTest {
   private Catalog catalog;
 
   /** Runs each request to its end at once, and fails after {@code remainingCount} of them. */
-  private final class InterruptibleConnection implements Connection {
+  private class InterruptibleConnection implements Connection {
     private int remainingCount;
     private Consumer<String> onTargetId = _ -> {};
     private Runnable interruption =
@@ -91,6 +94,37 @@ class ImportExportTest {
 
     @Override
     public void close() {}
+  }
+
+  /** Of the replies from {@code targetIds}, delays that at {@code delayedIndex} by two. */
+  private final class ReorderingConnection extends InterruptibleConnection {
+    private final List<String> targetIds;
+    private final int delayedIndex;
+    private Runnable delayedReply;
+    private int replyCount;
+
+    ReorderingConnection(List<String> targetIds, int delayedIndex) {
+      super(Integer.MAX_VALUE);
+      this.targetIds = targetIds;
+      this.delayedIndex = delayedIndex;
+    }
+
+    @Override
+    public Executor getCallbackExecutor() {
+      return Runnable::run;
+    }
+
+    @Override
+    public void submit(Submission submission, Consumer<Completion> callback) {
+      int index = targetIds.contains(submission.routingContext().getId()) ? replyCount++ : -1;
+      if (index == delayedIndex) {
+        super.submit(submission, completion -> delayedReply = () -> callback.accept(completion));
+        return;
+      } else if (index == delayedIndex + 2) {
+        delayedReply.run();
+      }
+      super.submit(submission, callback);
+    }
   }
 
   @BeforeEach
@@ -322,6 +356,31 @@ class ImportExportTest {
       assertThat(files).isIn(earlierFiles, readExportedFiles());
     }
     assertThat(failureCount).isPositive();
+  }
+
+  /** The ids have one hash code, so a hash map iterates them in the order of insertion. */
+  @Test
+  void exportDoesNotDependOnTheOrderOfReplies() throws IOException {
+    List<String> departmentIds = List.of("AaAa", "AaBB", "BBBB");
+    for (String id : departmentIds) {
+      Files.writeString(catalogDirectory.resolve("departments.csv"), id + ",Name,1\n", APPEND);
+      Files.writeString(
+          catalogDirectory.resolve("courses.csv"), "c%s,%s,Title,4,5\n".formatted(id, id), APPEND);
+    }
+    catalog = CatalogReader.readCatalog(catalogDirectory);
+    importCatalog(Integer.MAX_VALUE);
+    List<String> targetIds = new ArrayList<>();
+    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    connection.onTargetId = targetIds::add;
+    exportState(connection);
+    List<String> expectedFiles = readExportedFiles();
+
+    int roundCount = Collections.frequency(targetIds, departmentIds.getFirst());
+    assertThat(roundCount).isPositive();
+    for (int round = 0; round < roundCount; round++) {
+      exportState(new ReorderingConnection(departmentIds, round * departmentIds.size()));
+      assertThat(readExportedFiles()).isEqualTo(expectedFiles);
+    }
   }
 
   /** Every read finds a capacity of 6, although no two sections ever have it together. */
