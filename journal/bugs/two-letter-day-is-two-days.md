@@ -6,6 +6,6 @@
 
 **Fix.** A value that consists of them is an error that names the line and the unambiguous spellings.
 
-**Cost.** A catalog must spell Saturday and Sunday `US`. Stored sections are unchanged.
+**Cost.** This [refused valid catalogs](weekend-section-is-refused.md), and was narrowed. Stored sections are unchanged.
 
-**Test.** Five rows of `CatalogReaderTest`.
+**Test.** In `CatalogReaderTest`, the rows with `FR`, and `reportsAmbiguousDaysIfNoOtherRowShowsTheNotation`.

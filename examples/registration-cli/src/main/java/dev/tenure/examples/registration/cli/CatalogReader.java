@@ -11,17 +11,19 @@ import dev.tenure.examples.registration.cli.Catalog.StudentRow;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Reads a catalog directory, and checks that its files are well-formed and consistent. */
 public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
-  /** The two-letter abbreviations of days that consist of day letters. */
-  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(?i)(TU|FR|SU)+");
+  /** Two-letter days that consist of day letters, but not in the order of the week. */
+  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(?i)(TU|SU)*FR(TU|SU)*");
 
   /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
   private static final Pattern DAYS =
@@ -44,8 +46,9 @@ public final class CatalogReader {
         reader::readDepartment);
     CsvTable.readRows(
         CsvTable.findFile(directory, "courses.csv"), Catalog.COURSE_COLUMNS, reader::readCourse);
-    CsvTable.readRows(
-        CsvTable.findFile(directory, "sections.csv"), Catalog.SECTION_COLUMNS, reader::readSection);
+    Path sections = CsvTable.findFile(directory, "sections.csv");
+    CsvTable.readRows(sections, Catalog.SECTION_COLUMNS, reader::readSection);
+    reader.requireOneLetterDays(sections);
     CsvTable.readRows(
         CsvTable.findFile(directory, "students.csv"), Catalog.STUDENT_COLUMNS, reader::readStudent);
     Path enrollments = CsvTable.findFile(directory, "enrollments.csv");
@@ -82,6 +85,25 @@ public final class CatalogReader {
             file + " is not read; save it as enrollments.csv, or move it out of the directory");
       }
     }
+  }
+
+  /** "TU" and "SU" are two days only if another section shows that a day has one letter. */
+  private void requireOneLetterDays(Path file) {
+    Set<String> values = new HashSet<>();
+    catalog.sections().values().forEach(section -> values.add(section.listing().meeting().days()));
+    values.remove("");
+    boolean hasSu = values.remove("SU");
+    if (values.remove("TU") && values.stream().noneMatch(days -> days.contains("T"))) {
+      throw new InputException(file + ": " + describeAmbiguity("TU"));
+    } else if (hasSu && values.isEmpty()) {
+      throw new InputException(file + ": " + describeAmbiguity("SU"));
+    }
+  }
+
+  private static String describeAmbiguity(String days) {
+    return "days "
+        + days
+        + " can be read with one or two letters for each day; write T, F or U for Tuesday, Friday or Sunday, and UT, RF or US for two days";
   }
 
   private void readDepartment(CsvRow row) {
@@ -159,10 +181,7 @@ public final class CatalogReader {
               + "'");
     }
     if (AMBIGUOUS_DAYS.matcher(days).matches()) {
-      throw new InputException(
-          "days "
-              + days
-              + " can be read with one or two letters for each day; write T, F or U for Tuesday, Friday or Sunday, and UT, RF or US for two days");
+      throw new InputException(describeAmbiguity(days));
     }
     int startMinute = row.getMinuteOfDay("start_time");
     int endMinute = row.getMinuteOfDay("end_time");

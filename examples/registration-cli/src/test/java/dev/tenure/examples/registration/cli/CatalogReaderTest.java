@@ -122,11 +122,8 @@ class CatalogReaderTest {
           courses.csv     | sets,Math,Sets,4,5          | 6: department_id 'Math' is not defined
           courses.csv     | sets,math,Sets,3.5,5        | 6: credits must be a whole number
           sections.csv    | x,logic,5,Tu,09:00,10:00    | 7: days must be one letter of MTWRFSU
-          sections.csv    | x,logic,5,TU,09:00,10:00    | 7: days TU can be
-          sections.csv    | x,logic,5,SU,09:00,10:00    | 7: days SU can be
           sections.csv    | x,logic,5,FR,09:00,10:00    | 7: days FR can be
           sections.csv    | x,logic,5,TUFR,09:00,10:00  | 7: days TUFR can be
-          sections.csv    | x,logic,5,tu,09:00,10:00    | 7: days tu can be
           sections.csv    | x,logic,5,MTWTF,09:00,10:00 | 7: days must be one letter of MTWRFSU
           sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
@@ -147,6 +144,25 @@ class CatalogReaderTest {
       throws IOException {
     Files.writeString(directory.resolve(fileName), row + "\n", StandardOpenOption.APPEND);
     assertError(fileName + ":" + expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SU, SU", "TU, TU", "su, SU"})
+  void readsTwoDaysAmongOneLetterDays(String days, String expectedDays) throws IOException {
+    SampleCatalog.replaceText(directory.resolve("sections.csv"), ",W,", "," + days + ",");
+    assertThat(CatalogReader.readCatalog(directory).sections().get("logic-1").listing().meeting())
+        .extracting(Meeting::days)
+        .isEqualTo(expectedDays);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TR, TU, TU", "TR, tu, TU", "MW|TR|W, SU, SU"})
+  void reportsAmbiguousDaysIfNoOtherRowShowsTheNotation(
+      String replacedDays, String days, String expectedDays) throws IOException {
+    Files.writeString(
+        directory.resolve("sections.csv"),
+        SampleCatalog.SECTIONS.replaceAll(",(" + replacedDays + "),", "," + days + ","));
+    assertError("sections.csv: days " + expectedDays + " can be");
   }
 
   @Test
