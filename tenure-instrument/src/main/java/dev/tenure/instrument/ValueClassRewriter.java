@@ -9,6 +9,7 @@ import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.AnnotationVisitor;
@@ -98,7 +99,8 @@ final class ValueClassRewriter {
   }
 
   /** Counts the creation of a comparator or a function, whose method a library calls. */
-  private boolean mayReachOverride(ReachableCode.MethodName target) {
+  private boolean mayReachOverride(
+      ReachableCode.MethodName target, Set<ReachableCode.MethodName> hashedMethods) {
     String owner = Type.getType(target.owner().descriptorString()).getInternalName();
     if (target.name().startsWith("<")) {
       return target.name().equals(Bytecode.CONSTRUCTOR)
@@ -108,8 +110,10 @@ final class ValueClassRewriter {
     }
     return hierarchy.getClasses().stream()
         .anyMatch(node ->
-            !node.name.equals(owner)
-                && ClassHierarchy.declaresMethod(node, target.name(), target.descriptor())
+            ClassHierarchy.declaresMethod(node, target.name(), target.descriptor())
+                && !hashedMethods.contains(
+                    new ReachableCode.MethodName(
+                        ClassDesc.ofInternalName(node.name), target.name(), target.descriptor()))
                 && hierarchy.isSubtype(node.name, owner));
   }
 

@@ -1,19 +1,25 @@
 package dev.tenure.core.value;
 
+import dev.tenure.core.value.ReachableCode.MethodName;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes the {@link ReachableCode} of a record's canonical constructor. Equal hashes tell a node
- * that a client has already applied the node's constructor.
+ * Hashes the {@link ReachableCode} of a record's canonical constructor, with its {@link
+ * ComponentCode}. Equal hashes tell a node that a client has already applied the node's
+ * constructor.
  */
 public final class ConstructorHash {
   /** For a constructor that only assigns its parameters. */
@@ -23,8 +29,8 @@ public final class ConstructorHash {
   private static final long UNKNOWN = (1L << Integer.SIZE) + 1;
 
   /**
-   * For a node's constructor that can run an override. A client cannot list the subtypes of a
-   * class, so no client's hash has this value, and its {@link ConstructorProbe} decides.
+   * For a node's constructor that can run an override. A client cannot list the subtypes of an
+   * unsealed class, so no client's hash has this value, and its {@link ConstructorProbe} decides.
    */
   private static final long INCOMPLETE = UNKNOWN + 1;
 
@@ -34,31 +40,54 @@ public final class ConstructorHash {
    * Returns a positive hash of the constructor of {@code type} with {@code descriptor}, or 0.
    *
    * @param classFileFinder returns the class file with an internal name, as it was compiled
-   * @param mayReachOverride whether a call can lead to application code that it does not name
+   * @param mayReachOtherCode whether a call can lead to an application method outside a set
    */
   public static long computeHash(
       ClassDesc type,
       String descriptor,
       Function<String, byte @Nullable []> classFileFinder,
-      Predicate<ReachableCode.MethodName> mayReachOverride) {
-    ReachableCode code =
-        new ReachableCode(
-            type, ConstantDescs.INIT_NAME, descriptor, classFileFinder, _ -> List.of());
-    ReachableCode.MethodName constructor =
-        new ReachableCode.MethodName(type, ConstantDescs.INIT_NAME, descriptor);
-    return code.getNamedMethods().stream()
-            .filter(method -> !method.equals(constructor))
-            .anyMatch(mayReachOverride)
+      BiPredicate<MethodName, Set<MethodName>> mayReachOtherCode) {
+    ReachableCode code = findReachableCode(type, descriptor, classFileFinder);
+    ComponentCode components = new ComponentCode(type, classFileFinder);
+    MethodName constructor = new MethodName(type, ConstantDescs.INIT_NAME, descriptor);
+    Set<MethodName> hashedMethods = new HashSet<>(code.getNamedMethods());
+    hashedMethods.addAll(components.listComparisonMethods());
+    return hashedMethods.stream()
+            .anyMatch(method ->
+                !method.equals(constructor) && mayReachOtherCode.test(method, hashedMethods))
         ? INCOMPLETE
-        : computeHash(code);
+        : computeHash(code, components);
   }
 
   /** Returns the hash of {@code constructor}, whose class is not rewritten. */
   static long computeHash(Constructor<?> constructor) {
-    return computeHash(ReachableCode.of(constructor));
+    Class<?> recordClass = constructor.getDeclaringClass();
+    ClassDesc type = ClassDesc.of(recordClass.getName());
+    String descriptor =
+        MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString();
+    Function<String, byte @Nullable []> classFileFinder =
+        name -> ReachableCode.readClassFile(recordClass, name);
+    return computeHash(
+        findReachableCode(type, descriptor, classFileFinder),
+        new ComponentCode(type, classFileFinder));
   }
 
-  private static long computeHash(ReachableCode code) {
+  /** Follows the overrides in sealed hierarchies, which a client can list too. */
+  private static ReachableCode findReachableCode(
+      ClassDesc type, String descriptor, Function<String, byte @Nullable []> classFileFinder) {
+    return new ReachableCode(
+        type,
+        ConstantDescs.INIT_NAME,
+        descriptor,
+        classFileFinder,
+        owner ->
+            Stream.ofNullable(ReachableCode.findApplicationClass(owner, classFileFinder))
+                .map(ClassFile.of()::parse)
+                .flatMap(ComponentCode::streamPermittedSubclasses)
+                .toList());
+  }
+
+  private static long computeHash(ReachableCode code, ComponentCode components) {
     if (code.getMethods().isEmpty()) {
       return UNKNOWN;
     }
@@ -66,7 +95,7 @@ public final class ConstructorHash {
             .flatMap(method -> method.instructions().stream())
             .allMatch(ConstructorHash::isTrivial)
         ? NONE
-        : 1 + Integer.toUnsignedLong(code.computeHash());
+        : 1 + Integer.toUnsignedLong(code.computeHash() + components.getHash());
   }
 
   private static boolean isTrivial(Instruction instruction) {

@@ -107,7 +107,7 @@ public final class ReachableCode {
     return StoredNames.computeId(text.toString());
   }
 
-  private static byte @Nullable [] readClassFile(Class<?> referrer, String internalName) {
+  static byte @Nullable [] readClassFile(Class<?> referrer, String internalName) {
     try (InputStream input = referrer.getResourceAsStream("/" + internalName + ".class")) {
       return input == null ? null : input.readAllBytes();
     } catch (IOException e) {
@@ -123,14 +123,19 @@ public final class ReachableCode {
     return method;
   }
 
+  /** Returns null for an array, and for a class of the JDK or the API. */
+  static byte @Nullable [] findApplicationClass(
+      ClassDesc type, Function<String, byte @Nullable []> classFileFinder) {
+    String descriptor = type.descriptorString();
+    return type.isArray()
+            || descriptor.startsWith("Ljava/")
+            || type.packageName().equals(Ref.class.getPackageName())
+        ? null
+        : classFileFinder.apply(descriptor.substring(1, descriptor.length() - 1));
+  }
+
   private void appendMethod(MethodName target) {
-    String owner = target.owner().descriptorString();
-    byte[] classFile =
-        target.owner().isArray()
-                || owner.startsWith("Ljava/")
-                || target.owner().packageName().equals(Ref.class.getPackageName())
-            ? null
-            : classFileFinder.apply(owner.substring(1, owner.length() - 1));
+    byte[] classFile = findApplicationClass(target.owner(), classFileFinder);
     if (classFile == null) {
       return;
     }

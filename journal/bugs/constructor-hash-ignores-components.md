@@ -1,0 +1,15 @@
+# A node ignored a changed enum field or `compareTo` that a record's constructor uses
+
+**Found by** an independent tester, who tried the [fix for overrides](constructor-hash-ignores-overrides.md). After `BASIC(2)` became `BASIC(100)`, an older client's payment was committed with the fee of 2.
+After a `compareTo` was reversed, its sorted list kept the old order.
+
+**Cause.** No instruction of the constructor names the initializer of a constant that arrives as a parameter, or a method that a library calls on an element.
+
+**Fix.** `ComponentCode` adds to the hash, for each class that the components' declared types contain, an enum's initializer, and `compareTo`, `equals`, `hashCode` and `toString`.
+A `compareTo` in a subtype that a client cannot list counts as an override.
+
+**Rejected.** Always comparing the changes that both constructors make. They differ for equal code that depends on a locale or on the order of a set, so [current clients would be rejected](current-client-is-told-to-update.md).
+
+**Cost.** A client reads the class files of a record's component types once. The hash is not stored.
+
+**Test.** `ChangedComponentCodeTest`.
