@@ -6,7 +6,7 @@ After a `compareTo` was reversed, its sorted list kept the old order.
 **Cause.** No instruction of the constructor names the initializer of a constant that arrives as a parameter, or a method that a library calls on an element.
 
 **Fix.** `ComponentCode` adds to the hash, for each class that the components' declared types contain, an enum's initializer, and `compareTo`, `equals`, `hashCode` and `toString`.
-A `compareTo` in a subtype that a client cannot list counts as an override.
+A `compareTo` in a subtype that a client cannot list counts as an override. The hash also covers exception tables, which the tester found missing in the source.
 
 **Rejected.** Always comparing the changes that both constructors make. They differ for equal code that depends on a locale or on the order of a set, so [current clients would be rejected](current-client-is-told-to-update.md).
 

@@ -67,6 +67,21 @@ class ChangedComponentCodeTest {
   }
 
   @Test
+  void changedCatchTypeCountsAsAChangedConstructor() {
+    String members =
+        """
+        public record Amount(int cents) { public Amount { try { Integer.parseInt(""); } catch (%s e) { cents -= 2; } catch (RuntimeException e) { cents -= 100; } } }
+        public int getCents(Amount amount) { return amount.cents(); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted("NumberFormatException"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("ArithmeticException")).deploy(cluster);
+
+    assertThatThrownBy(() -> first.call(cluster, "getCents, new Account.Amount(1000)"))
+        .hasMessageContaining("update the client");
+  }
+
+  @Test
   void currentClientIsAcceptedBesideAnOverrideOfAnEnum() {
     callWithIdentityHash(
         "enum Fee { FLAT { public int getCents() { return 1; } }; public abstract int getCents(); } static final Fee FEE = Fee.FLAT;");

@@ -13,8 +13,10 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -175,6 +177,13 @@ public final class ReachableCode {
       Opcode opcode = instruction.opcode();
       text.append(opcode == Opcode.LDC_W ? Opcode.LDC : opcode)
           .append(resolveOperands(instruction, labelIndexes));
+    }
+    for (ExceptionCatch handler : code.exceptionHandlers()) {
+      text.append(handler.catchType().map(ClassEntry::asInternalName))
+          .append(
+              Stream.of(handler.tryStart(), handler.tryEnd(), handler.handler())
+                  .map(labelIndexes::get)
+                  .toList());
     }
   }
 
