@@ -73,3 +73,5 @@ resolved parameter types, and the run compares it with the target's. Other calls
   that a checked wrapper lost its check, so storing a modifiable one rejects the event.
 - The comparison with plain Java still differs for `==` on strings, identity hashes, hash order and `assert`, which Java leaves open.
   Reusing the id of a context whose constructor threw, in the same event, throws `DuplicateContextException`.
+
+Swaps without parameter names, `==` on strings and the id of a constructor that threw have since been [fixed](README.md#bugs).

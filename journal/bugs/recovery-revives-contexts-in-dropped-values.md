@@ -8,7 +8,7 @@ A context that only the dropped part of a value holds can then not be deleted. N
 **Fix.** A deletion verifies each remaining edge against the owner's fields, under the guards of its own event (`EdgeVerifier`). It proceeds if the owner is gone, lacks the reference, or has it only in a dropped subtype or component.
 Such a reference becomes a `Ref`, so it cannot later release a context that reuses the id.
 
-**Cost.** In a cluster that was ever recovered or restored, a deletion that will be rejected reads the owner's fields up to the first reference, and so needs the owner's shard. Other clusters skip the verification.
+**Cost.** In a cluster that was ever recovered, or restored from a backup of such a cluster or of 0.1.0, a deletion that will be rejected reads the owner's fields up to the first reference, and so needs the owner's shard. Other clusters skip the verification.
 
 **Limit.** A stale edge stays until the deletion, so its owner may still use the member.
 

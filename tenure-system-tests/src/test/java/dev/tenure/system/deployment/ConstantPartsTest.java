@@ -42,7 +42,7 @@ class ConstantPartsTest {
     SimulatedCluster cluster = first.startCluster(1);
 
     assertThat(compileVersion(extended.replace("\"a\"", "\"a\", \"en\"")).tryDeploy(cluster))
-        .contains("--drop Account.CLOSED");
+        .contains("--drop Account.CLOSED", "gained a field");
 
     CompiledVersion second = compileVersion(extended.replace("\"a\"", "\"a\", null"));
     if (type.equals("Object")) {
