@@ -3,6 +3,7 @@ package dev.tenure.core.collection;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
+import java.util.List;
 
 /** What a collection field needs from the context and the run that it belongs to. */
 public interface CollectionHost extends ContextResolver {
@@ -15,8 +16,11 @@ public interface CollectionHost extends ContextResolver {
   /** Returns whether the context will not exist after the run. */
   boolean isDiscarded();
 
-  /** Records one more reference to {@code member}, or throws if the context cannot own it. */
-  void addMember(ContextKey member);
+  /**
+   * Records one more reference to each of {@code members}, which the caller then writes to a field.
+   * If the context cannot own one of them, it throws and records none.
+   */
+  void addMembers(List<ContextKey> members);
 
   /** Records one reference fewer to {@code member}. */
   void removeMember(ContextKey member);

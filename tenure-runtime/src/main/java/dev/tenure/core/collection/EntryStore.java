@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -469,18 +468,9 @@ final class EntryStore {
       return;
     }
     List<ContextKey> acquired = new ArrayList<>();
-    Consumer<ContextKey> acquire =
-        member -> {
-          host.addMember(member);
-          acquired.add(member);
-        };
-    try {
-      keys.forEach(key -> Members.findKeyMembers(key, acquire));
-      values.forEach(value -> Members.findMembers(value.encoding(), acquire));
-    } catch (RuntimeException e) {
-      acquired.forEach(host::removeMember);
-      throw e;
-    }
+    keys.forEach(key -> Members.findKeyMembers(key, acquired::add));
+    values.forEach(value -> Members.findMembers(value.encoding(), acquired::add));
+    host.addMembers(acquired);
   }
 
   private byte[] countBytes(byte[] bytes) {

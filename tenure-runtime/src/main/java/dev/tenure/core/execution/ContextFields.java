@@ -1,6 +1,5 @@
 package dev.tenure.core.execution;
 
-import dev.tenure.OwnershipException;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.collection.SiblingFields;
@@ -158,14 +157,7 @@ final class ContextFields implements SiblingFields {
     deltas.forEach((member, delta) ->
         (delta > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(delta), member)));
     removed.forEach(units::prefetchContext);
-    for (int index = 0; index < added.size(); index++) {
-      try {
-        host.addMember(added.get(index));
-      } catch (OwnershipException e) {
-        added.subList(0, index).forEach(host::removeMember);
-        throw e;
-      }
-    }
+    host.addMembers(added);
     removed.forEach(host::removeMember);
   }
 }

@@ -140,7 +140,7 @@ final class ContextInstance extends ContextState
   }
 
   void flushMutableValues(AliasDetector aliases) {
-    if (!isDiscarded() && (fields != null || (units != null && units.isNew()))) {
+    if (fields != null || (units != null && units.isNew())) {
       getFields().flushMutableValues(aliases);
     }
   }
@@ -216,15 +216,18 @@ final class ContextInstance extends ContextState
   }
 
   @Override
-  public void addMember(ContextKey memberKey) {
-    ContextInstance member = table.getInstance(memberKey);
-    if (earlyMembers != null) {
+  public void addMembers(List<ContextKey> members) {
+    if (members.isEmpty()) {
+      return;
+    } else if (earlyMembers != null) {
       table.beginGraphChange();
-      earlyMembers.add(memberKey);
+      earlyMembers.addAll(members);
     } else {
-      table.addReference(this, member);
+      table.addReferences(this, members);
     }
-    member.status = Status.OWNED;
+    for (ContextKey member : members) {
+      table.getInstance(member).status = Status.OWNED;
+    }
   }
 
   @Override
@@ -232,7 +235,7 @@ final class ContextInstance extends ContextState
     if (earlyMembers != null) {
       earlyMembers.remove(memberKey);
     } else {
-      table.beginGraphChange().removeReference(getUnits(), memberKey);
+      table.removeReference(this, memberKey);
     }
   }
 
@@ -287,6 +290,6 @@ final class ContextInstance extends ContextState
     id = newId;
     List<ContextKey> members = Objects.requireNonNull(earlyMembers);
     earlyMembers = null;
-    members.forEach(this::addMember);
+    addMembers(members);
   }
 }

@@ -18,9 +18,9 @@ import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.ObjectIdentities;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.core.value.UnknownMember;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The contexts of one run, with exactly one {@link ContextInstance} and one object for each. */
@@ -41,8 +41,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   private boolean isFlushing;
   private boolean isFlushingFinalValues;
 
-  /** The references that {@link #flushFinalValues} has yet to add. */
-  private @Nullable List<Runnable> deferredAdditions;
+  private @Nullable PendingReferences pendingReferences;
 
   ContextTable(
       ApplicationCatalog catalog,
@@ -212,47 +211,47 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     return graph;
   }
 
-  void addReference(ContextInstance owner, ContextInstance member) {
+  /** See {@link ContextInstance#addMembers}. */
+  void addReferences(ContextInstance owner, List<ContextKey> members) {
     OwnershipGraph changedGraph = beginGraphChange();
-    Runnable addition = () -> changedGraph.addReference(owner.getUnits(), member.getUnits());
-    if (isFlushingFinalValues) {
-      if (deferredAdditions == null) {
-        deferredAdditions = new ArrayList<>();
+    if (isFlushing) {
+      if (pendingReferences == null) {
+        pendingReferences = new PendingReferences(this, changedGraph);
       }
-      deferredAdditions.add(addition);
+      pendingReferences.deferReferences(owner, members);
       return;
     }
     try {
-      addition.run();
-    } catch (OwnershipException e) {
-      if (isFlushing) {
-        throw e;
-      }
-      flushOtherContexts(owner);
-      addition.run();
+      addReferencesAtomically(changedGraph, owner, members);
+    } catch (OwnershipException _) {
+      // The code may have removed an edge of the cycle in place. The owner is in the middle of an
+      // assignment, and no edge from it is part of a path to it.
+      flushInstances(instance -> !instance.equals(owner) && !instance.hasFailedConstruction());
+      addReferencesAtomically(changedGraph, owner, members);
     }
   }
 
   /**
-   * Finds the edges that the code has removed in place. {@code owner} is in the middle of an
-   * assignment, and no edge from it is part of a path to it.
+   * Adds all edges or none. No field holds {@code members} yet, so a raise of {@code owner} would
+   * miss them: no edge from another context may be added before the field is written.
    */
-  private void flushOtherContexts(ContextInstance owner) {
-    isFlushing = true;
-    try {
-      AliasDetector aliases = new AliasDetector(false);
-      for (int index = 0; index < instances.getCount(); index++) {
-        ContextInstance instance = instances.getValue(index);
-        try {
-          if (!instance.equals(owner)) {
-            instance.flushMutableValues(aliases);
-          }
-        } catch (OwnershipException _) {
-          // A cycle that is made in place counts only if it remains when the event ends.
-        }
+  private void addReferencesAtomically(
+      OwnershipGraph changedGraph, ContextInstance owner, List<ContextKey> members) {
+    ContextUnits ownerUnits = owner.getUnits();
+    for (int index = 0; index < members.size(); index++) {
+      try {
+        changedGraph.addReference(ownerUnits, getInstance(members.get(index)).getUnits());
+      } catch (RuntimeException e) {
+        members.subList(0, index).forEach(added -> changedGraph.removeReference(ownerUnits, added));
+        throw e;
       }
-    } finally {
-      isFlushing = false;
+    }
+  }
+
+  void removeReference(ContextInstance owner, ContextKey member) {
+    OwnershipGraph changedGraph = beginGraphChange();
+    if (pendingReferences == null || !pendingReferences.tryCancelReference(owner, member)) {
+      changedGraph.removeReference(owner.getUnits(), member);
     }
   }
 
@@ -273,23 +272,33 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     isFlushingFinalValues = true;
     flushMutableValues();
     isFlushingFinalValues = false;
-    if (deferredAdditions != null) {
-      deferredAdditions.forEach(Runnable::run);
-    }
   }
 
   void flushMutableValues() {
-    do {
-      AliasDetector aliases = new AliasDetector(isFlushingFinalValues);
-      isFlushing = true;
-      try {
+    flushInstances(instance -> !instance.isDiscarded());
+  }
+
+  /** Writes the values that were changed in place, and adds their edges after all removals. */
+  private void flushInstances(Predicate<ContextInstance> filter) {
+    // Encoding can call application code, whose first use of a context flushes too.
+    boolean isNested = isFlushing;
+    isFlushing = true;
+    try {
+      do {
+        AliasDetector aliases = new AliasDetector(isFlushingFinalValues);
         for (int index = 0; index < instances.getCount(); index++) {
-          instances.getValue(index).flushMutableValues(aliases);
+          ContextInstance instance = instances.getValue(index);
+          if (filter.test(instance)) {
+            instance.flushMutableValues(aliases);
+          }
         }
-      } finally {
-        isFlushing = false;
-      }
-    } while (identities != null && identities.finishFlush());
+      } while (identities != null && identities.finishFlush());
+    } finally {
+      isFlushing = isNested;
+    }
+    if (pendingReferences != null && !isNested) {
+      pendingReferences.addEdges(isFlushingFinalValues);
+    }
   }
 
   /**

@@ -136,11 +136,11 @@ final class WarehouseHost extends ItemResolver
   }
 
   @Override
-  public void addMember(ContextKey member) {
-    if (member.getId().equals("owner")) {
+  public void addMembers(List<ContextKey> added) {
+    if (added.stream().anyMatch(member -> member.getId().equals("owner"))) {
       throw new OwnershipException("cycle");
     }
-    members.add(member);
+    members.addAll(added);
   }
 
   @Override
