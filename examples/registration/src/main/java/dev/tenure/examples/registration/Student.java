@@ -86,7 +86,7 @@ public class Student {
   }
 
   void addSection(Listing added) {
-    int credits = added.credits();
+    long credits = added.credits();
     boolean hasTimeConflict = false;
     for (Listing enrolled : listingsBySectionId.values()) {
       if (enrolled.courseId().equals(added.courseId())) {

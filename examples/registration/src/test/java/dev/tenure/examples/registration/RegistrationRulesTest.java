@@ -10,6 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class RegistrationRulesTest extends RegistrationFixture {
   @Test
+  void creditSumDoesNotOverflow() {
+    Section.Definition section = new Section.Definition("topology-1", 1, new Meeting("", 0, 0));
+    addCourse(Ref.of(Department.class, "math"), "topology", Integer.MAX_VALUE, 1, section);
+    enroll("s1", "algebra-1");
+    assertRejected(Reason.CREDIT_LIMIT, () -> enroll("s1", "topology-1"));
+  }
+
+  @Test
   void enrollGivesTheFirstReasonThatApplies() {
     assertThat(enroll("s1", "algebra-1")).isEqualTo(1);
     enroll("s2", "algebra-2");
