@@ -76,6 +76,13 @@ public class Course {
     heldSeatCount += seatCount;
   }
 
+  /** Returns the sections that have more held seats than offers. */
+  List<Section> findSectionsWithSurplus() {
+    return heldSeatCount > 0
+        ? sections.values().stream().filter(section -> section.countUnheldOffers() < 0).toList()
+        : List.of();
+  }
+
   Section getSection(String sectionId) {
     return Objects.requireNonNull(sections.get(sectionId), sectionId);
   }

@@ -141,7 +141,28 @@ public class Department {
     }
   }
 
+  /**
+   * Does the work of the pending {@link #updateOffers} follow-ups that release seats, if {@code
+   * course} or the quota has no free seat without them.
+   */
+  void releaseSurplusSeats(Course course) {
+    releaseSeatsIfFull(course);
+    if (course.hasFreeSeats(1) && !quota.hasFreeSeats(1) && quota.hasHeldSeats()) {
+      courses.values().forEach(this::updateSectionsWithSurplus);
+    }
+  }
+
+  /** Releases the seats that a full {@code course} holds for offers that no longer exist. */
+  void releaseSeatsIfFull(Course course) {
+    if (!course.hasFreeSeats(1)) {
+      updateSectionsWithSurplus(course);
+    }
+  }
+
   void joinWaitlist(Course course, Section section, String studentId) {
+    if (section.hasUnheldSeat(studentId)) {
+      releaseSurplusSeats(course);
+    }
     section.joinWaitlist(studentId, course.hasFreeSeats(1) && quota.hasFreeSeats(1));
     updateHeldSeats(course, section);
   }
@@ -195,6 +216,10 @@ public class Department {
   boolean listsSection(Listing listing) {
     return listing.departmentId().equals(id)
         || crossListedSections.containsKey(listing.sectionId());
+  }
+
+  private void updateSectionsWithSurplus(Course course) {
+    course.findSectionsWithSurplus().forEach(section -> updateHeldSeats(course, section));
   }
 
   /** Holds seats for the offers of {@code section}, and passes on those that it no longer needs. */

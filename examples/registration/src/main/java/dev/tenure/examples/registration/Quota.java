@@ -58,6 +58,10 @@ public class Quota {
     return used <= limit - seatCount;
   }
 
+  boolean hasHeldSeats() {
+    return heldSeatCount > 0;
+  }
+
   void addHeldSeats(int seatCount) {
     used += seatCount;
     heldSeatCount += seatCount;

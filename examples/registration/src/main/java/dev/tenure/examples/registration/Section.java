@@ -165,6 +165,11 @@ public class Section {
     return hasOffer(studentId) && List.copyOf(offers.keySet()).indexOf(studentId) < heldSeatCount;
   }
 
+  /** Returns whether a student has a seat here, but still needs one in the course and the quota. */
+  boolean hasUnheldSeat(String studentId) {
+    return hasOffer(studentId) ? !hasHeldOffer(studentId) : !isFull();
+  }
+
   /** Returns how many waiting students have priority over a student. */
   int countEarlierCandidates(String studentId) {
     if (waitlist.isEmpty() || hasOffer(studentId) || roster.contains(studentId)) {

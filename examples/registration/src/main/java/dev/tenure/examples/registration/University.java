@@ -51,16 +51,21 @@ public class University {
 
   public int drop(Student student, Section section) {
     CatalogImport.requireComplete(isImporting);
-    removeEnrollment(student, section);
+    student.removeSection(section.getId());
+    freeSeat(student, section);
     offerFreedSeat(section);
     return student.incrementVersion();
   }
 
   public int swap(Student student, Section from, Section to) {
     CatalogImport.requireComplete(isImporting);
+    student.removeSection(from.getId());
+    addToSchedule(student, to);
+    // This precedes freeSeat, so that no waiting student is offered the seat that the swap needs.
+    releaseSeatsForSwap(student, from, to);
     int earlierCount = to.countEarlierCandidates(student.getId());
-    removeEnrollment(student, from);
-    addEnrollment(student, to);
+    freeSeat(student, from);
+    takeSeat(student, to);
     // A swap brings its own seat in the quota, for lack of which others may still be waiting.
     if (earlierCount > 0) {
       to.requireFreeSeats(earlierCount);
@@ -96,6 +101,9 @@ public class University {
    */
   public int acceptOffer(Student student, Section section) {
     CatalogImport.requireComplete(isImporting);
+    if (!section.hasOffer(student.getId())) {
+      releaseSurplusSeats(section);
+    }
     if (!section.hasOffer(student.getId())) {
       throw new RegistrationException(Reason.NO_OFFER);
     }
@@ -237,9 +245,40 @@ public class University {
   }
 
   private void addEnrollment(Student student, Section section) {
+    addToSchedule(student, section);
+    if (section.hasUnheldSeat(student.getId())) {
+      releaseSurplusSeats(section);
+    }
+    takeSeat(student, section);
+  }
+
+  private void addToSchedule(Student student, Section section) {
     Listing listing = section.getListing();
     requireMembership(student, listing);
     student.addSection(listing);
+  }
+
+  private static void releaseSurplusSeats(Section section) {
+    Listing listing = section.getListing();
+    findDepartment(listing.departmentId()).releaseSurplusSeats(findCourse(listing.courseId()));
+  }
+
+  /** Skips the limits that {@code from} and {@code to} share, in which the student has a seat. */
+  private static void releaseSeatsForSwap(Student student, Section from, Section to) {
+    Listing source = from.getListing();
+    Listing target = to.getListing();
+    if (source.courseId().equals(target.courseId()) || !to.hasUnheldSeat(student.getId())) {
+      return;
+    }
+    if (source.departmentId().equals(target.departmentId())) {
+      findDepartment(target.departmentId()).releaseSeatsIfFull(findCourse(target.courseId()));
+    } else {
+      releaseSurplusSeats(to);
+    }
+  }
+
+  private static void takeSeat(Student student, Section section) {
+    Listing listing = section.getListing();
     Department department = findDepartment(listing.departmentId());
     Course course = findCourse(listing.courseId());
     department.removeCandidate(course, section, student.getId());
@@ -251,9 +290,8 @@ public class University {
     findDepartment(listing.departmentId()).offerFreedSeat(findCourse(listing.courseId()), section);
   }
 
-  private void removeEnrollment(Student student, Section section) {
+  private static void freeSeat(Student student, Section section) {
     Listing listing = section.getListing();
-    student.removeSection(listing.sectionId());
     findDepartment(listing.departmentId())
         .drop(findCourse(listing.courseId()), section, student.getId());
   }
