@@ -61,8 +61,17 @@ final class EventRun implements RunHandler {
   @Nullable RunResult executeEvent() {
     try (table) {
       runInScope();
-      return table.getOwnershipCheck().needsStrictRun() ? null : createResult();
+      return needsStrictRun() ? null : createResult();
     }
+  }
+
+  /** A limit counts only if no earlier use of a context should have thrown. */
+  private boolean needsStrictRun() {
+    OwnershipCheck check = table.getOwnershipCheck();
+    AbortReason reason = scope.getAbortReason();
+    boolean isAtLimit =
+        reason == AbortReason.LIMIT_EXCEEDED || reason == AbortReason.STEPS_EXHAUSTED;
+    return check.needsStrictRun() || (isAtLimit && check.hasPendingUses() && !isAbandoned());
   }
 
   private void runInScope() {

@@ -82,6 +82,10 @@ final class OwnershipCheck implements ContextUnits.KeyFilter {
     lastPending = null;
   }
 
+  boolean hasPendingUses() {
+    return firstPending != null;
+  }
+
   /** Returns whether the run was aborted in order to be repeated in strict mode. */
   boolean needsStrictRun() {
     return needsStrictRun;

@@ -120,7 +120,9 @@ final class Recipients {
   private Optional<Recipient> readRecipient(ContextKey context) {
     ContextInstance instance = table.findInstance(context);
     ContextUnits units;
-    if (instance != null
+    if (instance != null && instance.hasFailedConstruction()) {
+      return Optional.empty();
+    } else if (instance != null
         && transaction.isOpen(context)
         && transaction.openContext(context).isResident()) {
       // The run guards the existence of its instances.

@@ -1,0 +1,75 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.client.Outcome;
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Events that catch the exception of a constructor, or of using an unowned context. */
+class CaughtExceptionTest {
+  @TempDir Path directory;
+
+  @Test
+  void timerForAnIdWhoseConstructorThrewReachesALaterContext() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            int balance;
+            Account(String id, int balance) { this.id = id; throw new IllegalStateException(); }
+            public int addAmount(int amount) { return balance += amount; }
+            public void scheduleCredit() {
+              try { new Account("b", -1); } catch (IllegalStateException expected) {}
+              Tenure.scheduleEvent(Duration.ofSeconds(3), Ref.of(Account.class, "b"), Account::addAmount, 10);
+            }
+            """);
+    SimulatedCluster cluster = version.startCluster(1);
+    version.call(cluster, "scheduleCredit");
+    version.evaluate(cluster, "client.<Account, String>create(Account::new, \"b\")");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(
+            version.evaluate(
+                cluster, "client.call(Ref.of(Account.class, \"b\"), Account::addAmount, 0)"))
+        .isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"size = new byte[other.size].length;", "for (int n = other.size; n > 0; ) {}"})
+  void limitBehindTheUseOfAnUnownedContextIsNotReached(String statement) {
+    CompiledVersion version =
+        compileVersion(
+            """
+            int size = 70 << 20;
+            int skippedCount;
+            Account member;
+            public void adoptAccount(Account other) { member = other; }
+            public int getSkippedCount() { return skippedCount; }
+            public void copyIfOwned(Account other) { try { %s } catch (OwnershipException e) { skippedCount++; } }
+            public void sendCopy(Account other) { Tenure.sendEvent(Tenure.getRef(this), Account::copyIfOwned, other); }
+            """
+                .formatted(statement));
+    SimulatedCluster cluster = version.startCluster(1);
+    version.evaluate(cluster, "client.create(Account::new, \"b\")");
+    String argument = ", TenureClient.asContext(Ref.of(Account.class, \"b\"))";
+
+    version.call(cluster, "copyIfOwned" + argument);
+    version.call(cluster, "sendCopy" + argument);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(version.call(cluster, "getSkippedCount")).isEqualTo(2);
+
+    version.call(cluster, "adoptAccount" + argument);
+    assertThat(version.submit(cluster, "copyIfOwned" + argument))
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  private CompiledVersion compileVersion(String members) {
+    return new CompiledVersion(directory, "", members, "");
+  }
+}
