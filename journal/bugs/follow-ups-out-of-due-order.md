@@ -8,4 +8,7 @@
 
 **Cost.** It reads the keys of the timers that are due between the two clocks' times.
 
-**Test.** `DueOrderTest`, which fails without the fix.
+**A second form** took no fault: timers of 50.2 and 50 ms ran in the order sent in 33 of 40 pairs, because a key has its due time in ms.
+The number that orders a batch now has the microseconds in its high bits. Nothing parses that number, so the format is unchanged.
+
+**Test.** `DueOrderTest`, in which each form fails without its fix.

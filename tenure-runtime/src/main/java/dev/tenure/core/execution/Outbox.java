@@ -113,7 +113,7 @@ final class Outbox implements SharedRefreshes.FollowUps {
     Duration minDelay = MAX_DELAY.negated();
     Instant dueTime = input.getTime().plus(delay.compareTo(minDelay) < 0 ? minDelay : delay);
     FollowUp followUp = new FollowUp(invocation, !delay.isZero(), List.of());
-    byte[] key = addFollowUp(computeDueMs(delay, dueTime), followUp);
+    byte[] key = addFollowUp(OutboxKeys.DueTime.of(dueTime, input.timeUs()), followUp);
     if (invocation.kind() == Invocation.Kind.CALL) {
       addCall(new SentCall(invocation, 0, followUp.isTimer(), key));
     }
@@ -134,7 +134,7 @@ final class Outbox implements SharedRefreshes.FollowUps {
             List.of(new DominatorRefresh.Task(member.getKey(), UnitKeys.MIN)));
     ContextUnits outbox = openOutbox(member);
     long nonce = OutboxKeys.computeNonce(input.randomSeed(), member.getKey());
-    byte[] key = createUnusedKey(outbox, 0, nonce, sentCount++);
+    byte[] key = createUnusedKey(outbox, OutboxKeys.DueTime.IMMEDIATE, nonce, sentCount++);
     outbox.writeUnit(key, new FollowUp(refresh, false, List.of()).encode());
     return key;
   }
@@ -283,17 +283,10 @@ final class Outbox implements SharedRefreshes.FollowUps {
     letters.deleteUnit(key);
     if (letter != null && isRetried) {
       FollowUp failed = DeadLetter.decodeFollowUp(new Unit(key, letter));
-      addFollowUp(0, new FollowUp(failed.invocation(), false, failed.recipients()));
+      addFollowUp(
+          OutboxKeys.DueTime.IMMEDIATE,
+          new FollowUp(failed.invocation(), false, failed.recipients()));
     }
-  }
-
-  /** Returns the due time for a key, in which 0 stands for the time of sending. */
-  private long computeDueMs(Duration delay, Instant dueTime) {
-    if (delay.isPositive()) {
-      return dueTime.plusNanos(999_999).toEpochMilli();
-    }
-    long dueMs = dueTime.toEpochMilli();
-    return dueMs < input.timeUs() / 1_000 ? Math.max(1, dueMs) : 0;
   }
 
   private void addCall(SentCall call) {
@@ -320,7 +313,7 @@ final class Outbox implements SharedRefreshes.FollowUps {
       byte[] key = call.key;
       if (key == null) {
         transaction.countBytes(-SENT_CALL_BYTES - call.invocation.arguments().length);
-        key = createUnusedKey(outbox, 0, stream.nonce, call.sequence);
+        key = createUnusedKey(outbox, OutboxKeys.DueTime.IMMEDIATE, stream.nonce, call.sequence);
       }
       outbox.writeUnit(key, new FollowUp(call.invocation, call.isTimer, call.recipients).encode());
     }
@@ -356,17 +349,18 @@ final class Outbox implements SharedRefreshes.FollowUps {
         : transaction.openSystemContext(home.getShard(), SystemContexts.OUTBOX);
   }
 
-  private byte[] addFollowUp(long dueMs, FollowUp followUp) {
+  private byte[] addFollowUp(OutboxKeys.DueTime dueTime, FollowUp followUp) {
     CallStream stream = openStream(followUp.invocation().target());
     ContextUnits outbox = openTimerOutbox(stream);
-    byte[] key = createUnusedKey(outbox, dueMs, stream.nonce, sentCount++);
+    byte[] key = createUnusedKey(outbox, dueTime, stream.nonce, sentCount++);
     outbox.writeUnit(key, followUp.encode());
     return key;
   }
 
-  private byte[] createUnusedKey(ContextUnits outbox, long dueMs, long nonce, int sequence) {
+  private byte[] createUnusedKey(
+      ContextUnits outbox, OutboxKeys.DueTime dueTime, long nonce, int sequence) {
     for (int candidate = sequence; ; candidate = sentCount++) {
-      byte[] key = OutboxKeys.createKey(dueMs, input.timeUs() / 1_000, nonce, candidate);
+      byte[] key = OutboxKeys.createKey(dueTime, input.timeUs() / 1_000, nonce, candidate);
       if (!outbox.isUnitPresentOrAssume(key, false)) {
         return key;
       }

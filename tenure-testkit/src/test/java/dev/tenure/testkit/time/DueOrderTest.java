@@ -54,6 +54,12 @@ class DueOrderTest {
     assertDueOrder(cluster, List.of(-10_000, 0, 5_000, -20_000));
   }
 
+  @Test
+  void dueTimesWithinOneMillisecondAreOrdered(SimulatedCluster cluster) {
+    assertDueOrder(
+        cluster, List.of(50_200, 50_001, 50_000, 1, 0, -1, -200, -1_100, -1_900, -5_000, -5_001));
+  }
+
   /** The idempotency keys select coordinators on every node. */
   private static void assertDueOrder(SimulatedCluster cluster, List<Integer> delaysUs) {
     TenureClient client = cluster.getClient();

@@ -2,13 +2,14 @@ package dev.tenure.core.unit;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 
 /**
  * The keys of {@link SystemContexts#OUTBOX}: the due time in ms, the time of sending in ms, a nonce
- * and a sequence number. The due time is 0 for a follow-up with no delay, so that no jump of a
- * clock postpones it.
+ * and a number that orders by the microseconds of the due time, and then by sending. The due time
+ * is 0 for a follow-up with no delay, so that no jump of a clock postpones it.
  *
  * <p>The follow-ups from one event to one target form a <i>stream</i>, and share the time of
  * sending and the nonce. Those that also share the due time form a <i>batch</i>, and are adjacent.
@@ -22,17 +23,41 @@ public final class OutboxKeys {
 
   private static final int KEY_LENGTH = BATCH_PREFIX_LENGTH + Integer.BYTES;
 
+  /** The limits of an event allow fewer follow-ups than these bits can number. */
+  private static final int SEQUENCE_BITS = 21;
+
   /** Identifies a stream. */
   public record StreamId(long sentMs, long nonce) {}
 
+  /**
+   * A due time, as a key stores it.
+   *
+   * @param batchMs the time rounded up to ms, or 0 for the batch of the follow-ups with no delay
+   * @param offsetUs orders the due times within that batch, from 0 to 2,000
+   */
+  public record DueTime(long batchMs, int offsetUs) {
+    /** Its offset leaves room for the negative delays that do not round to an earlier ms. */
+    public static final DueTime IMMEDIATE = new DueTime(0, 2_000);
+
+    /** Converts the {@code dueTime} of a follow-up that is sent at {@code sentUs}. */
+    public static DueTime of(Instant dueTime, long sentUs) {
+      long dueUs = dueTime.getEpochSecond() * 1_000_000 + Math.ceilDiv(dueTime.getNano(), 1_000);
+      long dueMs = Math.ceilDiv(dueUs, 1_000);
+      if (dueUs <= sentUs && dueMs >= sentUs / 1_000) {
+        return new DueTime(0, IMMEDIATE.offsetUs() - (int) (sentUs - dueUs));
+      }
+      return dueMs < 1 ? new DueTime(1, 0) : new DueTime(dueMs, Math.floorMod(dueUs - 1, 1_000));
+    }
+  }
+
   private OutboxKeys() {}
 
-  public static byte[] createKey(long dueMs, long sentMs, long nonce, int sequence) {
+  public static byte[] createKey(DueTime dueTime, long sentMs, long nonce, int sequence) {
     return new ByteWriter(KEY_LENGTH)
-        .writeLong(dueMs)
+        .writeLong(dueTime.batchMs())
         .writeLong(sentMs)
         .writeLong(nonce)
-        .writeInt(sequence)
+        .writeInt((dueTime.offsetUs() << SEQUENCE_BITS) + sequence)
         .toByteArray();
   }
 
