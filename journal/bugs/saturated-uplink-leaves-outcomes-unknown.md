@@ -12,7 +12,11 @@ Before the [fix for an increased round trip](increased-round-trip-causes-refusal
 **A false `no majority`.** In the simulator, 407 of those writes had that reason, since no leader query was answered in time. [Silence no longer gives it](unreachable-leader-called-lost-majority.md).
 Two runs on real nodes behind a kernel queue of 2 Mbit/s then had no such reason, and no unknown outcome.
 
-**Still open.** On a simulated link that delivers evenly and queues without bound, 8,512 of those 15,000 writes end `unknown`.
-The likely cause is that a client measures lag only after 100 ms without a reply, and so does not apply its window.
+**Still open.** On a simulated link that delivers evenly and queues without bound, 12,356 of those 15,000 writes end `unknown`.
+The cause is that a client measures lag only after 100 ms without a reply, and so does not apply its window.
+
+**Second attempt.** The client measured the lag whenever a reply took over 250 ms. On the even link, the unknown outcomes fell to 0 at 300, 500 and 1,000 writes a second, and from 36,982 to 2,476 at 2,000.
+With 1 s instead, 1,675 remained at 500. Refusals after an increased round trip were unchanged up to 550 ms, and rose from 1,068 to 1,102 at 700 ms.
+It is not merged: it would apply the window, and its refusals, to every cluster with that latency, and was not run on real nodes.
 
 **Test.** `SaturatedUplinkTest`, with an expected failure for the even link.
