@@ -4,6 +4,10 @@
 
 **Cause.** `ConversionAnalysis` knows only some forms of copies, defaults and validation.
 
-**Open.** No fix was attempted yet.
+**Fix.** It also accepts `stream().toList()`. The analysis runs in the client, which needs the new client jar.
 
-**Test.** `ClientCopiesTest.olderClientThatCopiesByAStreamGetsANormalization`, an expected failure.
+**Cost.** None.
+
+**Test.** `ClientCopiesTest.olderClientThatCopiesByAStreamGetsANormalization`.
+
+**Still open.** Other forms, such as a loop or a collector, count as conversions, since a wrong exemption would silently convert an argument twice. `olderClientThatCopiesInALoopGetsANormalization` is expected to fail.

@@ -97,10 +97,22 @@ class ClientCopiesTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the client has another constructor")
   void olderClientThatCopiesByAStreamGetsANormalization() {
     String members =
         "public record Note(String text, List<String> tags) { public Note { tags = tags.stream().toList(); %s } } public String getText(Note note) { return note.text(); }";
+    CompiledVersion first = compileVersion(members.formatted(""));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("text = text.strip();")).deploy(cluster);
+
+    assertThat(first.submit(cluster, "getText, new Account.Note(\" x \", List.of())").toString())
+        .contains("result=x,");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the client has another constructor")
+  void olderClientThatCopiesInALoopGetsANormalization() {
+    String members =
+        "public record Note(String text, List<String> tags) { public Note { var copy = new ArrayList<String>(); for (String tag : tags) copy.add(tag); tags = copy; %s } } public String getText(Note note) { return note.text(); }";
     CompiledVersion first = compileVersion(members.formatted(""));
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(members.formatted("text = text.strip();")).deploy(cluster);
@@ -142,6 +154,7 @@ class ClientCopiesTest {
           long value | long net = Math.min(value, 90); value = net; | if (value >= 80) value -= 15; | 100
           long value, long fee | if (value >= 100) value -= 10; | if (value < 95) fee = 5; | 100, 0
           String value | value = value.replace("a", "b"); | value = value.replace("b", "c"); | "ab"
+          List<Integer> value | value = value.stream().distinct().toList(); | value = value.stream().limit(2).toList(); | List.of(1, 1, 2, 3)
           List<Integer> value | if (value.size() == 3) value.removeFirst(); | if (value.size() > 1) value.removeLast(); | new ArrayList<>(List.of(1, 2, 3))
           """)
   void argumentThatTheClientHasConvertedIsNotChangedAgain(

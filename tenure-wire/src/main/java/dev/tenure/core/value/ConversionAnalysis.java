@@ -31,6 +31,8 @@ final class ConversionAnalysis {
               + "|java/util/Objects[.]requireNonNull(Else)?"
               + "|java/util/Collections[.](unmodifiable|empty).*"
               + "|java/util/[A-Za-z]*(List|Set|Map|Deque)[.](copyOf|of|<init>)"
+              + "|java/util/[A-Za-z]*(Collection|List|Set|Deque)[.]stream"
+              + "|java/util/stream/Stream[.]toList"
               + "|(java/|\\[).*[.]clone");
 
   private static final Pattern MODIFYING_METHODS =
