@@ -7,18 +7,26 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Calls {@link CollectionHooks} where code could tell the runtime's collections from those that it
@@ -56,6 +64,9 @@ final class CollectionRewriter {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final IdentityAnalysis identityAnalysis;
 
+  /** The type that is tested between each {@code ==} and the {@code equals} that decides for it. */
+  private final Map<JumpInsnNode, String> shortcutTypes = new HashMap<>();
+
   /** Analyzes the code, into which no other pass may have inserted instructions yet. */
   CollectionRewriter(ClassHierarchy hierarchy, IdentityAnalysis identityAnalysis) {
     this.identityAnalysis = identityAnalysis;
@@ -66,7 +77,30 @@ final class CollectionRewriter {
             viewCalls.add(call);
           }
         }
+        addShortcutTypes(node, method);
       }
+    }
+  }
+
+  private void addShortcutTypes(ClassNode owner, MethodNode method) {
+    List<JumpInsnNode> comparisons =
+        Arrays.stream(method.instructions.toArray())
+            .filter(identityAnalysis::mayCompareContainers)
+            .map(JumpInsnNode.class::cast)
+            .toList();
+    if (comparisons.isEmpty() || !method.desc.endsWith(")Z")) {
+      return;
+    }
+    @Nullable Frame<SourceValue>[] frames;
+    try {
+      frames = new Analyzer<>(new SourceInterpreter()).analyzeAndComputeMaxs(owner.name, method);
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException(
+          "IdentityAnalysis accepted the invalid method " + method.name, e);
+    }
+    for (JumpInsnNode comparison : comparisons) {
+      shortcutTypes.computeIfAbsent(
+          comparison, new ShortcutAnalysis(method.instructions, frames)::findShortcutType);
     }
   }
 
@@ -105,16 +139,23 @@ final class CollectionRewriter {
           case TypeInsnNode test -> rewriteClassTest(method, test);
           case InvokeDynamicInsnNode call -> checkTypePatterns(method, call);
           case JumpInsnNode jump when identityAnalysis.mayCompareContainers(jump) ->
-              method.instructions.insertBefore(
-                  jump,
-                  new CodeBuilder()
-                      .add(Opcodes.DUP2)
-                      .call(CollectionHooks.class, "checkComparison")
-                      .build());
+              checkComparison(method, jump);
           default -> {}
         }
       }
     }
+  }
+
+  private void checkComparison(MethodNode method, JumpInsnNode comparison) {
+    String shortcutType = shortcutTypes.get(comparison);
+    CodeBuilder code = new CodeBuilder().add(Opcodes.DUP2);
+    if (shortcutType == null) {
+      code.call(CollectionHooks.class, "checkComparison");
+    } else {
+      code.add(new LdcInsnNode(Type.getObjectType(shortcutType)))
+          .call(CollectionHooks.class, "checkShortcut");
+    }
+    method.instructions.insertBefore(comparison, code.build());
   }
 
   private void rewriteCall(MethodNode method, MethodInsnNode call) {

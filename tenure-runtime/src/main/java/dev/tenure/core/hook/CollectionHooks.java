@@ -82,6 +82,13 @@ public final class CollectionHooks {
     }
   }
 
+  /** Like {@link #checkComparison}, where {@code equals} decides for instances of {@code type}. */
+  public static void checkShortcut(@Nullable Object first, @Nullable Object second, Class<?> type) {
+    if (!isInstance(first, type) || !isInstance(second, type)) {
+      checkComparison(first, second);
+    }
+  }
+
   private static boolean isUnmodifiable(Object value) {
     return (value instanceof Collection || value instanceof Map)
         && ContainerOrigin.traceContainer(value).isUnmodifiable();

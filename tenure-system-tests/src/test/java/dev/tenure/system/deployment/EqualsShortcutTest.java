@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +22,13 @@ class EqualsShortcutTest {
         "return tags == DEFAULT || tags.equals(List.of());",
         "return tags != DEFAULT && tags.equals(DEFAULT);",
         "if (tags == DEFAULT) return false; return tags.equals(DEFAULT);",
-        "Object first = tags; if (first == DEFAULT) return true; first = id; return first.equals(DEFAULT);"
+        "Object first = tags; if (first == DEFAULT) return true; first = id; return first.equals(DEFAULT);",
+        "return tags == DEFAULT || (tags instanceof Set && tags.equals(DEFAULT));",
+        "return tags == DEFAULT || (tags instanceof Set && tags instanceof List && tags.equals(DEFAULT));",
+        "return tags == DEFAULT || (!(tags instanceof List) && tags.equals(DEFAULT));",
+        "Object other = id; return tags == DEFAULT || (other instanceof List && tags.equals(DEFAULT));",
+        "if (tags == DEFAULT) return true; Object other = tags; other = id; return other.equals(DEFAULT);",
+        "Object other = null; if (tags != DEFAULT) { other = tags; if (!other.equals(DEFAULT)) return false; } return other == null;"
       })
   void comparisonThatDecidesTheResultIsRejected(String body) {
     assertThatThrownBy(() -> runMethod(body)).hasMessageContaining("compare them with equals");
@@ -39,14 +44,17 @@ class EqualsShortcutTest {
         "if (tags != DEFAULT && !tags.equals(DEFAULT)) return false; return true;",
         "return tags == DEFAULT ? true : tags.equals(DEFAULT);",
         "Object first; return (first = tags) == DEFAULT || ((List<?>) first).equals(DEFAULT);",
-        "Object[] all = {tags, DEFAULT}; int index = 0; return all[index] == all[index + 1] || all[index].equals(all[index + 1]);"
+        "Object[] all = {tags, DEFAULT}; int index = 0; return all[index] == all[index + 1] || all[index].equals(all[index + 1]);",
+        "Object other = DEFAULT; return tags == other || (tags instanceof List && other instanceof List && tags.equals(other));",
+        "return tags == DEFAULT || (tags instanceof List<?> list && list.equals(DEFAULT));",
+        "if (tags == DEFAULT) return true; if (!(tags instanceof List<?> list)) return false; return DEFAULT.equals(list);",
+        "if (tags == DEFAULT) return true; List<?> list = (List<?>) tags; return list != null && list.equals(DEFAULT);"
       })
   void shortcutIsAccepted(String body) {
     assertThat(runMethod(body)).isEqualTo(true);
   }
 
   @Test
-  @ExpectedFailure(message = "compared with ==")
   void shortcutBeforeATypeTestIsAccepted() {
     String body =
         "if (tags == DEFAULT) { return true; } if (!(tags instanceof List)) { return false; } return DEFAULT.equals(tags);";
