@@ -31,7 +31,7 @@ final class IdentityAnalysis {
   private final ClassHierarchy hierarchy;
   private final Set<Comparison> comparisons = new HashSet<>();
   private final Set<AbstractInsnNode> containerComparisons = new HashSet<>();
-  private final Set<AbstractInsnNode> recordComparisons = new HashSet<>();
+  private final Set<AbstractInsnNode> aliasComparisons = new HashSet<>();
 
   /** The static types of the operands of a comparison, as internal names. */
   private record Comparison(String firstType, String secondType) {}
@@ -60,13 +60,16 @@ final class IdentityAnalysis {
         && hierarchy.isSubtype(node.name, comparison.secondType());
   }
 
-  /** Returns whether {@code instruction} is a {@code ==} whose operands can be records. */
-  boolean mayCompareRecords(AbstractInsnNode instruction) {
-    return recordComparisons.contains(instruction);
+  /** Returns whether {@code instruction} compares by identity, and can meet a constant's alias. */
+  boolean mayCompareAliases(AbstractInsnNode instruction) {
+    return aliasComparisons.contains(instruction);
   }
 
-  private static boolean isRecord(ClassNode node) {
-    return node.superName.equals(Type.getInternalName(Record.class));
+  /** Returns whether an immutable record or plain object can be an instance of {@code node}. */
+  static boolean mayHaveAliases(ClassNode node) {
+    return (node.access & (Opcodes.ACC_INTERFACE | Opcodes.ACC_ENUM)) == 0
+        && node.fields.stream()
+            .allMatch(field -> (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_FINAL)) != 0);
   }
 
   /**
@@ -118,10 +121,11 @@ final class IdentityAnalysis {
       int opcode = instructions[index].getOpcode();
       if (instructions[index] instanceof MethodInsnNode call && isObjectEquals(call)) {
         comparisons.add(new Comparison(owner.name, owner.name));
+        aliasComparisons.add(call);
       } else if (opcode == Opcodes.IF_ACMPEQ || opcode == Opcodes.IF_ACMPNE) {
         if (isContentEquality && comparesThis(instructions[index])) {
-          if (isRecord(owner)) {
-            recordComparisons.add(instructions[index]);
+          if (mayHaveAliases(owner)) {
+            aliasComparisons.add(instructions[index]);
           }
           continue;
         }
@@ -132,8 +136,8 @@ final class IdentityAnalysis {
               new Comparison(getOperandType(frame, 1), getOperandType(frame, 2));
           comparisons.add(comparison);
           if (hierarchy.getClasses().stream()
-              .anyMatch(node -> isRecord(node) && fitsOperands(node, comparison))) {
-            recordComparisons.add(instructions[index]);
+              .anyMatch(node -> mayHaveAliases(node) && fitsOperands(node, comparison))) {
+            aliasComparisons.add(instructions[index]);
           }
           if (mayBeContainer(comparison.firstType())
               && mayBeContainer(comparison.secondType())

@@ -2,7 +2,9 @@ package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
+import dev.tenure.core.hook.Hooks;
 import dev.tenure.core.hook.StableHashes;
+import dev.tenure.core.value.ConstantAliases;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -51,6 +53,15 @@ final class MemberGenerator {
         addFactoryMethod(node);
       }
       omitStackTrace(node);
+      if (IdentityAnalysis.mayHaveAliases(node)
+          && !layout.isContextOrSuperclass(node.name)
+          && hierarchy
+              .getSuperclassChain(node.name)
+              .getLast()
+              .superName
+              .equals(ClassHierarchy.OBJECT)) {
+        addIdentityMethods(node);
+      }
       layout.getDeclaredFields(node.name).forEach(field -> addAccessors(node, field));
       if (!Bytecode.hasFlag(node.access, Opcodes.ACC_INTERFACE)
           && node.superName.equals(ClassHierarchy.OBJECT)
@@ -77,6 +88,29 @@ final class MemberGenerator {
           .loadReference(0)
           .add(Opcodes.ARETURN)
           .defineMethod(node, Opcodes.ACC_PUBLIC, name, descriptor);
+    }
+  }
+
+  /** Keeps the JDK's collections from telling a constant from its alias. */
+  private void addIdentityMethods(ClassNode node) {
+    String equalsDescriptor = "(Ljava/lang/Object;)Z";
+    if (inheritsFromObject(node, "equals", equalsDescriptor)) {
+      new CodeBuilder()
+          .loadReference(0)
+          .loadReference(1)
+          .call(Hooks.class, "isSameInstance")
+          .add(Opcodes.IRETURN)
+          .defineMethod(node, Opcodes.ACC_PUBLIC, "equals", equalsDescriptor);
+    }
+    if (inheritsFromObject(node, "hashCode", "()I")) {
+      // Calls the inherited method, on the constant if the receiver is an alias.
+      new CodeBuilder()
+          .loadReference(0)
+          .call(ConstantAliases.class, "resolveAlias")
+          .add(new TypeInsnNode(Opcodes.CHECKCAST, node.name))
+          .add(new MethodInsnNode(Opcodes.INVOKESPECIAL, node.superName, "hashCode", "()I"))
+          .add(Opcodes.IRETURN)
+          .defineMethod(node, Opcodes.ACC_PUBLIC, "hashCode", "()I");
     }
   }
 

@@ -27,7 +27,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Adds what the codecs need: {@link ClassTraits} to each class, and the methods of {@link
- * RecordObject} to each record, whose comparisons it hooks. It inspects the code as it was
+ * RecordObject} to each record. It hooks comparisons of aliases. It inspects the code as it was
  * compiled.
  */
 final class ValueClassRewriter {
@@ -81,11 +81,11 @@ final class ValueClassRewriter {
     }
   }
 
-  /** Makes each {@code ==} of records treat a constant and its aliases as one object. */
+  /** Makes each comparison by identity treat a constant and its aliases as one object. */
   void rewriteComparisons(ClassNode node) {
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (identityAnalysis.mayCompareRecords(instruction)) {
+        if (identityAnalysis.mayCompareAliases(instruction)) {
           method.instructions.insertBefore(
               instruction,
               new CodeBuilder()

@@ -7,6 +7,7 @@ import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.StoredType;
+import dev.tenure.core.value.ConstantAliases;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.Sharing;
 import dev.tenure.core.value.StoredConstant;
@@ -291,7 +292,7 @@ final class DescriptorBuilder {
     return Comparable.class.isAssignableFrom(type)
         || Arrays.stream(type.getMethods())
             .anyMatch(method ->
-                method.getName().equals("equals") && method.getDeclaringClass() != Object.class);
+                method.getName().equals("equals") && !ConstantAliases.isIdentityMethod(method));
   }
 
   private static StoredMember describeMember(

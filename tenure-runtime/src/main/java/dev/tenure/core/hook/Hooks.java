@@ -44,11 +44,18 @@ public final class Hooks {
   @SuppressWarnings("ReferenceEquality")
   public static @Nullable Object unifyConstantOperands(
       @Nullable Object second, @Nullable Object first) {
-    return first instanceof Record
-            && second instanceof Record
+    return first != null
+            && second != null
+            && first.getClass() == second.getClass()
             && ConstantAliases.resolveAlias(first) == ConstantAliases.resolveAlias(second)
         ? first
         : second;
+  }
+
+  /** Implements the inherited {@code equals} of a class whose constants can have aliases. */
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean isSameInstance(Object object, @Nullable Object other) {
+    return object == other || object == unifyConstantOperands(other, object);
   }
 
   /** Called when an exception leaves a constructor of a context or of one of its superclasses. */

@@ -1,7 +1,9 @@
 package dev.tenure.core.hook;
 
 import dev.tenure.core.value.ClassTraits;
+import dev.tenure.core.value.ConstantAliases;
 import dev.tenure.core.value.RecordObject;
+import java.lang.reflect.Method;
 import java.math.MathContext;
 import java.time.chrono.Chronology;
 import java.time.temporal.TemporalAccessor;
@@ -36,15 +38,17 @@ public final class StableHashes {
       new ClassValue<>() {
         @Override
         protected Source computeValue(Class<?> type) {
-          Class<?> owner;
+          Method method;
           try {
-            owner = type.getMethod("hashCode").getDeclaringClass();
+            method = type.getMethod("hashCode");
           } catch (NoSuchMethodException e) {
             throw new LinkageError(type + " has no hashCode method", e);
           }
-          ClassTraits traits = owner.getAnnotation(ClassTraits.class);
-          if (traits == null) {
-            return owner == Object.class ? Source.IDENTITY : Source.LIBRARY;
+          ClassTraits traits = method.getDeclaringClass().getAnnotation(ClassTraits.class);
+          if (ConstantAliases.isIdentityMethod(method)) {
+            return Source.IDENTITY;
+          } else if (traits == null) {
+            return Source.LIBRARY;
           }
           return traits.hasImplicitHashCode() ? Source.COMPONENTS : Source.APPLICATION;
         }

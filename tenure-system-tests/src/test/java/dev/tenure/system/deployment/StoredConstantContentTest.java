@@ -2,7 +2,6 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -158,7 +157,6 @@ class StoredConstantContentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the constant that was assigned without the field")
   void newlyAssignedConstantOfAPlainClassHasNoRemovedField() {
     String members =
         """
@@ -178,14 +176,28 @@ class StoredConstantContentTest {
         .isEqualTo("months=0");
   }
 
-  @Test
-  void constantOfAPlainClassStaysAHashKeyWithoutARemovedField() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{",
+        "extends Base {",
+        "extends Shared {",
+        "implements Comparator<String> { public int compare(String first, String second) { return 0; }",
+        "{ public boolean equals(Object other) { return super.equals(other); }"
+      })
+  void constantOfAPlainClassStaysAHashKeyWithoutARemovedField(String declaration) {
     String members =
-        """
-        static final class Plan { static final Plan BASIC = new Plan(12); %s }
-        Plan plan = Plan.BASIC;
-        public boolean isBasic() { return new HashSet<>(List.of(Plan.BASIC)).contains(plan); }
-        """;
+        "static final class Plan "
+            + declaration
+            + """
+            static final Plan BASIC = new Plan(12); %s }
+            Plan plan = Plan.BASIC;
+            abstract static class Base {}
+            abstract static class Shared {}
+            @Context static class Card extends Shared { @Id final String id; Card(String id) { this.id = id; } }
+            Card card;
+            public boolean isBasic() { return plan.hashCode() == 1 && new HashSet<>(List.of(Plan.BASIC)).contains(plan); }
+            """;
     CompiledVersion first = compileVersion(members.formatted(PLAN_WITH_MONTHS));
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(members.formatted("Plan(int months) {}")).deploy(cluster, "Plan.BASIC");

@@ -1,10 +1,11 @@
 package dev.tenure.core.value;
 
+import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The aliases of record constants that this thread's run has decoded.
+ * The aliases of constants that this thread's run has decoded.
  *
  * <p>Unknown members are retained by object. A stored constant that has any is therefore decoded as
  * an <em>alias</em>: a copy that rewritten code cannot tell from the constant with {@code ==}, and
@@ -29,6 +30,16 @@ public final class ConstantAliases {
   public static Object resolveAlias(Object object) {
     IdentityHashMap<Object, Object> constants = CONSTANTS_BY_ALIAS.get();
     return constants == null ? object : constants.getOrDefault(object, object);
+  }
+
+  /**
+   * Returns whether {@code method}, a class's {@code equals} or {@code hashCode}, is that of {@code
+   * Object}, or the generated override that resolves aliases.
+   */
+  public static boolean isIdentityMethod(Method method) {
+    Class<?> owner = method.getDeclaringClass();
+    return owner == Object.class
+        || (method.isSynthetic() && !method.isBridge() && !StoredNames.isContextClass(owner));
   }
 
   /** Forgets the aliases that this thread has registered. */

@@ -53,7 +53,7 @@ final class StructCodec extends ValueCodec {
       this.hasFinalEquals = rawClass.isRecord() && Modifier.isFinal(equals.getModifiers());
       this.hasIdentity =
           !hasMutableField
-              && (equals.getDeclaringClass() == Object.class
+              && (ConstantAliases.isIdentityMethod(equals)
                   || (traits != null && traits.isComparedByIdentity()));
     } catch (ReflectiveOperationException e) {
       throw new InvalidValueException("record " + rawClass.getName() + " is malformed: " + e);
@@ -180,7 +180,7 @@ final class StructCodec extends ValueCodec {
           getConstants().findConstant(metadata, values, isRewritten && !reader.isClientInput);
       if (constant != null && !reader.hasOtherRetainedMembers(constant)) {
         return metadata.hasUnknownMembers && reader.resolver instanceof ObjectIdentities.Provider
-            ? createAlias(constant)
+            ? createAlias(constant, reader)
             : constant;
       }
     }
@@ -239,12 +239,15 @@ final class StructCodec extends ValueCodec {
         : constantId;
   }
 
-  /** A plain object has no alias, since the JDK can call its inherited {@code equals}. */
-  private Object createAlias(Object constant) {
-    if (recordFactory == null || !isRewritten) {
+  private Object createAlias(Object constant, ValueReader reader) {
+    if (!isRewritten) {
       return constant;
     }
-    Object alias = recordFactory.createExact(getMembers().getValues(constant));
+    @Nullable Object[] values = getMembers().getValues(constant);
+    Object alias =
+        recordFactory == null
+            ? createPlainObject(values, reader)
+            : recordFactory.createExact(values);
     ConstantAliases.registerAlias(alias, constant);
     return alias;
   }
