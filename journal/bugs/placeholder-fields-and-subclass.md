@@ -9,7 +9,9 @@ In a result, such a field reads as 0 too, and `instanceof` or a `switch` sees th
 
 **Cost.** It is refused even if the component does not depend on the field.
 
-**Open, for the client's own reads and type tests.** No fix was implemented. Refusing every such result would break programs that only pass the placeholder on, which the first manual allows.
-Sending the subclass changes the encoding of results, which older clients decode and the outcome table stores.
+**Open, for the client's own reads and type tests.** One attempt failed: `PlaceholderClasses.findUnguardedMember` counted every instance field other than the id, not only public ones.
+Both calls of the expected failures then threw before they were sent. But that refuses every result with a context class that has state, and 5 of the 11 cases of `ClientValuesTest` failed.
+It breaks programs that only pass the placeholder on, which the first manual allows.
+Sending the subclass was not attempted. It changes the encoding of results, which older clients decode and the outcome table stores.
 
 **Test.** `PlaceholderStateTest`, whose `nonPublicFieldDoesNotReadAsZero` and `placeholderHasTheSubclassOfItsContext` are expected failures.

@@ -9,6 +9,4 @@ which the constructor filled with one of the record's contexts. After an event r
 
 **Test.** `CompletedRecordPurgeTest`, of which two cases fail without the fix.
 
-**Still open.** When decoding runs a record's constructor, it keeps the constructor's copy of a component if that `equals` the stored one. If an application's `equals` ignores some content,
-and the constructor changes that content, the stored content is lost: `equalCopyWithOtherContentDoesNotReplaceAStoredComponent`, expected to fail.
-Comparing canonical encodings should fix it, at two more encodings for each copied component. That was not attempted.
+The same test found that [an equal copy replaces a component](equal-copy-replaces-record-component.md).

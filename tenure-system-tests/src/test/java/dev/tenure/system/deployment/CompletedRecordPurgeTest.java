@@ -54,11 +54,52 @@ class CompletedRecordPurgeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "but was: \"c0\"")
   void equalCopyWithOtherContentDoesNotReplaceAStoredComponent() {
     CompiledVersion version = deployConstructor(3, INTERN_SLOTS);
 
     assertThat(version.call(cluster, "getLastCardId")).isEqualTo("c2");
+  }
+
+  @Test
+  void equalElementThatIsAssignedInPlaceIsReverted() {
+    CompiledVersion version = deployConstructor(3, "slots.set(2, slots.getFirst());");
+
+    assertThat(version.call(cluster, "getLastCardId")).isEqualTo("c2");
+  }
+
+  @Test
+  void equalListElementDoesNotReplaceASentComponent() {
+    assertThat(sendTag("List")).isEqualTo("a!");
+  }
+
+  @Test
+  @ExpectedFailure(message = "but was: \"a!!\"")
+  void equalSetElementDoesNotReplaceASentComponent() {
+    assertThat(sendTag("Set")).isEqualTo("a!");
+  }
+
+  /** Returns the label that the node receives for a tag in a {@code collectionType}. */
+  private String sendTag(String collectionType) {
+    CompiledVersion version =
+        new CompiledVersion(
+            directory,
+            "",
+            """
+            record Tag(int number, String label) {
+              public boolean equals(Object other) { return other instanceof Tag tag && tag.number == number; }
+              public int hashCode() { return number; }
+            }
+            record Tags(%1$s<Tag> tags) { Tags { tags = %1$s.of(new Tag(1, tags.iterator().next().label() + "!")); } }
+            public String getLabel(Tags tags) { return tags.tags().iterator().next().label(); }
+            """
+                .formatted(collectionType),
+            "");
+    cluster = version.startCluster(1);
+    return String.valueOf(
+        version.call(
+            cluster,
+            "getLabel, new Account.Tags(java.util.%s.of(new Account.Tag(1, \"a\")))"
+                .formatted(collectionType)));
   }
 
   /** Stores {@code slotCount} slots, and deploys a version with {@code constructorBody}. */

@@ -5,7 +5,6 @@ import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +96,7 @@ public final class RecordFactory {
     ValueSnapshot sent = ValueSnapshot.of(values);
     Object record = construct(values);
     @Nullable Object[] normalized = members.getValues(record);
-    if (!sent.isModified() && Arrays.deepEquals(normalized, values)) {
+    if (!sent.isModified() && ValueSnapshot.hasEqualContent(normalized, values)) {
       return record;
     }
     long clientHash = ConstructorProbe.getConstructorHash(metadata.probeResult);
@@ -155,7 +154,8 @@ public final class RecordFactory {
     @Nullable Object[] completed = members.getValues(record);
     boolean isChanged = false;
     for (int index = 0; index < values.length; index++) {
-      if (isPresent.test(index) && !Objects.deepEquals(completed[index], values[index])) {
+      if (isPresent.test(index)
+          && !ValueSnapshot.hasEqualContent(completed[index], values[index])) {
         completed[index] = values[index];
         isChanged = true;
       }
