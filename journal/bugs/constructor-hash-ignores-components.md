@@ -10,6 +10,11 @@ A `compareTo` in a subtype that a client cannot list counts as an override. The 
 
 **Rejected.** Always comparing the changes that both constructors make. They differ for equal code that depends on a locale or on the order of a set, so [current clients would be rejected](current-client-is-told-to-update.md).
 
+**Regressions of the first version**, which another tester found, and which are fixed:
+- It hashed every enum's initializer, so an added constant got older clients rejected. Now it does so only if the code reads a field of that enum.
+- It looked for `compareTo` beneath every supertype of a component, and so in unrelated classes.
+- It trusted overrides in enums, but the client's check for reads of a placeholder did not follow them, so a total of 0 was committed. Both now use one traversal, as does `compareTo`.
+
 **Cost.** A client reads the class files of a record's component types once. The hash is not stored.
 
 **Test.** `ChangedComponentCodeTest`.

@@ -23,6 +23,8 @@ class ChangedComponentCodeTest {
   private static final String PAYMENT_CALL =
       "getCents, new Account.Payment(Account.Tier.BASIC, 1000)";
 
+  private static final String PLACEHOLDER = "TenureClient.asContext(Ref.of(Account.class, \"a\"))";
+
   @TempDir Path directory;
 
   @Test
@@ -94,6 +96,88 @@ class ChangedComponentCodeTest {
             callWithIdentityHash(
                 "interface Fee { int getCents(); } record Flat() implements Fee { public int getCents() { return 1; } } static final Fee FEE = new Flat();"))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void changedOverrideBehindCompareToCountsAsAChangedConstructor() {
+    String members =
+        """
+        public sealed interface Shape extends Comparable<Shape> { int getRank(); default int compareTo(Shape other) { return getRank() - other.getRank(); } }
+        public record Square(int side) implements Shape { public int getRank() { return %s; } }
+        public record Shapes(List<Shape> shapes) { public Shapes { shapes = shapes.stream().sorted().toList(); } }
+        public int countShapes(Shapes shapes) { return shapes.shapes().size(); }
+        """;
+    CompiledVersion first = compileVersion(members.formatted("side"));
+    SimulatedCluster cluster = first.startCluster(1);
+    compileVersion(members.formatted("-side")).deploy(cluster);
+
+    assertThatThrownBy(() ->
+            first.call(
+                cluster,
+                "countShapes, new Account.Shapes(List.of(new Account.Square(1), new Account.Square(2)))"))
+        .hasMessageContaining("update the client");
+  }
+
+  @Test
+  void unrelatedComparableAndAddedConstantKeepTheHash() {
+    String members =
+        """
+        public interface Labeled {}
+        record Version() implements Labeled, Comparable<Version> { public int compareTo(Version other) { return 0; } }
+        Version version;
+        public enum Color implements Labeled { %s }
+        public record Key(Color color, int hash) { public Key { hash = Objects.hash(color); } }
+        public String getColor(Key key) { return key.color().name(); }
+        """;
+    String call = "getColor, new Account.Key(Account.Color.RED, 0)";
+    CompiledVersion first = compileVersion(members.formatted("RED"));
+    SimulatedCluster cluster = first.startCluster(1);
+    assertThat(first.call(cluster, call)).isEqualTo("RED");
+    compileVersion(members.formatted("RED, BLUE")).deploy(cluster);
+
+    assertThat(first.call(cluster, call)).isEqualTo("RED");
+  }
+
+  @Test
+  void readOfAPlaceholderInAnOverrideIsRefused() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            int cents = 250;
+            enum Pricing { FULL { int getPrice(Account account) { return account.cents; } }; abstract int getPrice(Account account); }
+            record Order(Pricing pricing, Account account, int total) { Order { total = pricing.getPrice(account); } }
+            public int addOrder(Order order) { return order.total(); }
+            """);
+    SimulatedCluster cluster = version.startCluster(1);
+
+    assertThatThrownBy(() ->
+            version.call(
+                cluster,
+                "addOrder, new Account.Order(Account.Pricing.FULL, " + PLACEHOLDER + ", 0)"))
+        .hasMessageContaining("reads Account.cents");
+  }
+
+  @Test
+  @ExpectedFailure(message = "computes a component")
+  void validationOfAPlaceholderWithALocalCollectionIsSent() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            boolean isClosed;
+            record Order(List<Account> accounts) {
+              Order {
+                Set<Account> visited = new HashSet<>();
+                for (Account account : accounts) { if (account.isClosed || !visited.add(account)) throw new IllegalArgumentException(); }
+              }
+            }
+            public int addOrder(Order order) { return order.accounts().size(); }
+            """);
+
+    assertThat(
+            version.call(
+                version.startCluster(1),
+                "addOrder, new Account.Order(List.of(" + PLACEHOLDER + "))"))
+        .isEqualTo(1);
   }
 
   /** An enum's hash code differs between a client and a node. */

@@ -6,18 +6,21 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,56 +33,92 @@ final class ComponentCode {
       Set.of("compareTo", "equals", "hashCode", "toString");
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<>.]+)[;<]");
 
-  private final List<ClassDesc> componentTypes = new ArrayList<>();
-  private int hash;
+  /** The application classes that fields declare, and their permitted subclasses. */
+  private final Set<ClassDesc> declaredTypes = new HashSet<>();
 
-  ComponentCode(ClassDesc record, Function<String, byte @Nullable []> classFileFinder) {
-    Set<ClassDesc> visitedTypes = new HashSet<>();
-    Deque<ClassDesc> pendingTypes = new ArrayDeque<>();
-    Stream.ofNullable(ReachableCode.findApplicationClass(record, classFileFinder))
-        .map(ClassFile.of()::parse)
-        .flatMap(ComponentCode::streamFieldTypes)
-        .filter(visitedTypes::add)
-        .forEach(pendingTypes::add);
-    while (!pendingTypes.isEmpty()) {
-      ClassDesc type = pendingTypes.remove();
-      byte[] classFile = ReachableCode.findApplicationClass(type, classFileFinder);
-      ClassModel model = classFile == null ? null : ClassFile.of().parse(classFile);
-      if (model == null || isContext(model)) {
-        continue;
+  private final Map<ClassDesc, ClassModel> modelsByType = new LinkedHashMap<>();
+  private final Function<String, byte @Nullable []> classFileFinder;
+  private final List<ReachableCode> hashedCode = new ArrayList<>();
+
+  ComponentCode(
+      ClassDesc record,
+      ReachableCode constructorCode,
+      Function<String, byte @Nullable []> classFileFinder) {
+    this.classFileFinder = classFileFinder;
+    findValueClass(record).ifPresent(this::addFieldTypes);
+    declaredTypes.retainAll(modelsByType.keySet());
+    modelsByType.values().forEach(model -> addMethods(model, CALLBACK_NAMES));
+    Set<ClassDesc> readTypes =
+        Stream.concat(Stream.of(constructorCode), hashedCode.stream())
+            .flatMap(code -> code.getMethods().stream())
+            .flatMap(method -> method.instructions().stream())
+            .filter(instruction -> instruction.opcode() == Opcode.GETFIELD)
+            .map(instruction -> ((FieldInstruction) instruction).owner().asSymbol())
+            .collect(Collectors.toSet());
+    modelsByType.forEach((type, model) -> {
+      if (model.flags().has(AccessFlag.ENUM)
+          && (readTypes.contains(type)
+              || ReachableCode.streamPermittedSubclasses(model).anyMatch(readTypes::contains))) {
+        addMethods(model, Set.of(ConstantDescs.CLASS_INIT_NAME));
       }
-      componentTypes.add(type);
-      streamContainedTypes(model).filter(visitedTypes::add).forEach(pendingTypes::add);
-      for (MethodModel method : model.methods()) {
-        String name = method.methodName().stringValue();
-        if (CALLBACK_NAMES.contains(name)
-            || (name.equals(ConstantDescs.CLASS_INIT_NAME) && model.flags().has(AccessFlag.ENUM))) {
-          String descriptor = method.methodType().stringValue();
-          hash =
-              31 * hash
-                  + new ReachableCode(type, name, descriptor, classFileFinder, _ -> List.of())
-                      .computeHash();
-        }
-      }
-    }
+    });
   }
 
   /** Returns 0 if the components have no such code. */
   int getHash() {
-    return hash;
+    return hashedCode.stream()
+        .mapToInt(ReachableCode::computeHash)
+        .reduce(0, (hash, next) -> 31 * hash + next);
   }
 
-  /** Returns the erased {@code compareTo} of each hashed class, whether or not it declares one. */
+  /** Returns the erased {@code compareTo} of each declared type, whether or not it has one. */
   List<ReachableCode.MethodName> listComparisonMethods() {
-    return componentTypes.stream()
+    return declaredTypes.stream()
         .map(type -> new ReachableCode.MethodName(type, "compareTo", "(Ljava/lang/Object;)I"))
         .toList();
   }
 
-  static Stream<ClassDesc> streamPermittedSubclasses(ClassModel model) {
-    return model.findAttribute(Attributes.permittedSubclasses()).stream()
-        .flatMap(attribute -> attribute.permittedSubclasses().stream())
-        .map(ClassEntry::asSymbol);
+  private Optional<ClassModel> findValueClass(ClassDesc type) {
+    return Optional.ofNullable(ReachableCode.findApplicationClass(type, classFileFinder))
+        .map(ClassFile.of()::parse)
+        .filter(model -> !isContext(model));
+  }
+
+  private void addFieldTypes(ClassModel model) {
+    streamFieldTypes(model).forEach(this::addDeclaredType);
+  }
+
+  private void addDeclaredType(ClassDesc type) {
+    if (declaredTypes.add(type)) {
+      addType(type);
+      Stream.ofNullable(modelsByType.get(type))
+          .flatMap(ReachableCode::streamPermittedSubclasses)
+          .forEach(this::addDeclaredType);
+    }
+  }
+
+  private void addType(ClassDesc type) {
+    ClassModel model = modelsByType.containsKey(type) ? null : findValueClass(type).orElse(null);
+    if (model != null) {
+      modelsByType.put(type, model);
+      Stream.concat(model.superclass().stream(), model.interfaces().stream())
+          .forEach(supertype -> addType(supertype.asSymbol()));
+      addFieldTypes(model);
+    }
+  }
+
+  private void addMethods(ClassModel model, Set<String> names) {
+    for (MethodModel method : model.methods()) {
+      String name = method.methodName().stringValue();
+      if (names.contains(name)) {
+        hashedCode.add(
+            ReachableCode.of(
+                model.thisClass().asSymbol(),
+                name,
+                method.methodType().stringValue(),
+                classFileFinder));
+      }
+    }
   }
 
   private static boolean isContext(ClassModel model) {
@@ -87,15 +126,6 @@ final class ComponentCode {
         .flatMap(attribute -> attribute.annotations().stream())
         .anyMatch(
             annotation -> annotation.className().equalsString(Context.class.descriptorString()));
-  }
-
-  /** Returns the supertypes, the permitted subclasses, and the classes in instance fields. */
-  private static Stream<ClassDesc> streamContainedTypes(ClassModel model) {
-    Stream<ClassEntry> supertypes =
-        Stream.concat(model.superclass().stream(), model.interfaces().stream());
-    return Stream.concat(
-        Stream.concat(supertypes.map(ClassEntry::asSymbol), streamPermittedSubclasses(model)),
-        streamFieldTypes(model));
   }
 
   private static Stream<ClassDesc> streamFieldTypes(ClassModel model) {

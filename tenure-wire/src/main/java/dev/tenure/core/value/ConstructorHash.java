@@ -1,19 +1,16 @@
 package dev.tenure.core.value;
 
 import dev.tenure.core.value.ReachableCode.MethodName;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +44,9 @@ public final class ConstructorHash {
       String descriptor,
       Function<String, byte @Nullable []> classFileFinder,
       BiPredicate<MethodName, Set<MethodName>> mayReachOtherCode) {
-    ReachableCode code = findReachableCode(type, descriptor, classFileFinder);
-    ComponentCode components = new ComponentCode(type, classFileFinder);
+    ReachableCode code =
+        ReachableCode.of(type, ConstantDescs.INIT_NAME, descriptor, classFileFinder);
+    ComponentCode components = new ComponentCode(type, code, classFileFinder);
     MethodName constructor = new MethodName(type, ConstantDescs.INIT_NAME, descriptor);
     Set<MethodName> hashedMethods = new HashSet<>(code.getNamedMethods());
     hashedMethods.addAll(components.listComparisonMethods());
@@ -61,30 +59,12 @@ public final class ConstructorHash {
 
   /** Returns the hash of {@code constructor}, whose class is not rewritten. */
   static long computeHash(Constructor<?> constructor) {
-    Class<?> recordClass = constructor.getDeclaringClass();
-    ClassDesc type = ClassDesc.of(recordClass.getName());
-    String descriptor =
-        MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString();
-    Function<String, byte @Nullable []> classFileFinder =
-        name -> ReachableCode.readClassFile(recordClass, name);
+    Class<?> type = constructor.getDeclaringClass();
+    ReachableCode code = ReachableCode.of(constructor);
     return computeHash(
-        findReachableCode(type, descriptor, classFileFinder),
-        new ComponentCode(type, classFileFinder));
-  }
-
-  /** Follows the overrides in sealed hierarchies, which a client can list too. */
-  private static ReachableCode findReachableCode(
-      ClassDesc type, String descriptor, Function<String, byte @Nullable []> classFileFinder) {
-    return new ReachableCode(
-        type,
-        ConstantDescs.INIT_NAME,
-        descriptor,
-        classFileFinder,
-        owner ->
-            Stream.ofNullable(ReachableCode.findApplicationClass(owner, classFileFinder))
-                .map(ClassFile.of()::parse)
-                .flatMap(ComponentCode::streamPermittedSubclasses)
-                .toList());
+        code,
+        new ComponentCode(
+            ClassDesc.of(type.getName()), code, name -> ReachableCode.readClassFile(type, name)));
   }
 
   private static long computeHash(ReachableCode code, ComponentCode components) {

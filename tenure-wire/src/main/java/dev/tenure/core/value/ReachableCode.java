@@ -86,12 +86,35 @@ public final class ReachableCode {
   /** Starts at {@code constructor}, whose class is not rewritten. */
   static ReachableCode of(Constructor<?> constructor) {
     Class<?> type = constructor.getDeclaringClass();
-    return new ReachableCode(
+    return of(
         ClassDesc.of(type.getName()),
         ConstantDescs.INIT_NAME,
         MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString(),
-        name -> readClassFile(type, name),
-        _ -> List.of());
+        name -> readClassFile(type, name));
+  }
+
+  /** Follows only the overrides in sealed hierarchies, which a client can list too. */
+  static ReachableCode of(
+      ClassDesc owner,
+      String name,
+      String descriptor,
+      Function<String, byte @Nullable []> classFileFinder) {
+    return new ReachableCode(
+        owner,
+        name,
+        descriptor,
+        classFileFinder,
+        type ->
+            Stream.ofNullable(findApplicationClass(type, classFileFinder))
+                .map(ClassFile.of()::parse)
+                .flatMap(ReachableCode::streamPermittedSubclasses)
+                .toList());
+  }
+
+  static Stream<ClassDesc> streamPermittedSubclasses(ClassModel model) {
+    return model.findAttribute(Attributes.permittedSubclasses()).stream()
+        .flatMap(attribute -> attribute.permittedSubclasses().stream())
+        .map(ClassEntry::asSymbol);
   }
 
   /** Returns the starting method first, or no method if its class file is missing. */
