@@ -15,3 +15,6 @@ So did a swap that renamed both parameters, and a client without names whose clu
 **Test.** `ParameterOrderTest`.
 
 **A missed case.** A tester swapped `List<Integer>` and `List<Long>` while widening the first, since only the previous version's types were compared. The successor's now count too (`swapWithAWidenedTypeIsRefused`).
+
+**Another.** A tester widened both, so that neither version had equal types. Two parameters now also count if each former type widens to the other's new one (`swapWithTwoWidenedTypesIsRefused`).
+Changes of both to different context supertypes are not compared in this way.

@@ -4,6 +4,7 @@ import dev.tenure.core.execution.FormerCall;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.StoredType;
 import dev.tenure.core.value.ReachableCode;
 import dev.tenure.core.value.StoredNames;
 import java.lang.constant.ClassDesc;
@@ -13,14 +14,12 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +70,11 @@ final class ParameterOrderCheck {
       return "changed the position of its parameter '" + movedName + "'.";
     }
     return isSupported
-            || Stream.of(call, successor)
-                .allMatch(version ->
-                    isOrderVerified(
-                        version.shape().arguments().types(),
-                        call.parameterNames(),
-                        successor.parameterNames()))
+            || isOrderVerified(
+                call.shape().arguments().types(),
+                successor.shape().arguments().types(),
+                call.parameterNames(),
+                successor.parameterNames())
         ? null
         : "may have changed the positions of its parameters.";
   }
@@ -101,12 +99,11 @@ final class ParameterOrderCheck {
     if (movedName != null
         && previous.declaration().getFingerprint() != successor.declaration().getFingerprint()) {
       movedParameters.put(key, movedName);
-    } else if (!Stream.of(previous, successor)
-            .allMatch(version ->
-                isOrderVerified(
-                    version.declaration().getParameterTypes(),
-                    previous.parameterNames(),
-                    successor.parameterNames()))
+    } else if (!isOrderVerified(
+            previous.declaration().computeShape().arguments().types(),
+            successor.declaration().computeShape().arguments().types(),
+            previous.parameterNames(),
+            successor.parameterNames())
         && previous.codeHash().getAsInt() != successor.codeHash().getAsInt()) {
       unverifiedMethods.add(successor.declaration().toString());
     }
@@ -119,16 +116,39 @@ final class ParameterOrderCheck {
         .orElse(null);
   }
 
-  /** Returns whether at most one parameter of each type lacks its name or has another one. */
+  /** Returns whether their types exclude a swap of the parameters that lack or change a name. */
   private static boolean isOrderVerified(
-      List<?> types, List<String> names, List<String> nextNames) {
-    Set<Object> unverifiedTypes = new HashSet<>();
-    return IntStream.range(0, types.size())
-        .filter(index ->
-            names.isEmpty()
-                || nextNames.isEmpty()
-                || !names.get(index).equals(nextNames.get(index)))
-        .allMatch(index -> unverifiedTypes.add(types.get(index)));
+      List<StoredType> types,
+      List<StoredType> nextTypes,
+      List<String> names,
+      List<String> nextNames) {
+    int[] indexes =
+        IntStream.range(0, types.size())
+            .filter(index ->
+                names.isEmpty()
+                    || nextNames.isEmpty()
+                    || !names.get(index).equals(nextNames.get(index)))
+            .toArray();
+    for (int first : indexes) {
+      for (int second : indexes) {
+        if (first < second
+            && (types.get(first).equals(types.get(second))
+                || nextTypes.get(first).equals(nextTypes.get(second))
+                || (isEqualOrNarrower(types.get(first), nextTypes.get(second))
+                    && isEqualOrNarrower(types.get(second), nextTypes.get(first))))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean isEqualOrNarrower(StoredType type, StoredType other) {
+    return (type.name().equals(other.name()) || type.widensTo(other))
+        && type.arguments().size() == other.arguments().size()
+        && IntStream.range(0, type.arguments().size())
+            .allMatch(index ->
+                isEqualOrNarrower(type.arguments().get(index), other.arguments().get(index)));
   }
 
   private static Map<MethodKey, Implementation> findImplementations(Application application) {

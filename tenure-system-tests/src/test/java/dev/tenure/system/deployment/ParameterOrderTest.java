@@ -47,6 +47,21 @@ class ParameterOrderTest {
         .contains("--drop parameter-order");
   }
 
+  @ParameterizedTest
+  @CsvSource({"Short, Integer", "Byte, Short"})
+  void swapWithTwoWidenedTypesIsRefused(String countType, String priceType) {
+    String members =
+        "public String formatInvoice(List<%s> %s, List<%s> %s) { return counts + \" at \" + prices; }";
+    SimulatedCluster cluster =
+        compileVersion(members.formatted(countType, "counts", priceType, "prices"), NO_NAMES)
+            .startCluster(1);
+
+    assertThat(
+            compileVersion(members.formatted("Integer", "prices", "Long", "counts"), NO_NAMES)
+                .tryDeploy(cluster))
+        .contains("--drop parameter-order");
+  }
+
   @Test
   void swapWithNewNamesIsRefused() {
     SimulatedCluster cluster = compileVersion(ORIGINAL, NAMES).startCluster(1);
