@@ -20,3 +20,7 @@ It does not run the commands, so `RepeatedStartIT` was added. That fails if `dep
 
 **A start that fails earlier.** Another tester found that the attempt was recorded only after the nodes had started, so an application that did not load brought the bug back.
 It is now recorded first (`repeatedStartUndoesNoDeploymentIfItFirstFailedBeforeDeploying`).
+
+**A rolled-back jar.** Another tester completed v2 by `deploy`, deployed v1 again and started with v1. A start with v2 then deployed nothing, since it still counted as completed.
+A start with the jar that `deploy` last deployed now deletes that record (`completedJarIsDeployedAgainAfterARollbackAndAStartWithTheEarlierJar`).
+Deleting it at the rollback alone, or at the start alone, was rejected: a repeated start with v2 would undo a `deploy`. The cost is one more file in the cluster's directory.

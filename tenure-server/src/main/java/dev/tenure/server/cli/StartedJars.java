@@ -21,10 +21,14 @@ final class StartedJars {
   /** A later jar that it has tried to deploy, and that {@code tenure deploy} has then deployed. */
   private final Path completedFile;
 
+  /** The jar that {@code tenure deploy} last deployed while {@link #completedFile} existed. */
+  private final Path latestFile;
+
   StartedJars(Path clusterDirectory) {
     deployedFile = clusterDirectory.resolve("application.sha256");
     pendingFile = clusterDirectory.resolve("application-pending.sha256");
     completedFile = clusterDirectory.resolve("application-completed.sha256");
+    latestFile = clusterDirectory.resolve("application-latest.sha256");
   }
 
   /** Replaces the digest that 0.1.0 recorded for {@code jarFile}, if any, by {@code digest}. */
@@ -50,19 +54,26 @@ final class StartedJars {
     writeDigest(deployedFile, digest);
     Files.deleteIfExists(pendingFile);
     Files.deleteIfExists(completedFile);
+    Files.deleteIfExists(latestFile);
   }
 
   /** A start with the jar that {@code tenure deploy} has completed supersedes the earlier jar. */
   void recordSkippedStart(String digest) throws IOException {
     if (containsDigest(completedFile, digest)) {
       recordSuccess(digest);
+    } else if (containsDigest(latestFile, digest)) {
+      // The completed jar was rolled back to this one, so a start with it is a change again.
+      Files.deleteIfExists(completedFile);
     }
   }
 
-  /** Writes nothing unless {@code digest} is that of a failed attempt. */
+  /** Writes nothing unless this or an earlier deployment has completed a failed attempt. */
   void recordDeployCommand(String digest) throws IOException {
     if (containsDigest(pendingFile, digest)) {
       writeDigest(completedFile, digest);
+    }
+    if (PrivateFiles.isPresent(completedFile)) {
+      writeDigest(latestFile, digest);
     }
   }
 

@@ -46,6 +46,28 @@ class StartedJarsTest {
   }
 
   @Test
+  void completedJarIsDeployedAgainAfterARollbackAndAStartWithTheEarlierJar() throws IOException {
+    jars.recordDeployCommand("v2");
+    jars.recordDeployCommand("v1");
+    assertThat(jars.needsDeployment("v2")).isFalse();
+
+    jars.recordSkippedStart("v1");
+
+    assertThat(jars.needsDeployment("v1")).isFalse();
+    assertThat(jars.needsDeployment("v2")).isTrue();
+  }
+
+  @Test
+  void startWithTheEarlierJarKeepsTheCompletedJarWhileAnotherIsDeployed() throws IOException {
+    jars.recordDeployCommand("v2");
+    jars.recordDeployCommand("v1");
+    jars.recordDeployCommand("v3");
+    jars.recordSkippedStart("v1");
+
+    assertThat(jars.needsDeployment("v2")).isFalse();
+  }
+
+  @Test
   void successfulStartSupersedesEarlierJars() throws IOException {
     jars.recordDeployCommand("v2");
     jars.recordSuccess("v3");
