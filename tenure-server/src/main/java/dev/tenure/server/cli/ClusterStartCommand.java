@@ -100,6 +100,8 @@ final class ClusterStartCommand implements Callable<Integer> {
             .saveConfiguration();
       }
       deployIfChanged(cluster, bundle, jars);
+      // Only now, since the deployment may replace an application that running nodes cannot load.
+      cluster.awaitAllNodes();
     }
     return ExitCode.OK;
   }

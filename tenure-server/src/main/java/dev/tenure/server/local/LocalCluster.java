@@ -171,6 +171,11 @@ public final class LocalCluster implements AutoCloseable {
     return stoppedNodes;
   }
 
+  /** Waits until every node serves, including those that an earlier process launched. */
+  public void awaitAllNodes() throws IOException {
+    ReadinessProbe.awaitNodes(getDescriptor(), getNodes(), ReadinessProbe.PROGRESS_TIMEOUT);
+  }
+
   /** Waits until the nodes have ended their warm-up, or for {@code timeout}. */
   public void awaitWarmUp(Duration timeout) {
     ReadinessProbe.awaitWarmUp(getDescriptor(), timeout);
