@@ -3,6 +3,7 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Outcome;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +113,23 @@ class DroppedSubtypeTest {
     second.call(cluster, "clear");
     deleteCard(cluster, second);
     checkInvariants(cluster);
+  }
+
+  @Test
+  @ExpectedFailure(message = "Card/c cannot be deleted")
+  void droppedComponentReleasesItsContextBesideARemovedEnumConstant() {
+    CompiledVersion first =
+        compile(
+            "Line held; public void fill() { held = new Line(Status.HELD, new Card(\"c\")); }",
+            "enum Status { OPEN, HELD } record Line(Status status, Card card) {}");
+    CompiledVersion second =
+        compile("Line held;", "enum Status { OPEN } record Line(Status status) {}");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+
+    second.deploy(cluster, "Line.card", "Status.HELD");
+
+    deleteCard(cluster, second);
   }
 
   private static String createFill(String statements) {
