@@ -7,6 +7,7 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
@@ -30,7 +31,30 @@ class DrainedNodeRejoinTest {
     }
   }
 
-  private static void assertDrainedNodeStaysRemoved(long seed, boolean isAssignmentLost) {
+  @Test
+  @ExpectedFailure(message = "active members after the recovery")
+  void drainThatTheSurvivorMissedIsNotUndone() {
+    SimulatedCluster cluster = startCluster(/* seed= */ 1);
+    SimulatedNode survivor = listMetadataNodes(cluster).getLast();
+    SimulatedNode drainedNode = findNodeWithoutMetadata(cluster);
+    List<SimulatedNode> otherNodes =
+        cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    SimulatedNode observer = listMetadataNodes(cluster).getFirst();
+    survivor.crash();
+    cluster.runFor(Duration.ofSeconds(3));
+    drainNode(cluster, drainedNode, observer);
+    otherNodes.forEach(SimulatedNode::crash);
+    survivor.restart();
+
+    recoverShards(cluster, survivor, otherNodes);
+
+    assertThat(survivor.getNode().getMap().getActiveMembers())
+        .extracting(Member::address)
+        .as("active members after the recovery")
+        .doesNotContain(drainedNode.getAddress());
+  }
+
+  private static SimulatedCluster startCluster(long seed) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Vertex.class))
             .setSeed(seed)
@@ -38,16 +62,48 @@ class DrainedNodeRejoinTest {
             .configureNodes(config -> config.setShardCount(2).setBalancerEnabled(false))
             .start();
     cluster.runFor(Duration.ofSeconds(3));
-    List<SimulatedNode> metadataNodes =
-        cluster.getNodes().stream()
-            .filter(node -> node.getReplicaStatus(ClusterMap.METADATA_SHARD) != null)
-            .toList();
+    return cluster;
+  }
+
+  private static List<SimulatedNode> listMetadataNodes(SimulatedCluster cluster) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getReplicaStatus(ClusterMap.METADATA_SHARD) != null)
+        .toList();
+  }
+
+  private static SimulatedNode findNodeWithoutMetadata(SimulatedCluster cluster) {
+    List<SimulatedNode> metadataNodes = listMetadataNodes(cluster);
+    return cluster.getNodes().stream()
+        .filter(node -> !metadataNodes.contains(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void recoverShards(
+      SimulatedCluster cluster, SimulatedNode survivor, List<SimulatedNode> lostNodes) {
+    cluster.runFor(Duration.ofSeconds(3));
+    ReplicationHost replication = survivor.getNode().getReplicationHost();
+    survivor.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));
+    cluster.runFor(Duration.ofSeconds(3));
+    lostNodes.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(10));
+    new AdminConnection(cluster).reconcileShards();
+  }
+
+  private static void drainNode(
+      SimulatedCluster cluster, SimulatedNode drainedNode, SimulatedNode observer) {
+    MapEditCommands.commitEdit(
+        cluster, new MapEditRequest.SetDraining(List.of(drainedNode.getAddress()), true));
+    cluster.runUntil(
+        () -> observer.getNode().getMap().findMember(drainedNode.getAddress()) == null,
+        "the drain has ended");
+  }
+
+  private static void assertDrainedNodeStaysRemoved(long seed, boolean isAssignmentLost) {
+    SimulatedCluster cluster = startCluster(seed);
+    List<SimulatedNode> metadataNodes = listMetadataNodes(cluster);
     SimulatedNode survivor = metadataNodes.getLast();
-    SimulatedNode drainedNode =
-        cluster.getNodes().stream()
-            .filter(node -> !metadataNodes.contains(node))
-            .findFirst()
-            .orElseThrow();
+    SimulatedNode drainedNode = findNodeWithoutMetadata(cluster);
     // Any running node would give the survivor the map with the assignment.
     List<SimulatedNode> lostNodes =
         isAssignmentLost
@@ -74,18 +130,8 @@ class DrainedNodeRejoinTest {
     if (isAssignmentLost) {
       survivor.restart();
     }
-    cluster.runFor(Duration.ofSeconds(3));
-    ReplicationHost replication = survivor.getNode().getReplicationHost();
-    survivor.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));
-    cluster.runFor(Duration.ofSeconds(3));
-    lostNodes.forEach(SimulatedNode::restart);
-    cluster.runFor(Duration.ofSeconds(10));
-    new AdminConnection(cluster).reconcileShards();
-    MapEditCommands.commitEdit(
-        cluster, new MapEditRequest.SetDraining(List.of(drainedNode.getAddress()), true));
-    cluster.runUntil(
-        () -> survivor.getNode().getMap().findMember(drainedNode.getAddress()) == null,
-        "the drain has ended");
+    recoverShards(cluster, survivor, lostNodes);
+    drainNode(cluster, drainedNode, survivor);
 
     drainedNode.restart();
     cluster.runFor(Duration.ofSeconds(40));

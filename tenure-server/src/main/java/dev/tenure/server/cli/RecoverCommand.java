@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.recovery.RecoveryClient;
 import dev.tenure.server.topology.AdminSession;
@@ -182,6 +183,10 @@ final class RecoverCommand implements Callable<Integer> {
         "Shard %s continues from the replica on %s, whose log ends at index %d.%n",
         ClusterStatus.getShardName(id), survivor.node(), survivor.lastIndex());
     System.out.println("Acknowledged events that this replica lacks are lost.");
+    if (id == ClusterMap.METADATA_SHARD) {
+      System.out.println(
+          "Drains and moves that no answering node has seen are undone. If 'tenure status' then lists a drained node, drain it again before deleting its data.");
+    }
     if (!plan.lostNodes().isEmpty()) {
       System.out.printf(
           "The replicas on %s do not answer and may be more recent. They are discarded if they return.%n",
