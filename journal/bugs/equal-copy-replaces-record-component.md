@@ -10,6 +10,7 @@ and the stored values of that field were lost. Likewise, a constructor changed s
 **Cost.** A further traversal of each copied component, with an `equals` call at each level. It was not measured.
 
 **Test.** The cases of `CompletedRecordPurgeTest` whose names start with `equal`, in the simulator. They were not run on real processes.
+The stored and the sent list cases fail without the fix. `equalElementThatIsAssignedInPlaceIsReverted` passes without it too, so no test shows the change to `ValueSnapshot.isModified`.
 
 **Still open.** Set elements and map keys are compared only by `equals`, so the fix fails `equalSetElementDoesNotReplaceASentComponent`, an expected failure.
 A copy such as `Set.copyOf` has another order, so elements cannot be paired by index. Pairing them by hash or by canonical encoding was not attempted.
