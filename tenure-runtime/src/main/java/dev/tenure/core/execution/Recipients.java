@@ -120,9 +120,7 @@ final class Recipients {
   private Optional<Recipient> readRecipient(ContextKey context) {
     ContextInstance instance = table.findInstance(context);
     ContextUnits units;
-    if (instance != null && instance.hasFailedConstruction()) {
-      return Optional.empty();
-    } else if (instance != null
+    if (instance != null
         && transaction.isOpen(context)
         && transaction.openContext(context).isResident()) {
       // The run guards the existence of its instances.

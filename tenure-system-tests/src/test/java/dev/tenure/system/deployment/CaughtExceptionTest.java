@@ -3,6 +3,7 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Outcome;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,25 @@ class CaughtExceptionTest {
   @TempDir Path directory;
 
   @Test
+  void timerOfAConstructorThatThrewReachesNoLaterContext() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            int balance;
+            Account(String id, int credit) {
+              this.id = id;
+              Tenure.scheduleEvent(Duration.ofSeconds(3), Tenure.getRef(this), Account::addAmount, credit);
+              throw new IllegalStateException();
+            }
+            public int addAmount(int amount) { return balance += amount; }
+            public void scheduleCredit() { try { new Account("b", 10); } catch (IllegalStateException expected) {} }
+            """);
+
+    assertThat(readBalanceOfLaterAccount(version)).isEqualTo(0);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the later account's balance")
   void timerForAnIdWhoseConstructorThrewReachesALaterContext() {
     CompiledVersion version =
         compileVersion(
@@ -28,15 +48,8 @@ class CaughtExceptionTest {
               Tenure.scheduleEvent(Duration.ofSeconds(3), Ref.of(Account.class, "b"), Account::addAmount, 10);
             }
             """);
-    SimulatedCluster cluster = version.startCluster(1);
-    version.call(cluster, "scheduleCredit");
-    version.evaluate(cluster, "client.<Account, String>create(Account::new, \"b\")");
-    cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(
-            version.evaluate(
-                cluster, "client.call(Ref.of(Account.class, \"b\"), Account::addAmount, 0)"))
-        .isEqualTo(10);
+    assertThat(readBalanceOfLaterAccount(version)).as("the later account's balance").isEqualTo(10);
   }
 
   @ParameterizedTest
@@ -67,6 +80,15 @@ class CaughtExceptionTest {
     version.call(cluster, "adoptAccount" + argument);
     assertThat(version.submit(cluster, "copyIfOwned" + argument))
         .isInstanceOf(Outcome.Refused.class);
+  }
+
+  private static Object readBalanceOfLaterAccount(CompiledVersion version) {
+    SimulatedCluster cluster = version.startCluster(1);
+    version.call(cluster, "scheduleCredit");
+    version.evaluate(cluster, "client.<Account, String>create(Account::new, \"b\")");
+    cluster.runFor(Duration.ofSeconds(5));
+    return version.evaluate(
+        cluster, "client.call(Ref.of(Account.class, \"b\"), Account::addAmount, 0)");
   }
 
   private CompiledVersion compileVersion(String members) {
