@@ -110,7 +110,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
 - [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
 - [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
-- [`deploy` does not check a constant of a box class](bugs/box-constants-are-not-checked.md)
+- [`deploy` did not check a constant of a box class](bugs/box-constants-are-not-checked.md)
 - [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
 - [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
 - [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
@@ -147,7 +147,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
-- [A correct shortcut before `equals` rejects its event](bugs/shortcut-before-type-test-rejected.md)
+- [A correct shortcut before `equals` rejected its event](bugs/shortcut-before-type-test-rejected.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
@@ -175,7 +175,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A full cluster refused to delete a context that shares a member](bugs/full-cluster-refuses-deletion.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
-- [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md)
+- [A Java client cannot pass a value whose constructor rejects its own output (open)](bugs/constructor-rejects-its-own-output.md)
 - [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
@@ -191,7 +191,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
 - [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
 - [A look-up returns the outcome of a later call with its expired key](bugs/look-up-gets-outcome-of-later-call.md)
-- [A map is unreadable after a drop makes its keys equal](bugs/dropped-key-component-makes-map-unreadable.md)
+- [A map was unreadable after a drop made its keys equal](bugs/dropped-key-component-makes-map-unreadable.md)
 - [A map was unreadable once a deployment removed the last `==` of its keys](bugs/removed-comparison-makes-a-map-unreadable.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
@@ -262,7 +262,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [After `recover`, contexts in a dropped subtype or component stay owned](bugs/recovery-revives-contexts-in-dropped-values.md)
 - [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
-- [After a plain restore, deleting a member of a large owner was `overloaded`](bugs/deletion-is-overloaded-after-restore.md)
+- [After a plain restore, deleting a member of a large owner was `overloaded` (partly open)](bugs/deletion-is-overloaded-after-restore.md)
 - [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
 - [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
@@ -287,7 +287,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [An import that 0.1.0 left in its first phase could not resume](bugs/import-of-the-first-release-cannot-resume.md)
 - [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
 - [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
-- [An older client whose constructor only copies is rejected](bugs/copying-constructor-counts-as-converting.md)
+- [An older client whose constructor only copies is rejected (partly open)](bugs/copying-constructor-counts-as-converting.md)
 - [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
@@ -360,7 +360,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
 - [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md)
-- [Tens of thousands of owners of one member starve the nodes](bugs/redundant-dominator-refreshes.md)
+- [Tens of thousands of owners of one member starved the nodes](bugs/redundant-dominator-refreshes.md)
 - [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
 - [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
@@ -385,3 +385,29 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
 - [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
+- [`Class.isInstance` disagreed with `instanceof` (open)](bugs/class-is-instance-sees-view.md)
+- [`forEach` skipped the last element of a list after a removal (open)](bugs/list-for-each-skips-element.md)
+- [A catalog with a weekend section was refused](bugs/weekend-section-is-refused.md)
+- [A constructor that only validates a context is refused (open)](bugs/validation-of-a-placeholder-is-refused.md)
+- [A constructor's equal copy replaces a record's component (partly open)](bugs/equal-copy-replaces-record-component.md)
+- [A course of about 2^31 credits passed the credit limit](bugs/credit-sum-overflows.md)
+- [A current client is told to update its classes (partly open)](bugs/current-client-is-told-to-update.md)
+- [A dropped component keeps its edges beside a removed enum constant (open)](bugs/dropped-component-beside-removed-constant.md)
+- [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
+- [A loop over 16 keys threw after a `put` in its last iteration (open)](bugs/iterator-sees-key-after-page.md)
+- [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
+- [A node ignored a changed enum field or `compareTo` that a record's constructor uses](bugs/constructor-hash-ignores-components.md)
+- [A placeholder has the wrong subclass, and its fields read as 0 (partly open)](bugs/placeholder-fields-and-subclass.md)
+- [A priority or LIFO queue in an argument became FIFO](bugs/queue-argument-becomes-fifo.md)
+- [A purge does not count the references that a record's constructor adds](bugs/purge-misses-added-references.md)
+- [A recovery of the metadata group undoes a finished drain (open)](bugs/metadata-recovery-undoes-drain.md)
+- [A repeated `cluster start` succeeded although no node served](bugs/repeated-start-ignores-running-nodes.md)
+- [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
+- [A timer for an id whose constructor threw vanished (open)](bugs/timer-for-failed-construction-vanishes.md)
+- [After `leaveWaitlist`, an empty course was `COURSE_FULL`](bugs/declined-seat-stays-held.md)
+- [After the clocks are set back, a timer reaches its target's successor (partly open)](bugs/timer-reaches-successor-after-clock-step.md)
+- [An export failed although nothing was written](bugs/export-fails-without-writers.md)
+- [An ownership cycle was committed after a raise during an assignment](bugs/cycle-after-raise-during-assignment.md)
+- [Follow-ups of one event to one target run against the order of their due times](bugs/follow-ups-out-of-due-order.md)
+- [Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected (open)](bugs/unassigned-field-and-partition-rejected.md)
+- [Three changes of box and string constants need no confirmation (open)](bugs/some-box-constants-stay-unchecked.md)

@@ -41,4 +41,12 @@ The fixes from 5425cd4 to 8dc8bdd cost nothing that three pairs could show. Ever
 | nodes' CPU for a request, µs | 895, 976, 1,045 | 897, 1,013, 1,016 |
 | mean sync, ms | 1.44, 1.23, 0.99 | 1.42, 1.04, 1.11 |
 
+Nor did those from 8dc8bdd to 5c1a24b, on a disturbed host. Nothing was refused or unknown. Two histories of 5c1a24b could not be checked, because [their export failed](bugs/export-fails-without-writers.md).
+
+| | 8dc8bdd | 5c1a24b |
+| --- | --- | --- |
+| p99 in the worst second, ms | 23.5, 52.8, 34.0 | 55.2, 24.0, 16.9 |
+| p99, ms | 18.1, 43.5, 15.8 | 42.3, 18.9, 12.7 |
+| p50, ms | 8.2, 25.5, 6.4 | 18.2, 7.8, 6.0 |
+
 No fix was timed by itself, and the highest sustained rate was not measured.

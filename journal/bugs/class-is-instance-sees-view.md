@@ -1,11 +1,9 @@
-# `Class.isInstance` disagreed with `instanceof`
+# `Class.isInstance` disagreed with `instanceof` (open)
 
 **Found by** an independent tester. `Iterable.class.isInstance` was true for an unassigned field, and `ArrayList.class.isInstance` false for a tracked list.
 
 **Cause.** `CollectionRewriter` covered only `instanceof`, casts and `getClass`.
 
-**Fix.** `Class.isInstance` uses the hook of `instanceof`. `Class.cast` of a tracked collection to its plain class rejects the event, as a cast does.
+**Unmerged fix.** In a draft, `Class.isInstance` and `Class.cast` use the hooks of `instanceof` and casts. It passed its unit tests, but was not merged in time for an independent test.
 
-**Cost.** One static call for each.
-
-**Tests.** `CollectionBehaviorTest.isInstanceTestsThePlainClass` and `classCastOfATrackedListIsRejected`.
+**Test.** `CollectionDifferencesTest.isInstanceTestsThePlainClass`, expected to fail.

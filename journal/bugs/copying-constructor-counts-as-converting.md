@@ -1,4 +1,4 @@
-# An older client whose constructor only copies is rejected
+# An older client whose constructor only copies is rejected (partly open)
 
 **Found by** an independent tester, as a regression of [another fix](two-idempotent-constructors-both-apply.md), after a deployment added `strip()`.
 

@@ -1,4 +1,4 @@
-# After a plain restore, deleting a member of a large owner was `overloaded`
+# After a plain restore, deleting a member of a large owner was `overloaded` (partly open)
 
 **Found by** an independent tester, as a regression of [another fix](recovery-revives-contexts-in-dropped-values.md). With an owner of 50 MB on another shard, the deletion was refused after 2.5 s instead of rejected with `OwnershipException`.
 
@@ -9,3 +9,5 @@
 **Limits.** Where the verification runs, it can still exceed the memory for other shards' state. A cluster that an earlier version restored lacks the unit, and trusts its edges as it did then.
 
 **Tests.** `UnrecoveredMemberTest.rejectionAfterAPlainRestoreDoesNotReadTheOwnersFields` and `staleEdgeInABackupDoesNotPreventTheDeletion`.
+
+**Unmerged fix.** A draft handed such a deletion down to the owner's shard, which needs no fetch. It passed its unit tests, but was not merged in time for an independent test.

@@ -1,4 +1,4 @@
-# A dropped component keeps its edges beside a removed enum constant
+# A dropped component keeps its edges beside a removed enum constant (open)
 
 **Open.** **Found by** an independent tester. After `deploy --drop Line.item,Status.HELD`, the items of an order with one `HELD` line could not be deleted, even once `HELD` was added again.
 

@@ -1,11 +1,9 @@
-# A loop over 16 keys threw after a `put` in its last iteration
+# A loop over 16 keys threw after a `put` in its last iteration (open)
 
 **Found by** an independent tester. With 15 keys, or in plain Java, the loop ends normally.
 
 **Cause.** `EntryIterator.hasNext` read the next page after the modification. The JDK's iterators find the next entry beforehand.
 
-**Fix.** The iterator reads a page when it is created, and when it returns the last entry of the previous one.
+**Unmerged fix.** In a draft, the iterator reads the next page when it returns the last entry of a page, which claims one page more. It passed its unit tests, but was not merged in time for an independent test.
 
-**Cost.** A loop that stops exactly at the end of a page claims the next page too, and an unused iterator claims the first.
-
-**Test.** `CollectionBehaviorTest.hasNextIgnoresModificationsAtAPageBoundary`.
+**Test.** `CollectionDifferencesTest.loopMayPutAKeyInItsLastIteration`, expected to fail.

@@ -1,13 +1,9 @@
-# `forEach` skipped the last element of a list after a removal
+# `forEach` skipped the last element of a list after a removal (open)
 
 **Found by** an independent tester. An action that removed 2 from 1, 2, 3 never saw 3, and the event committed. `ArrayList` throws `ConcurrentModificationException`.
 
 **Cause.** `TrackedList` inherited `Iterable.forEach`, which lacks `ArrayList`'s final check.
 
-**Fix.** It makes that check, unless it stands for a `LinkedList`, which has none.
+**Unmerged fix.** In a draft, `forEach` makes that check, unless the list stands for a `LinkedList`. It passed its unit tests, but was not merged in time for an independent test.
 
-**Cost.** One comparison for each call.
-
-**Test.** `CollectionBehaviorTest.forEachDetectsModificationsAsInItsClass`.
-
-**Open, not attempted.** `iterator().forEachRemaining` lacks the same check: `CollectionDifferencesTest`.
+**Test.** `CollectionDifferencesTest.forEachDetectsARemoval` and `forEachRemainingDetectsARemoval`, expected to fail.

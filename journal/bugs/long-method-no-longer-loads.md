@@ -1,4 +1,4 @@
-# A method with thousands of null tests or comparisons no longer loads
+# A method with thousands of null tests or comparisons no longer loads (open)
 
 **Found by** a developer, who [measured the longest methods](stored-application-does-not-load.md) that each release loads.
 

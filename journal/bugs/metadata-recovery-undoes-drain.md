@@ -1,4 +1,4 @@
-# A recovery of the metadata group undoes a finished drain
+# A recovery of the metadata group undoes a finished drain (open)
 
 **Open.** **Found by** an independent tester. A metadata replica was down during a drain, and `recover` later continued from it while all other nodes were down. The drained node became active and got replicas. No data was lost.
 

@@ -1,4 +1,4 @@
-# A placeholder has the wrong subclass, and its fields read as 0
+# A placeholder has the wrong subclass, and its fields read as 0 (partly open)
 
 **Found by** an independent tester. `record Order { Order { total = product.cents * quantity; } }` read a package-private field of a placeholder, and a total of 0 was committed.
 In a result, such a field reads as 0 too, and `instanceof` or a `switch` sees the declared class, or any subclass of a sealed one.
@@ -15,3 +15,5 @@ It breaks programs that only pass the placeholder on, which the first manual all
 Sending the subclass was not attempted. It changes the encoding of results, which older clients decode and the outcome table stores.
 
 **Test.** `PlaceholderStateTest`, whose `nonPublicFieldDoesNotReadAsZero` and `placeholderHasTheSubclassOfItsContext` are expected failures.
+
+Another tester found that the constructor of a plain immutable class can still compute a field from a placeholder, and commit the 0. `ConstructorProbe.probeObject` lacks the check that records have.

@@ -1,4 +1,4 @@
-# After the clocks are set back, a timer reaches its target's successor
+# After the clocks are set back, a timer reaches its target's successor (partly open)
 
 **Found by** an independent tester. Timers were scheduled while one of three nodes was paused. All clocks then stepped back by 10 s, and the targets were deleted and created again. 10 of 30 successors received a timer.
 

@@ -1,4 +1,4 @@
-# Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected
+# Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected (open)
 
 **Found by** an independent tester. Both work in plain Java. The rejection changes nothing.
 

@@ -86,6 +86,17 @@ class ChangedComparisonsTest {
   }
 
   @Test
+  @ExpectedFailure(message = "--drop Account.CODE")
+  void changedByteConstantNeedsConfirmation() {
+    String members =
+        "static final Byte CODE = %d; Byte code = CODE; public boolean hasCode() { return code == CODE; }";
+    SimulatedCluster cluster = compileVersion(members.formatted(3)).startCluster(1);
+
+    assertThat(compileVersion(members.formatted(4)).tryDeploy(cluster))
+        .contains("--drop Account.CODE");
+  }
+
+  @Test
   void changedBoxConstantNeedsConfirmation() {
     String members =
         "static final Long UNLIMITED = %dL; Long limit = UNLIMITED; public boolean isUnlimited() { return limit == UNLIMITED; }";

@@ -43,6 +43,30 @@ class CollectionDifferencesTest {
         "try { items.iterator().forEachRemaining(item -> { if (item == 2) items.remove(item); }); return false; } catch (ConcurrentModificationException e) { return true; }");
   }
 
+  @Test
+  @ExpectedFailure(message = "result of runCheck")
+  void forEachDetectsARemoval() {
+    assertReturnsTrue(
+        "final List<Integer> items = new ArrayList<>(List.of(1, 2, 3));",
+        "try { items.forEach(item -> { if (item == 2) items.remove(item); }); return false; } catch (ConcurrentModificationException e) { return true; }");
+  }
+
+  @Test
+  @ExpectedFailure(message = "result of runCheck")
+  void isInstanceTestsThePlainClass() {
+    assertReturnsTrue(
+        "final List<Integer> items = new ArrayList<>();",
+        "return ArrayList.class.isInstance(items);");
+  }
+
+  @Test
+  @ExpectedFailure(message = "ConcurrentModificationException")
+  void loopMayPutAKeyInItsLastIteration() {
+    assertReturnsTrue(
+        "final Map<Integer, Integer> map = new TreeMap<>(); { for (int key = 0; key < 16; key++) map.put(key, 0); }",
+        "for (int key : map.keySet()) { if (key == 15) map.put(99, 0); } return map.size() == 17;");
+  }
+
   private void assertReturnsTrue(String fields, String body) {
     String members = fields + " public boolean runCheck() { " + body + " }";
     CompiledVersion version = new CompiledVersion(directory, "", members, "");
