@@ -178,11 +178,11 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-5"));
+    Files.createFile(directory.resolve("format-6"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
         .withMessageContaining(
-            "has format-5, and this version reads only format-1, format-2, format-3 and format-4");
+            "has format-6, and this version reads only format-1, format-2, format-3, format-4 and format-5");
   }
 
   private void createSegment() throws Exception {
