@@ -137,7 +137,8 @@ final class LoadDriver implements AutoCloseable {
         () -> {
           Answer answer = attempt.get();
           request.answers().add(answer);
-          return !answer.status().isRetryable();
+          return !answer.status().isRetryable()
+              && (answer.isLookUp() || !answer.hasDecodingError());
         });
   }
 

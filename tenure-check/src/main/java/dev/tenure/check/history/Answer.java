@@ -20,6 +20,11 @@ public record Answer(
     @Nullable String requestId) {
   public static final int JAVA_CLIENT = -1;
 
+  /** Returns whether an HTTP response lacks its result or its exception's fields. */
+  public boolean hasDecodingError() {
+    return detail.contains("\"decoding_error\":");
+  }
+
   /** The documented outcomes, and three failures to get one. */
   public enum Status {
     COMMITTED,

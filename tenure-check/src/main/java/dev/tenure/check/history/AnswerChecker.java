@@ -1,5 +1,6 @@
 package dev.tenure.check.history;
 
+import dev.tenure.check.application.AbortException;
 import dev.tenure.check.application.Command;
 import dev.tenure.check.application.Step;
 import dev.tenure.check.history.Answer.Status;
@@ -69,7 +70,7 @@ final class AnswerChecker {
           case NO_RESPONSE -> ownOutages.stream().anyMatch(outage -> outage.fault().stopsProcess());
           case KEY_MISMATCH -> request.isKeyReused();
           case COMMITTED -> request.command().action() != Command.Action.ABORT;
-          case REJECTED -> answer.isLookUp() || isRejectionPossible(request.command(), answer);
+          case REJECTED -> answer.isLookUp() || isRejectionPossible(request, answer);
           default -> true;
         };
     if (!isDocumented) {
@@ -80,8 +81,14 @@ final class AnswerChecker {
     }
   }
 
-  private static boolean isRejectionPossible(Command command, Answer answer) {
-    if (answer.result() != null) {
+  private static boolean isRejectionPossible(Request request, Answer answer) {
+    Command command = request.command();
+    // A decoding error may replace the exception's fields, if a repetition returns them.
+    boolean hasFieldsInRepetition =
+        answer.hasDecodingError()
+            && answer.detail().contains(AbortException.class.getName())
+            && request.findResult().isPresent();
+    if (answer.result() != null || hasFieldsInRepetition) {
       return command.action() == Command.Action.ABORT
           || command.action() == Command.Action.INCREMENT;
     }

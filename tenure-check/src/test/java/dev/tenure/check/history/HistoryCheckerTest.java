@@ -11,6 +11,7 @@ import static dev.tenure.check.history.Answer.Status.REJECTED;
 import static dev.tenure.check.history.Answer.Status.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.check.application.AbortException;
 import dev.tenure.check.application.CellState;
 import dev.tenure.check.application.Command;
 import dev.tenure.check.application.Command.Action;
@@ -202,6 +203,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsRejectionWithoutFieldsOnlyIfARepetitionHasThem() {
+    String exception = "\"exception\":{\"type\":\"" + AbortException.class.getName() + "\"},";
+    String decodingError = "\"decoding_error\":\"timed out\"";
+    List<Answer> answers = addRequest(Action.ABORT, 0, READ_X);
+    answers.add(createHttpRejection(exception + decodingError));
+    assertBroken(Promise.DOCUMENTED_ANSWER);
+    answers.add(createAnswer(1, 2, REJECTED, 0));
+    assertValid();
+    for (String incompleteDetail : List.of(exception, decodingError)) {
+      answers.set(0, createHttpRejection(incompleteDetail));
+      assertBroken(Promise.DOCUMENTED_ANSWER);
+    }
+  }
+
+  @Test
   void detectsOwnershipCycle() {
     Register first = new Register(0, Storage.EDGE);
     Register second = new Register(1, Storage.EDGE);
@@ -354,6 +370,10 @@ class HistoryCheckerTest {
 
   private static Answer createHttpAnswer(int node, int endSeconds, Status status) {
     return new Answer(createInterval(0, endSeconds), node, false, status, null, "", null);
+  }
+
+  private static Answer createHttpRejection(String detail) {
+    return new Answer(createInterval(0, 1), 0, false, REJECTED, null, detail, null);
   }
 
   /** Adds a fault of node 0. */

@@ -139,6 +139,7 @@ public final class EventRoutes {
         }
         try {
           schema = refreshSchema(request, current, id.shard());
+          requireTimeToResend(request);
         } catch (HttpException e) {
           if (idempotencyKey != null) {
             return resolveOvertakenCall(request, unknownKey == null ? key : unknownKey, outcomes);
@@ -265,6 +266,13 @@ public final class EventRoutes {
 
   private PinnedSchema refreshSchema(RouteRequest request, VersionPin current, int shard) {
     return schemas.refreshSchema(current, shard, request.getReceivedNs() + REFRESH_TIMEOUT_NS);
+  }
+
+  /** The refusal of a late copy would hide an outcome that its idempotency key already has. */
+  private static void requireTimeToResend(RouteRequest request) {
+    if (System.nanoTime() - request.getReceivedNs() >= REFRESH_TIMEOUT_NS) {
+      throw new HttpException(HttpStatus.BAD_GATEWAY, "too little time is left to send it again");
+    }
   }
 
   private static @Nullable String findIdempotencyKey(RouteRequest request) {

@@ -39,6 +39,9 @@ final class JsonOutcomes {
   private final boolean quotesLongs;
   private volatile boolean isValueDropped;
 
+  /** What remains of a rejection whose value was dropped. Its message has a bounded length. */
+  private volatile ExceptionCodec.@Nullable Summary droppedException;
+
   /** Throws {@link IllegalArgumentException} if {@code request} asks for an unknown format. */
   JsonOutcomes(RouteRequest request) {
     String longs = request.findQueryParameter("longs");
@@ -58,7 +61,7 @@ final class JsonOutcomes {
   /**
    * Returns {@code completion}, or a small substitute if the node has no room for its value. An
    * event that stored nothing can still be refused. Any other keeps its outcome, and loses its
-   * value.
+   * result or its exception's fields.
    */
   Completion admitCompletion(Completion completion) {
     if (!hasValue(completion) || request.tryReserveResultBytes(completion.body().length)) {
@@ -66,6 +69,7 @@ final class JsonOutcomes {
     } else if (!completion.isStored()) {
       return Completion.createRefusal(completion.id(), NO_ROOM_REASON);
     }
+    droppedException = findException(completion);
     isValueDropped = true;
     return new Completion(
         completion.status(), completion.id(), completion.shardCount(), new byte[0], true);
@@ -73,7 +77,8 @@ final class JsonOutcomes {
 
   RouteResponse createResponse(Schema schema, int resultId, Completion completion) {
     if (!hasValue(completion)) {
-      return createSummary(resultId, completion, "reason", completion.getReason());
+      return createSummary(
+          resultId, completion, output -> writeMember(output, "reason", completion.getReason()));
     } else if (isValueDropped) {
       return createUndecodedResponse(resultId, completion, NO_ROOM_REASON);
     }
@@ -85,16 +90,39 @@ final class JsonOutcomes {
     }
   }
 
-  /** Returns the outcome of {@code completion}, with {@code reason} in place of its value. */
+  /**
+   * Returns the outcome of {@code completion}, with {@code reason} in place of its result or its
+   * exception's fields. An exception's type and message need no schema.
+   */
   RouteResponse createUndecodedResponse(
       int resultId, Completion completion, @Nullable String reason) {
-    return createSummary(resultId, completion, "decoding_error", reason);
+    ExceptionCodec.Summary exception = findException(completion);
+    return createSummary(
+        resultId,
+        completion,
+        output -> {
+          if (exception != null) {
+            beginException(exception, output);
+            output.endMap();
+          }
+          writeMember(output, "decoding_error", reason);
+        });
+  }
+
+  /** Returns null unless {@code completion} is a rejection. */
+  private ExceptionCodec.@Nullable Summary findException(Completion completion) {
+    if (completion.status() != Completion.Status.REJECTED) {
+      return null;
+    }
+    return completion.body().length == 0
+        ? droppedException
+        : ExceptionCodec.readSummary(completion.body());
   }
 
   private RouteResponse createSummary(
-      int resultId, Completion completion, String name, @Nullable String text) {
+      int resultId, Completion completion, Consumer<TreeWriter> details) {
     try {
-      return encodeResponse(resultId, completion, output -> writeMember(output, name, text));
+      return encodeResponse(resultId, completion, details);
     } catch (IOException e) {
       throw new IllegalStateException("cannot encode the outcome of " + completion.id(), e);
     }
@@ -136,7 +164,6 @@ final class JsonOutcomes {
   private static void writeValue(
       Schema schema, int resultId, Completion completion, TreeWriter output) {
     if (completion.status() == Completion.Status.REJECTED) {
-      output.writeName("exception");
       writeException(schema, completion.body(), output);
       return;
     }
@@ -150,13 +177,18 @@ final class JsonOutcomes {
   }
 
   private static void writeException(Schema schema, byte[] bytes, TreeWriter output) {
-    ExceptionCodec.Summary summary = ExceptionCodec.readSummary(bytes);
-    output.beginMap();
-    writeMember(output, "type", summary.classNames().getFirst());
-    writeMember(output, "message", summary.message());
+    beginException(ExceptionCodec.readSummary(bytes), output);
     output.writeName("fields");
     TreeDecoder.decodeExceptionFields(schema.getCodecs(), bytes, output);
     output.endMap();
+  }
+
+  /** Writes the members of {@code exception} that need no schema, and leaves its map open. */
+  private static void beginException(ExceptionCodec.Summary exception, TreeWriter output) {
+    output.writeName("exception");
+    output.beginMap();
+    writeMember(output, "type", exception.classNames().getFirst());
+    writeMember(output, "message", exception.message());
   }
 
   private static void writeMember(TreeWriter output, String name, @Nullable String text) {

@@ -48,18 +48,19 @@ public final class SchemaCache {
   /**
    * Returns the best guess after {@code shard} has reported that it runs {@code current}.
    *
-   * @throws HttpException if that takes until {@code deadlineNs}
+   * @throws HttpException if {@code current} is not cached, and not fetched by {@code deadlineNs}
    */
   PinnedSchema refreshSchema(VersionPin current, int shard, long deadlineNs) {
+    if (selectCachedSchema(current)) {
+      return getSchema();
+    }
     try {
       long remainingNs = deadlineNs - System.nanoTime();
       if (remainingNs <= 0 || !refreshLock.tryLock(remainingNs, TimeUnit.NANOSECONDS)) {
         throw new IOException("timed out");
       }
       try {
-        if (localSchema.get().pin().equals(current)) {
-          fetchedSchema = null;
-        } else if (!getSchema().pin().equals(current)) {
+        if (!selectCachedSchema(current)) {
           fetchedSchema =
               fetcher.fetchSchema(shard, current, Duration.ofNanos(deadlineNs - System.nanoTime()));
         }
@@ -72,5 +73,13 @@ public final class SchemaCache {
           HttpStatus.BAD_GATEWAY,
           "this node cannot load the cluster's application: " + e.getMessage());
     }
+  }
+
+  /** Returns whether the local or the fetched schema has {@code pin}, and makes that the guess. */
+  private boolean selectCachedSchema(VersionPin pin) {
+    if (localSchema.get().pin().equals(pin)) {
+      fetchedSchema = null;
+    }
+    return getSchema().pin().equals(pin);
   }
 }

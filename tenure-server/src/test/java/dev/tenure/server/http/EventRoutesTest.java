@@ -799,6 +799,21 @@ class EventRoutesTest {
   }
 
   @Test
+  void overtakenKeyedRejectionKeepsItsTypeAndMessageIfApplicationIsUnconfirmed() throws Exception {
+    assertResponse(postKeyed("Echo/e1/exceedLimit", ""), 409, "\"fields\"");
+    unavailablePin = new VersionPin(2);
+    forcedStatus = Completion.Status.REFUSED;
+    isVersionQueryRefused = true;
+    assertResponse(
+        postKeyed("Echo/e1/exceedLimit", ""),
+        409,
+        "LimitException\",\"message\":\"over the limit\"},\"decoding_error\":");
+
+    isVersionQueryRefused = false;
+    assertResponse(postKeyed("Echo/e1/exceedLimit", ""), 409, "\"fields\":{\"limit\":30}");
+  }
+
+  @Test
   void overtakenKeyedCallIsUnknownIfItsLookUpHasNoConnection() throws Exception {
     assertResponse(postJson("Echo/e1/getId", ""), 200, "committed");
     unavailablePin = new VersionPin(2);
