@@ -10,6 +10,7 @@ import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.Tracer;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
@@ -198,10 +199,19 @@ public final class NodeServer implements Closeable {
   }
 
   private void handOverLeadership() {
-    runOnNodes(Node::handOverLeadership)
+    runOnNodes((node, onDone) -> node.handOverLeadership(() -> syncWitness(node, onDone)))
         .thenApply(_ -> true)
         .completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
+  }
+
+  private static void syncWitness(Node node, Runnable onDone) {
+    ReplicationHost replication = node.getReplicationHost();
+    if (replication == null) {
+      onDone.run();
+    } else {
+      replication.syncWitness(onDone);
+    }
   }
 
   /** Starts {@code operation} on each loop, and completes once each has run its callback. */

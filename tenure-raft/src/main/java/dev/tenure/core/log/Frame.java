@@ -77,18 +77,19 @@ record Frame(
   }
 
   /**
-   * Returns the unverified identity in the header at the start of {@code bytes}, whose frame may be
-   * torn, or {@link Marker#NONE} if there is no header of the current format.
+   * Returns the unverified identity in the header at {@code offset}, whose frame may be torn, or
+   * {@link Marker#NONE} if there is no header of the current format.
    */
-  static Marker parseFirstMarker(byte[] bytes) {
-    if (bytes.length < HEADER_BYTES || Checksums.readVersion(bytes, 0) != FORMAT_VERSION) {
+  static Marker parseMarker(byte[] bytes, int offset) {
+    if (bytes.length - offset < HEADER_BYTES
+        || Checksums.readVersion(bytes, offset) != FORMAT_VERSION) {
       return Marker.NONE;
     }
     ByteBuffer header = ByteBuffer.wrap(bytes);
     return new Marker(
-        header.getLong(Checksums.PREFIX_BYTES),
-        header.getInt(0),
-        header.getInt(HEADER_BYTES - Integer.BYTES));
+        header.getLong(offset + Checksums.PREFIX_BYTES),
+        header.getInt(offset),
+        header.getInt(offset + HEADER_BYTES - Integer.BYTES));
   }
 
   Marker getMarker() {

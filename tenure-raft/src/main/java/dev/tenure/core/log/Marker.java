@@ -3,21 +3,22 @@ package dev.tenure.core.log;
 import dev.tenure.core.environment.Disk;
 import java.nio.ByteBuffer;
 
-/** The identity of a {@link Frame}, which the boot marker holds for the last synced one. */
+/** The identity of a {@link Frame}, which the boot marker and the {@link Witness} hold. */
 record Marker(long sequence, int checksum, int logId) {
   /** Precedes the first frame of a log. */
   static final Marker NONE = new Marker(0, 0, Frame.FORMAT_1_LOG_ID);
 
   static Marker readFrom(Disk disk) {
     byte[] bytes = disk.readMarker();
-    if (bytes == null) {
-      return NONE;
-    }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return bytes == null ? NONE : decode(bytes, 0);
+  }
+
+  static Marker decode(byte[] bytes, int offset) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(offset);
     return new Marker(buffer.getLong(), buffer.getInt(), buffer.getInt());
   }
 
-  static byte[] encodeMarker(long sequence, int checksum, int logId) {
+  byte[] encode() {
     return ByteBuffer.allocate(Disk.MARKER_BYTES)
         .putLong(sequence)
         .putInt(checksum)

@@ -30,6 +30,7 @@ public final class RecoveredLog {
   private final Disk disk;
   private final SegmentInventory inventory;
   private final Marker bootMarker;
+  private final List<Marker> witnessSlots;
   private Marker lastFrame = Marker.NONE;
   private boolean hasMarkedFrame;
   private long nextSequence;
@@ -39,6 +40,7 @@ public final class RecoveredLog {
     this.disk = disk;
     inventory = new SegmentInventory(disk, segmentBytes);
     bootMarker = Marker.readFrom(disk);
+    witnessSlots = Witness.readSlots(disk);
   }
 
   /** Reads and verifies the log files of {@code disk}, which has {@code segmentBytes}. Blocks. */
@@ -46,6 +48,7 @@ public final class RecoveredLog {
     RecoveredLog log = new RecoveredLog(disk, segmentBytes);
     log.scanFrames(log::verifyFrame);
     log.verifyEnd();
+    log.reportDiscardedTail();
     return log;
   }
 
@@ -95,6 +98,17 @@ public final class RecoveredLog {
     return hasMarkedFrame;
   }
 
+  List<Marker> getWitnessSlots() {
+    return witnessSlots;
+  }
+
+  /** Returns the headers of invalid frames after the last intact one. */
+  List<SegmentInventory.Header> findDiscardedFrames() {
+    return inventory.tailHeaders.stream()
+        .filter(header -> header.frame().isAheadOf(lastFrame))
+        .toList();
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -127,20 +141,55 @@ public final class RecoveredLog {
 
   private void verifyEnd() {
     nextSequence = lastFrame.sequence() + 1;
+    long lostSequence = findLastLostSequence();
     if (!inventory.unreadableSegments.isEmpty()) {
       nextSequence = (lastFrame.sequence() / EPOCH_FRAME_COUNT + 1) * EPOCH_FRAME_COUNT;
-    } else if (bootMarker.isAheadOf(lastFrame)) {
+    } else if (lostSequence > 0) {
       LOG.warn(
           "The log is damaged or is an old copy: it ends at frame {}, but this node synced frame {}",
           lastFrame.sequence(),
-          bootMarker.sequence());
-      nextSequence = bootMarker.sequence() + 1;
+          lostSequence);
+      nextSequence = lostSequence + 1;
     } else if (!hasMarkedFrame && isLastSegmentTruncated()) {
       LOG.warn("The log is damaged: {} is truncated", inventory.liveSegments.getLast().file);
       nextSequence++;
     }
-    if (!hasMarkedFrame && nextSequence > lastFrame.sequence() + 1) {
+    if (lostSequence > 0 || (!hasMarkedFrame && nextSequence > lastFrame.sequence() + 1)) {
       gapEndSequence = nextSequence;
+    }
+  }
+
+  /**
+   * Returns the last frame after the log's end that is known to have been synced, or 0. The witness
+   * also applies to a log without frames, since it would not have outlived an emptied directory.
+   */
+  private long findLastLostSequence() {
+    long sequence = bootMarker.isAheadOf(lastFrame) ? bootMarker.sequence() : 0;
+    for (Marker slot : witnessSlots) {
+      if (slot.isAheadOf(lastFrame) || lastFrame.equals(Marker.NONE)) {
+        sequence = Math.max(sequence, slot.sequence());
+      }
+    }
+    return sequence;
+  }
+
+  /** A tail without its header equals the rest of a reused file, so the end is logged as well. */
+  private void reportDiscardedTail() {
+    if (inventory.liveSegments.isEmpty()) {
+      return;
+    }
+    Segment lastSegment = inventory.liveSegments.getLast();
+    LOG.info(
+        "The log ends with frame {}, at offset {} of {}; any bytes after it are discarded",
+        lastFrame.sequence(),
+        lastSegment.usedBytes,
+        lastSegment.file);
+    for (SegmentInventory.Header header : findDiscardedFrames()) {
+      LOG.warn(
+          "Discarding frame {} at offset {} of {}, which is torn or damaged",
+          header.frame().sequence(),
+          header.offset(),
+          header.file());
     }
   }
 

@@ -37,6 +37,12 @@ final class SegmentInventory {
   /** Files that have a segment's name but not its contents. They are never modified. */
   final Set<Integer> foreignNumbers = new HashSet<>();
 
+  /** An unverified header at {@code offset} of {@code file}. */
+  record Header(String file, int offset, Marker frame) {}
+
+  /** The headers at each position where a write may have been torn. */
+  final List<Header> tailHeaders = new ArrayList<>();
+
   long firstLiveSequence = 1;
 
   /** The number after that of the last segment. */
@@ -88,8 +94,10 @@ final class SegmentInventory {
     segment.isPrepared = bytes.length >= segment.capacityBytes;
     segment.recordFileSize(bytes.length);
     List<Frame> frames = SegmentReader.readFrames(segment.file, bytes);
+    addTailHeader(segment, bytes, 0);
     if (!frames.isEmpty()) {
       Frame last = frames.getLast();
+      addTailHeader(segment, bytes, last.endOffset());
       segment.firstSequence = frames.getFirst().sequence();
       segment.lastSequence = last.sequence();
       segment.usedBytes = last.endOffset();
@@ -101,10 +109,14 @@ final class SegmentInventory {
       freeSegments.add(segment);
     } else {
       foreignNumbers.add(segment.number);
-      foreignHeaders.put(segment, Frame.parseFirstMarker(bytes));
+      foreignHeaders.put(segment, Frame.parseMarker(bytes, 0));
       return;
     }
     nextNumber = segment.number + 1;
+  }
+
+  private void addTailHeader(Segment segment, byte[] bytes, int offset) {
+    tailHeaders.add(new Header(segment.file, offset, Frame.parseMarker(bytes, offset)));
   }
 
   /** A file without a frame, such as a user's {@code log-2026}, is judged by its number too. */

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Records collect in the <em>open</em> batch while at most one <em>sealed</em> batch is being
  * written, as one frame with one sync. The boot marker is updated after the sync and before any
- * callback, so it covers everything that the node has acknowledged.
+ * callback, so it covers everything that the node has acknowledged. The {@link Witness} follows
+ * later. It omits a frame that holds only a summary, whose loss is harmless.
  *
  * <p>A failed sync is never repeated, because the kernel may have dropped the dirty pages. The
  * frame is written again from memory at the start of another segment, and nothing is durable until
@@ -62,6 +63,7 @@ public final class SharedLog {
   private final Counters.Counter syncCount;
   private final Counters.Counter syncedBytes;
   private final SegmentPool segments;
+  private final Witness witness;
   private final int logId;
 
   private WriteState state = WriteState.IDLE;
@@ -72,8 +74,9 @@ public final class SharedLog {
   private boolean needsSummary;
 
   /**
-   * Whether the boot marker stays as it was found. It may name a frame of a later copy of this
-   * directory, which remains complete until this log gets a record that the node acts on.
+   * Whether the boot marker and the witness stay as they were found. They may name a frame of a
+   * later copy of this directory, which remains complete until this log gets a record that the node
+   * acts on.
    */
   private boolean isMarkerPreserved;
 
@@ -114,6 +117,7 @@ public final class SharedLog {
     syncCount = counters.getCounter("log.syncs");
     syncedBytes = counters.getCounter("log.synced_bytes");
     segments = new SegmentPool(disk, segmentBytes, recovered, counters, this::onSegmentPrepared);
+    witness = new Witness(disk, counters, recovered.getWitnessSlots());
     firstLiveSequence = recovered.getInventory().firstLiveSequence;
     Marker lastFrame = recovered.getLastFrame();
     sealedSequence = recovered.getNextSequence() - 1;
@@ -145,15 +149,21 @@ public final class SharedLog {
    * Follows the frames so far with the record from {@code summary}; call it periodically. The
    * record shares the next frame, and has a sync of its own only if there is none before the next
    * call. So the last frame with other records soon has a successor, which shows that it is not
-   * torn.
+   * torn. Also updates the witness, which shows that even if the successor is lost too.
    */
   public void summarizeFrames(Supplier<Message> summary) {
+    witness.storeFrameIfIdle();
     if (openBatch.hasSummary) {
       scheduleWrite();
     } else if (needsSummary) {
       summary.get().writeTo(openBatch.bytes);
       openBatch.hasSummary = true;
     }
+  }
+
+  /** Runs {@code callback} once the witness covers the frames synced so far, or has failed to. */
+  public void syncWitness(Runnable callback) {
+    witness.storeFrame(callback);
   }
 
   /** Runs {@code callback} once the open frame, and so everything before it, is durable. */
@@ -336,7 +346,11 @@ public final class SharedLog {
 
   private void completeWrite(Segment segment) {
     if (!isMarkerPreserved) {
-      disk.writeMarker(Marker.encodeMarker(sealedSequence, sealedChecksum, logId));
+      Marker frame = new Marker(sealedSequence, sealedChecksum, logId);
+      disk.writeMarker(frame.encode());
+      if (sealedBatch.hasRecords) {
+        witness.recordSyncedFrame(frame);
+      }
     }
     segment.usedBytes += sealedBatch.bytes.getSize();
     segment.lastSequence = sealedSequence;

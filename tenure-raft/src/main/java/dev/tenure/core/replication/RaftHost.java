@@ -166,6 +166,11 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
+  public void syncWitness(Runnable callback) {
+    getServices().sharedLog().syncWitness(callback);
+  }
+
+  @Override
   public List<PeerStatus> getPeers() {
     return peers.getStatuses();
   }

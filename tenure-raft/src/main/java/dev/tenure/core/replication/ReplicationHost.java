@@ -118,6 +118,12 @@ public interface ReplicationHost {
   void announceStop();
 
   /**
+   * Records the present end of the log durably, so that a later start detects its loss, and then
+   * runs {@code callback}, even after a failure. Every tick does the same; call it before an exit.
+   */
+  void syncWitness(Runnable callback);
+
+  /**
    * Returns why this node acknowledges nothing (a full, failed or stalled disk), or null if it
    * does.
    */

@@ -47,6 +47,12 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void writeWitness(String file, long offset, byte[] data, Completion completion) {
+    submitWrite(
+        () -> delegate.writeWitness(file, offset, data, decorateSync(completion)), completion);
+  }
+
+  @Override
   public long getSyncPauseNs() {
     return delegate.getSyncPauseNs();
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Counters.Counter;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Disk} of a real node. One thread serves the log queue, and another the rest. */
+/** The {@link Disk} of a real node. Each of its queues has one thread. */
 public final class FileDisk implements Disk, Closeable {
   /** The JDK copies through a cached direct buffer as large as the largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
@@ -33,6 +34,7 @@ public final class FileDisk implements Disk, Closeable {
   private final DataDirectory directory;
   private final BootMarker marker;
   private final ExecutorService logQueue = createQueue("tenure-log");
+  private final ExecutorService witnessQueue = createQueue("tenure-witness");
   private final ExecutorService backgroundQueue = createQueue("tenure-disk");
   private final Counter logSyncMicroseconds;
 
@@ -96,6 +98,25 @@ public final class FileDisk implements Disk, Closeable {
             syncPacer.recordSync(durationNs);
             completion.onComplete(null);
           };
+        });
+  }
+
+  @Override
+  public void writeWitness(String file, long offset, byte[] data, Completion completion) {
+    submitOperation(
+        witnessQueue,
+        file,
+        completion::onComplete,
+        () -> {
+          try (FileChannel channel = PrivateFiles.openOrCreateFile(directory.resolveFile(file))) {
+            if (channel.size() == 0) {
+              directory.syncEntries();
+            }
+            writeFully(channel, offset, data, data.length);
+            // Syncing the modification time too would commit the file system's journal each time.
+            channel.force(false);
+          }
+          return () -> completion.onComplete(null);
         });
   }
 
@@ -204,6 +225,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     backgroundQueue.close();
+    witnessQueue.close();
     logQueue.close();
     segmentWriter.close();
     unsyncedFiles.close();

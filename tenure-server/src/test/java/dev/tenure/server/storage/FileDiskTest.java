@@ -13,6 +13,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -59,6 +60,18 @@ class FileDiskTest {
     assertThat(disk.readBlocking("log-0", 0, 5_000))
         .isEqualTo(Arrays.copyOf(new byte[] {1, 2, 3}, 4_096));
     assertThat(disk.readBlocking("log-0", 4_096, 100)).isEmpty();
+  }
+
+  @Test
+  void witnessIsCreatedPrivatelyAndOverwrittenInPart() throws Exception {
+    assertThat(awaitFailure(done -> disk.writeWitness("witness", 2, new byte[] {3, 4}, done)))
+        .isNull();
+    assertThat(awaitFailure(done -> disk.writeWitness("witness", 0, new byte[] {1}, done)))
+        .isNull();
+
+    assertThat(disk.readBlocking("witness", 0, 10)).containsExactly(1, 0, 3, 4);
+    assertThat(Files.getPosixFilePermissions(directory.resolve("nested/data/witness")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test

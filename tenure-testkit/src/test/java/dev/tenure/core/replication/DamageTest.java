@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DamageTest {
   private static final int GROUP = 0;
   private static final int IDLE_GROUP = 1;
+  private static final String WITNESS_FILE = "tenure-witness";
 
   /** Makes a value's bytes unique in the files. */
   private static final long VALUE_PREFIX = 0x5a5b_5c5d_0000_0000L;
@@ -75,6 +76,36 @@ final class DamageTest {
         new DamageTest().loseEveryCopy(damage, memberCount, valueIndex);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void logEndThatRevertsAcrossARebootStopsTheGroup(int memberCount) {
+    startGroups(memberCount, 10);
+    List<SimulatedDisk.Image> oldCopies = copyImages();
+    commitValues(10);
+    for (int index = 0; index < memberCount; index++) {
+      RaftNode node = members.get(index);
+      node.losePower();
+      byte[] witness = node.disk.getContents(WITNESS_FILE);
+      node.disk.restoreImage(oldCopies.get(index));
+      node.disk.setContents(WITNESS_FILE, witness);
+    }
+    restartMembers();
+
+    assertNoLeader();
+    assertThat(members.getFirst().host.getStatus(GROUP).problem()).contains("no intact copy");
+  }
+
+  @Test
+  void logEndThatOneReplicaLosesAcrossARebootIsRepaired() {
+    startGroups(3, 50);
+    members.forEach(RaftNode::losePower);
+    FileDamage.ZEROED_BLOCK.damageValue(members.getFirst(), values.getLast());
+    restartMembers();
+
+    awaitRepair();
+    assertThat(cluster.getCount("log.gaps_found")).isEqualTo(1);
   }
 
   @Test
@@ -277,12 +308,7 @@ final class DamageTest {
   private void loseEveryCopy(FileDamage damage, int memberCount, int valueIndex) {
     startGroups(memberCount, 40);
     for (RaftNode node : members) {
-      // Zeros over the whole end of the log differ from a torn tail only by the boot marker.
-      if (valueIndex == values.size() - 1 && damage.name().endsWith("BLOCK")) {
-        node.process.crash();
-      } else {
-        node.losePower();
-      }
+      node.losePower();
       damage.damageValue(node, values.get(valueIndex));
     }
     for (int attempt = 0; attempt < 2; attempt++) {

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's data directory: a flat set of named files. Called on the event loop only.
  *
- * <p>Asynchronous operations run on two independent queues, each in submission order. The <em>log
- * queue</em> serves {@link #writeAndSync} alone, so nothing else delays a commit. The
- * <em>background queue</em> serves the rest. Callbacks run on the event loop, never before the call
- * returns. The caller bounds both queues, and does not modify an array until its operation
- * completes.
+ * <p>Asynchronous operations run on three independent queues, each in submission order. The <em>log
+ * queue</em> serves {@link #writeAndSync} alone, so nothing else delays a commit. The <em>witness
+ * queue</em> serves {@link #writeWitness} alone. The <em>background queue</em> serves the rest.
+ * Callbacks run on the event loop, never before the call returns. The caller bounds both queues,
+ * and does not modify an array until its operation completes.
  *
  * <p>A power loss may keep any subset of the unsynced bytes, lose a file that was never synced, and
  * undo a deletion or an unsynced truncation. It changes no byte outside the ranges being written.
@@ -47,6 +47,12 @@ public interface Disk {
    * be set to zero, which permits direct I/O.
    */
   void writeAndSync(String file, long offset, byte[] data, int length, Completion completion);
+
+  /**
+   * Writes {@code data} and makes it durable, creating or extending the file as needed. Runs on the
+   * witness queue, so it neither delays the log nor waits for a snapshot.
+   */
+  void writeWitness(String file, long offset, byte[] data, Completion completion);
 
   /** Returns how long to collect records after a log sync, before the next one. */
   long getSyncPauseNs();
