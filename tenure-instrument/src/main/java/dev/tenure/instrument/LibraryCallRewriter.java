@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import dev.tenure.core.hook.ClassHooks;
 import dev.tenure.core.hook.CountedRegexes;
 import dev.tenure.core.hook.CountedSearches;
 import dev.tenure.core.hook.FixedLocale;
@@ -35,7 +36,11 @@ final class LibraryCallRewriter {
   static {
     for (Class<?> type :
         List.of(
-            CountedRegexes.class, CountedSearches.class, FixedLocale.class, OperandMeter.class)) {
+            ClassHooks.class,
+            CountedRegexes.class,
+            CountedSearches.class,
+            FixedLocale.class,
+            OperandMeter.class)) {
       for (Method method : type.getDeclaredMethods()) {
         Replaces replaces = method.getAnnotation(Replaces.class);
         if (replaces != null) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each page of a remote collection costs a repetition of the run. Pages therefore grow
  * geometrically, while a loop that ends early claims only a few entries more than it saw.
+ *
+ * <p>As in the JDK, the next entry is found before the loop's body runs, so that a change in the
+ * last iteration does not continue the loop.
  */
 final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
   private static final int MIN_PAGE_SIZE = 16;
@@ -44,6 +47,7 @@ final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
     this.isDescending = isDescending;
     this.decoder = decoder;
     this.expectedStructureVersion = store.getStructureVersion();
+    readPage();
   }
 
   /** Returns the size of the page that follows {@code readCount} consecutive entries. */
@@ -53,9 +57,6 @@ final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
 
   @Override
   public boolean hasNext() {
-    if (pageIndex == page.size() && !isLastPage) {
-      readPage();
-    }
     return pageIndex < page.size();
   }
 
@@ -75,7 +76,6 @@ final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
 
   @Override
   public @Nullable T next() {
-
     checkStructureVersion();
     if (!hasNext()) {
       throw new NoSuchElementException();
@@ -83,6 +83,9 @@ final class EntryIterator<T extends @Nullable Object> implements Iterator<T> {
     Unit entry = page.get(pageIndex++);
     lastEntry = entry;
     returnedCount++;
+    if (pageIndex == page.size() && !isLastPage) {
+      readPage();
+    }
     return decoder.decodeEntry(store, store.refreshEntry(entry));
   }
 

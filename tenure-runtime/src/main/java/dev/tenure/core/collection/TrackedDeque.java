@@ -1,6 +1,7 @@
 package dev.tenure.core.collection;
 
 import dev.tenure.core.escrow.Counter;
+import dev.tenure.core.hook.NullTestHooks;
 import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.Deque;
@@ -28,7 +29,7 @@ class TrackedDeque extends AbstractCollection<@Nullable Object>
 
   /** Returns {@code element}, or throws if it cannot be added. */
   @Nullable Object checkElement(@Nullable Object element) {
-    return Objects.requireNonNull(element);
+    return Objects.requireNonNull(NullTestHooks.hideUnassigned(element));
   }
 
   @Override

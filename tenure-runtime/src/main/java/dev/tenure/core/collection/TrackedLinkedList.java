@@ -1,10 +1,12 @@
 package dev.tenure.core.collection;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The view of a field that was assigned a {@link java.util.LinkedList}: a list and a deque. */
@@ -66,6 +68,16 @@ final class TrackedLinkedList extends TrackedDeque implements List<@Nullable Obj
   @Override
   public boolean removeIf(Predicate<? super @Nullable Object> filter) {
     return list.removeEachMatch(filter);
+  }
+
+  @Override
+  public void replaceAll(UnaryOperator<@Nullable Object> operator) {
+    elements.replaceAll(operator);
+  }
+
+  @Override
+  public void sort(@Nullable Comparator<? super @Nullable Object> comparator) {
+    elements.sort(comparator);
   }
 
   @Override

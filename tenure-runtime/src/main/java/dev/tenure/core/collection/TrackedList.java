@@ -14,6 +14,7 @@ import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,37 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
       throw new NoSuchElementException(getFieldName() + " is empty");
     }
     return sequence.getElement(sequence.readTail() - 1);
+  }
+
+  @Override
+  public Iterator<@Nullable Object> iterator() {
+    return new TrackedListIterator(this, 0);
+  }
+
+  @Override
+  public ListIterator<@Nullable Object> listIterator(int index) {
+    return new TrackedListIterator(this, Objects.checkIndex(index, size() + 1));
+  }
+
+  @Override
+  public void forEach(Consumer<? super @Nullable Object> action) {
+    iterator().forEachRemaining(action);
+  }
+
+  int getModCount() {
+    return modCount;
+  }
+
+  void checkModCount(int expectedModCount) {
+    if (modCount != expectedModCount) {
+      throw new ConcurrentModificationException(
+          getFieldName() + " was modified during an iteration");
+    }
+  }
+
+  /** Returns whether this stands for an {@code ArrayList}, and not a linked list or a deque. */
+  boolean isArrayList() {
+    return store.getShape().implementation() == Implementation.ARRAY_LIST;
   }
 
   @Override
@@ -176,7 +208,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
    * An {@code ArrayList} also invalidates its sublists and iterators in calls that keep its size.
    */
   private void countArrayListModification() {
-    if (store.getShape().implementation() == Implementation.ARRAY_LIST) {
+    if (isArrayList()) {
       modCount++;
     }
   }
@@ -218,9 +250,7 @@ final class TrackedList extends AbstractList<@Nullable Object> implements Random
       }
       throw e;
     }
-    if (modCount != expectedModCount) {
-      throw new ConcurrentModificationException();
-    }
+    checkModCount(expectedModCount);
     return removeIndexes(matches);
   }
 

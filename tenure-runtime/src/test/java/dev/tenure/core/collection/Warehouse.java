@@ -23,6 +23,11 @@ final class Warehouse {
   NavigableSet<Integer> sortedSet;
   List<List<Item>> list;
   Deque<Item> deque;
+  Map<Integer, Integer> numberMap;
+  NavigableMap<Integer, Integer> sortedNumberMap;
+  Set<Integer> numberSet;
+  List<Integer> numberList;
+  Deque<Integer> numberDeque;
 
   Warehouse(String id) {
     this.id = id;

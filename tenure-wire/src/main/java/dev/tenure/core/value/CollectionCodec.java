@@ -85,6 +85,10 @@ final class CollectionCodec extends ContainerCodec {
     writer.output.writeVarInt(collection.size());
     if (isCanonical) {
       writer.writeCanonically(collection, element -> writer.writeValue(keyCodec, element));
+    } else if (collection instanceof List) {
+      for (Object element : collection) {
+        writer.writeNullableValue(keyCodec, element);
+      }
     } else {
       for (Object element : collection) {
         writer.writeValue(keyCodec, element);

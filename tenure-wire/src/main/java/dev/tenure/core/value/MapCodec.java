@@ -62,7 +62,7 @@ final class MapCodec extends ContainerCodec {
   }
 
   private void writeEntry(Map.Entry<?, ?> entry, ValueWriter writer) {
-    writer.writeValue(keyCodec, entry.getKey()).writeValue(valueCodec, entry.getValue());
+    writer.writeValue(keyCodec, entry.getKey()).writeNullableValue(valueCodec, entry.getValue());
   }
 
   @Override

@@ -27,6 +27,8 @@ import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link ContainerShape} of a collection or map, and refuses what it does not know. */
@@ -55,7 +57,11 @@ public final class ShapeClassifier {
     ContainerShape hash = Implementation.HASH.getShape();
     addClasses(hash, UnorderedMap.class, UnorderedSet.class, HashMap.class, HashSet.class);
     addClasses(hash.withWrapper(Wrapper.SET, true), Set.of().getClass(), Set.of(1).getClass());
-    addClasses(hash.withWrapper(Wrapper.MAP, true), Map.of().getClass(), Map.of(1, 1).getClass());
+    addClasses(
+        hash.withWrapper(Wrapper.MAP, true),
+        Map.of().getClass(),
+        Map.of(1, 1).getClass(),
+        Stream.empty().collect(Collectors.partitioningBy(_ -> true)).getClass());
     addClasses(
         Implementation.ARRAY_LIST.getShape().withWrapper(Wrapper.LIST, true),
         List.of().getClass(),

@@ -65,7 +65,7 @@ public abstract class ValueCodec {
       @Nullable Object value, ContextResolver resolver, AliasDetector aliases, String fieldName) {
     return new ValueWriter(resolver, ValueWriter.Purpose.VALUE, expectedBytes)
         .detectAliases(aliases, fieldName)
-        .writeValue(this, value)
+        .writeNullableValue(this, value)
         .toByteArray();
   }
 
@@ -192,7 +192,9 @@ public abstract class ValueCodec {
       return CounterCodec.encode(number.longValue());
     }
     byte[] encoded =
-        new ValueWriter(resolver, purpose, expectedBytes).writeValue(this, value).toByteArray();
+        new ValueWriter(resolver, purpose, expectedBytes)
+            .writeNullableValue(this, value)
+            .toByteArray();
     if (encoded.length > expectedBytes && expectedBytes < MAX_EXPECTED_BYTES) {
       expectedBytes = Math.min(encoded.length, MAX_EXPECTED_BYTES);
     }

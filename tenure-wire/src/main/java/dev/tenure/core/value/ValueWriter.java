@@ -114,6 +114,16 @@ final class ValueWriter {
     return this;
   }
 
+  /**
+   * Like {@link #writeValue}, for a location that admits null. A stored value has null there in
+   * place of an unassigned collection field.
+   */
+  ValueWriter writeNullableValue(ValueCodec codec, @Nullable Object value) {
+    boolean isUnassigned =
+        keepsShapes() && !isStoredKey && value instanceof FieldView view && view.isUnassigned();
+    return writeValue(codec, isUnassigned ? null : value);
+  }
+
   static void checkSize(int byteCount) {
     if (byteCount > ValueCodec.MAX_BYTES) {
       throw new InvalidValueException(
