@@ -111,8 +111,7 @@ public final class ApplicationLoader {
     InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
     List<String> initializationOrder = InitializationOrder.sortClasses(hierarchy, layout);
     return new LoadedApplication(
-        new ApplicationRewriter(hierarchy, layout, oversizedMethods)
-            .rewriteClasses(selector::findClassFile),
+        new ApplicationRewriter(hierarchy, layout, oversizedMethods).rewriteClasses(selector),
         initializationOrder);
   }
 }

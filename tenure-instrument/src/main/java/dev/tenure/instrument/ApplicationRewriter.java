@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
@@ -30,11 +28,11 @@ final class ApplicationRewriter {
   }
 
   /** Returns the class files by binary class name, or throws {@link MethodTooLargeException}. */
-  NavigableMap<String, byte[]> rewriteClasses(Function<String, byte @Nullable []> classFileFinder) {
+  NavigableMap<String, byte[]> rewriteClasses(ClassSelector selector) {
     LinkedListMarker.markFields(hierarchy, layout);
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
     ValueClassRewriter valueClassRewriter =
-        new ValueClassRewriter(identityAnalysis, classFileFinder);
+        new ValueClassRewriter(identityAnalysis, selector::findClassFile);
     hierarchy.getClasses().forEach(valueClassRewriter::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
@@ -71,6 +69,7 @@ final class ApplicationRewriter {
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(
           method -> new TagRewriter(tagAnalysis, layout, node, method).rewriteMethod());
+      selector.insertCoverageProbes(node);
       classFiles.put(Bytecode.getClassName(node.name), writeClass(node));
     }
     return classFiles;

@@ -33,6 +33,7 @@ final class ClassSelector {
   private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();
   private final List<ClassNode> candidates = new ArrayList<>();
   private final NavigableMap<String, ClassNode> selectedClasses = new TreeMap<>();
+  private final Map<String, CoverageRewriter> coverageRewriters = new HashMap<>();
 
   ClassSelector(Function<String, byte @Nullable []> classFileFinder) {
     this.classFileFinder = classFileFinder;
@@ -40,6 +41,14 @@ final class ClassSelector {
 
   byte @Nullable [] findClassFile(String name) {
     return classFileFinder.apply(name);
+  }
+
+  /** Completes the rewriting of {@code node} if the JVM has a JaCoCo agent. */
+  void insertCoverageProbes(ClassNode node) {
+    CoverageRewriter rewriter = coverageRewriters.get(node.name);
+    if (rewriter != null) {
+      rewriter.insertProbes();
+    }
   }
 
   void addCandidate(String name) {
@@ -135,13 +144,16 @@ final class ClassSelector {
                     .map(classFile -> parseClass(name, classFile)));
   }
 
-  private static ClassNode parseClass(String name, byte[] classFile) {
+  private ClassNode parseClass(String name, byte[] classFile) {
     ClassNode node = new ClassNode();
     try {
       new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
     } catch (RuntimeException e) {
       throw new InvalidApplicationException(
           name + ".class is not a class file of Java 25 or earlier: " + e, e);
+    }
+    if (CoverageProbes.AGENT != null) {
+      coverageRewriters.put(name, new CoverageRewriter(CoverageProbes.AGENT, node, classFile));
     }
     // Lambdas are never deserialized, and the method that would do it uses reflection.
     node.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
