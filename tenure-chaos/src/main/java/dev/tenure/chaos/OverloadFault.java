@@ -1,5 +1,6 @@
 package dev.tenure.chaos;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import java.io.IOException;
@@ -97,7 +98,7 @@ final class OverloadFault {
   private void countOutcome(Outcome<Void> outcome) {
     if (!(outcome instanceof Outcome.Refused<Void> refused)) {
       commitCount.increment();
-    } else if (refused.reason().contains("overloaded")) {
+    } else if (refused.code() == RefusalCode.OVERLOADED) {
       overloadRefusalCount.increment();
     } else {
       otherRefusalCount.increment();

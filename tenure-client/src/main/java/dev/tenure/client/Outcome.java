@@ -1,5 +1,7 @@
 package dev.tenure.client;
 
+import dev.tenure.RefusalCode;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +69,20 @@ public sealed interface Outcome<R extends @Nullable Object> {
   /**
    * The event has not taken effect and never will, so it is safe to submit it again, with a new
    * idempotency key if it had one.
+   *
+   * @param reason the explanation for people, whose wording may change
+   * @param retryAfter how long to wait before a retry, if {@code code} is retryable
    */
-  record Refused<R extends @Nullable Object>(String reason) implements Outcome<R> {
+  record Refused<R extends @Nullable Object>(RefusalCode code, String reason, Duration retryAfter)
+      implements Outcome<R> {
+    /** Creates a refusal without a code. */
+    public Refused(String reason) {
+      this(RefusalCode.UNSPECIFIED, reason, Duration.ZERO);
+    }
+
     @Override
     public R getOrThrow() {
-      throw new RefusedException(reason);
+      throw new RefusedException(this);
     }
   }
 

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
 import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ExceptionCodec;
 import java.lang.reflect.Executable;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,7 +110,11 @@ final class OutcomeDecoder<R extends @Nullable Object> {
           new Outcome.Committed<>((R) decodeResult(completion.body()), completion.shardCount());
       case REJECTED ->
           new Outcome.Rejected<>(decodeException(completion.body()), completion.shardCount());
-      case REFUSED -> new Outcome.Refused<>(completion.getReason());
+      case REFUSED -> {
+        Refusal refusal = completion.getRefusal();
+        yield new Outcome.Refused<>(
+            refusal.getCode(), refusal.reason(), Duration.ofMillis(refusal.retryAfterMs()));
+      }
       case KEY_MISMATCH ->
           new Outcome.Rejected<>(new IdempotencyKeyException(completion.getReason()), 0);
       case UNKNOWN, EXPIRED ->

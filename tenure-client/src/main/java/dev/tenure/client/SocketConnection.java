@@ -5,6 +5,8 @@ import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
@@ -123,9 +125,9 @@ final class SocketConnection implements Connection {
     queueRequest(
         submission.payload().length,
         () -> protocol.resultNow().submit(submission, startNs, onCompletion),
-        reason ->
+        refusal ->
             onCompletion.accept(
-                protocol.resultNow().createUnsentCompletion(submission, startNs, reason)));
+                protocol.resultNow().createUnsentCompletion(submission, startNs, refusal)));
   }
 
   @Override
@@ -143,7 +145,7 @@ final class SocketConnection implements Connection {
     queueRequest(
         /* payloadBytes= */ 0,
         () -> protocol.resultNow().lookUpOutcome(id, startNs, callback),
-        reason -> callback.accept(Completion.createUnknown(id, reason)));
+        refusal -> callback.accept(Completion.createUnknown(id, refusal.reason())));
   }
 
   @Override
@@ -228,22 +230,24 @@ final class SocketConnection implements Connection {
   }
 
   /** Runs {@code request} on the loop, or else passes the reason to {@code onUnsent}. */
-  private void queueRequest(int payloadBytes, Runnable request, Consumer<String> onUnsent) {
+  private void queueRequest(int payloadBytes, Runnable request, Consumer<Refusal> onUnsent) {
     Runnable task =
         () -> {
           if (loopFailure == null) {
             request.run();
           } else {
-            onUnsent.accept("closed: the client failed with " + loopFailure);
+            onUnsent.accept(
+                RefusalCause.CLOSED.createRefusal("closed: the client failed with " + loopFailure));
           }
         };
     switch (isClosed ? SubmissionQueue.Result.CLOSED : submissions.tryAddTask(task, payloadBytes)) {
       case ADDED -> {}
       case FULL ->
           onUnsent.accept(
-              "overloaded: this client has "
-                  + SubmissionQueue.MAX_BYTES
-                  + " bytes of submissions that its thread has not taken");
+              RefusalCause.CLIENT_LIMIT.createRefusal(
+                  "overloaded: this client has "
+                      + SubmissionQueue.MAX_BYTES
+                      + " bytes of submissions that its thread has not taken"));
       case CLOSED -> throw new IllegalStateException("the client is closed", loopFailure);
     }
   }

@@ -3,6 +3,7 @@ package dev.tenure.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.client.Completion;
+import dev.tenure.core.refusal.RefusalCause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -25,7 +26,8 @@ class KeyedBackpressureTest {
 
   @Test
   void completedAndBlockedCallsCauseNoPause() {
-    Completion refusal = Completion.createRefusal(null, "overloaded");
+    Completion refusal =
+        Completion.createRefusal(null, RefusalCause.CLIENT_LIMIT.createRefusal("overloaded"));
     for (int index = 0; index < CALL_COUNT; index++) {
       backpressure.admitCall(_ -> {}, /* blockedCount= */ 0, /* mayPause= */ true).accept(refusal);
     }

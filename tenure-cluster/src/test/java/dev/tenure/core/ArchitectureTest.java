@@ -23,7 +23,7 @@ class ArchitectureTest {
   private static final List<Set<String>> LAYERS =
       List.of(
           Set.of("codec"),
-          Set.of("environment", "unit"),
+          Set.of("environment", "refusal", "unit"),
           Set.of("escrow", "log", "map", "request", "run", "value"),
           Set.of("replication", "schema"),
           Set.of("hook", "placement", "store"),

@@ -36,7 +36,8 @@ class CurrencyDataTest {
     assertThat(createDriver(expression).runMethod(false, "run", YEN))
         .isInstanceOfSatisfying(
             RunResult.LimitExceeded.class,
-            refusal -> assertThat(refusal.reason()).contains("other rules for currency"));
+            exceeded ->
+                assertThat(exceeded.refusal().reason()).contains("other rules for currency"));
   }
 
   @Test

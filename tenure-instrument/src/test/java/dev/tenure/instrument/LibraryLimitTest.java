@@ -74,7 +74,7 @@ class LibraryLimitTest {
     assertThat(result)
         .isInstanceOfSatisfying(
             RunResult.LimitExceeded.class,
-            exceeded -> assertThat(exceeded.reason()).contains(reason));
+            exceeded -> assertThat(exceeded.refusal().reason()).contains(reason));
   }
 
   @Test

@@ -60,7 +60,8 @@ class ZoneRulesTest {
     assertThat(createDriver("", expression, check).runMethod(false, "run", TIME))
         .isInstanceOfSatisfying(
             RunResult.LimitExceeded.class,
-            refusal -> assertThat(refusal.reason()).contains("other rules for time zone"));
+            exceeded ->
+                assertThat(exceeded.refusal().reason()).contains("other rules for time zone"));
     assertThat(check.hasRefusedEvent()).isTrue();
   }
 

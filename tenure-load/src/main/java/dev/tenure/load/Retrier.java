@@ -47,9 +47,9 @@ public final class Retrier {
     return submitWithRetries(request, _ -> true);
   }
 
-  /** Repeats {@code request} only after refusals whose reason {@code isRetried} accepts. */
+  /** Repeats {@code request} only after refusals that {@code isRetried} accepts. */
   public <R> CompletableFuture<Outcome<R>> submitWithRetries(
-      Supplier<CompletableFuture<Outcome<R>>> request, Predicate<String> isRetried) {
+      Supplier<CompletableFuture<Outcome<R>>> request, Predicate<Outcome.Refused<?>> isRetried) {
     return retryRequest(request.get(), request, isRetried, computeDeadlineNs());
   }
 
@@ -62,14 +62,14 @@ public final class Retrier {
   private <R> CompletableFuture<Outcome<R>> retryRequest(
       CompletableFuture<Outcome<R>> attempt,
       Supplier<CompletableFuture<Outcome<R>>> request,
-      Predicate<String> isRetried,
+      Predicate<Outcome.Refused<?>> isRetried,
       long deadlineNs) {
     return attempt
         .thenCompose(this::resolveOutcome)
         .thenCompose(outcome -> {
           CompletableFuture<Outcome<R>> completed = CompletableFuture.completedFuture(outcome);
           if (outcome instanceof Outcome.Refused<R> refused
-              && isRetried.test(refused.reason())
+              && isRetried.test(refused)
               && System.nanoTime() - deadlineNs < 0) {
             return completed.thenComposeAsync(
                 _ -> retryRequest(request.get(), request, isRetried, deadlineNs), retryExecutor);

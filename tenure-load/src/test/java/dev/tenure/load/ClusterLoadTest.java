@@ -8,6 +8,7 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -64,7 +65,8 @@ class ClusterLoadTest {
         callback.accept(
             new Completion(Completion.Status.UNKNOWN, id, 0, "no majority".getBytes(UTF_8)));
       } else {
-        callback.accept(Completion.createRefusal(id, "not executed"));
+        callback.accept(
+            Completion.createRefusal(id, RefusalCause.ABORTED.createRefusal("not executed")));
         resolution.complete(null);
       }
     }

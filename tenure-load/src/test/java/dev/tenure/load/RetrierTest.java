@@ -34,7 +34,8 @@ class RetrierTest {
   void returnsARefusalWhoseReasonIsNotRetried() {
     assertThat(
             createRetrier(Duration.ofMinutes(1))
-                .submitWithRetries(this::submitRequest, "overloaded"::equals)
+                .submitWithRetries(
+                    this::submitRequest, refused -> refused.reason().equals("overloaded"))
                 .join())
         .isEqualTo(new Outcome.Refused<>("too large"));
   }

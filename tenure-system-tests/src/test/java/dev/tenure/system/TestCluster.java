@@ -1,5 +1,6 @@
 package dev.tenure.system;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.chaos.ApplicationJar;
 import dev.tenure.chaos.ChaosCluster;
 import dev.tenure.client.Outcome;
@@ -43,7 +44,8 @@ final class TestCluster {
         .getRetrier()
         .submitWithRetries(
             request,
-            reason ->
-                reason.startsWith("overloaded") || reason.matches(UNREACHABLE_LEADER_PATTERN));
+            refused ->
+                refused.code() == RefusalCode.OVERLOADED
+                    || refused.reason().matches(UNREACHABLE_LEADER_PATTERN));
   }
 }

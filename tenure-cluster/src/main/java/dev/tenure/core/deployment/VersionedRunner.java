@@ -1,6 +1,8 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.EventRunner;
@@ -93,14 +95,14 @@ public final class VersionedRunner implements EventRunner {
   }
 
   @Override
-  public @Nullable String findVersionRefusal(
+  public @Nullable Refusal findVersionRefusal(
       byte[] payload, BiFunction<ContextKey, byte[], byte @Nullable []> units) {
     VersionPin pin = VersionPin.findInPayload(payload);
     byte[] version =
         pin == null ? null : units.apply(SystemContexts.APPLICATION, ApplicationKeys.VERSION);
     VersionPin current =
         version == null ? null : VersionPin.ofDigest(ApplicationVersion.decode(version).digest());
-    return current == null || current.equals(pin) ? null : current.describeRefusal();
+    return current == null || current.equals(pin) ? null : current.createRefusal();
   }
 
   Application loadApplication(CodeBundle bundle) {
@@ -138,8 +140,7 @@ public final class VersionedRunner implements EventRunner {
     } catch (IllegalArgumentException e) {
       return new RunResult.LimitExceeded(
           addClaims(new Footprint(new ArrayList<>()), createClaims(version), view),
-          String.valueOf(e.getMessage()),
-          /* isStepLimit= */ false);
+          RefusalCause.RUN_LIMIT.createRefusal(String.valueOf(e.getMessage())));
     }
     return runWithVersion(loaded, input, view);
   }
@@ -202,7 +203,7 @@ public final class VersionedRunner implements EventRunner {
       VersionPin current = VersionPin.ofDigest(application.bundle().getDigest());
       if (!pin.equals(current)) {
         return new RunResult.LimitExceeded(
-            new Footprint(new ArrayList<>()), current.describeRefusal(), /* isStepLimit= */ false);
+            new Footprint(new ArrayList<>()), current.createRefusal());
       } else if (VersionPin.isQuery(input.payload())) {
         return new RunResult.Planned(new Footprint(new ArrayList<>()), false, new byte[0]);
       }

@@ -8,6 +8,7 @@ import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.hook.RunHandler;
 import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
@@ -206,10 +207,12 @@ final class EventRun implements RunHandler {
     if (isFollowUp() && !isRetried && (isRejected || abortReason != null)) {
       return planDeadLetter(abortReason != null ? scope.getAbortMessage() : rejectionReason);
     } else if (abortReason != null) {
+      RefusalCause cause =
+          abortReason == AbortReason.STEPS_EXHAUSTED
+              ? RefusalCause.STEP_LIMIT
+              : RefusalCause.RUN_LIMIT;
       return new RunResult.LimitExceeded(
-          transaction.buildFootprint(false),
-          scope.getAbortMessage(),
-          abortReason == AbortReason.STEPS_EXHAUSTED);
+          transaction.buildFootprint(false), cause.createRefusal(scope.getAbortMessage()));
     }
     return new RunResult.Planned(transaction.buildFootprint(!isRejected), isRejected, result);
   }

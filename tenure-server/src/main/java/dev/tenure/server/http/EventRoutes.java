@@ -3,6 +3,7 @@ package dev.tenure.server.http;
 import dev.tenure.client.Connection;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.VersionPin;
@@ -146,7 +147,9 @@ public final class EventRoutes {
           }
           String reason = "a deployment overtook the request, and " + e.getMessage();
           return outcomes.createResponse(
-              schema.schema(), call.resultId(), Completion.createRefusal(id, reason));
+              schema.schema(),
+              call.resultId(),
+              Completion.createRefusal(id, RefusalCause.ABORTED.createRefusal(reason)));
         }
       }
     } catch (IllegalArgumentException | HttpException e) {
@@ -261,7 +264,7 @@ public final class EventRoutes {
   private static @Nullable VersionPin findCurrentPin(Completion completion) {
     return JsonOutcomes.hasValue(completion)
         ? null
-        : VersionPin.findInRefusal(completion.getReason());
+        : VersionPin.findInRefusal(completion.getRefusal());
   }
 
   private PinnedSchema refreshSchema(RouteRequest request, VersionPin current, int shard) {

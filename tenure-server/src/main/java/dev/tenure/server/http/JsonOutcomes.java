@@ -2,6 +2,8 @@ package dev.tenure.server.http;
 
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.value.ExceptionCodec;
@@ -67,7 +69,8 @@ final class JsonOutcomes {
     if (!hasValue(completion) || request.tryReserveResultBytes(completion.body().length)) {
       return completion;
     } else if (!completion.isStored()) {
-      return Completion.createRefusal(completion.id(), NO_ROOM_REASON);
+      return Completion.createRefusal(
+          completion.id(), RefusalCause.MEMORY.createRefusal(NO_ROOM_REASON));
     }
     droppedException = findException(completion);
     isValueDropped = true;
@@ -76,7 +79,9 @@ final class JsonOutcomes {
   }
 
   RouteResponse createResponse(Schema schema, int resultId, Completion completion) {
-    if (!hasValue(completion)) {
+    if (completion.status() == Completion.Status.REFUSED) {
+      return createRefusedResponse(resultId, completion);
+    } else if (!hasValue(completion)) {
       return createSummary(
           resultId, completion, output -> writeMember(output, "reason", completion.getReason()));
     } else if (isValueDropped) {
@@ -117,6 +122,23 @@ final class JsonOutcomes {
     return completion.body().length == 0
         ? droppedException
         : ExceptionCodec.readSummary(completion.body());
+  }
+
+  private RouteResponse createRefusedResponse(int resultId, Completion completion) {
+    Refusal refusal = completion.getRefusal();
+    RouteResponse response =
+        createSummary(
+            resultId,
+            completion,
+            output -> {
+              writeMember(output, "reason", refusal.reason());
+              writeMember(output, "code", refusal.getCode().name().toLowerCase(Locale.ROOT));
+            });
+    // The header has whole seconds.
+    return refusal.getCode().isRetryable()
+        ? response.withHeaders(
+            Map.of("Retry-After", Integer.toString(Math.ceilDiv(refusal.retryAfterMs(), 1_000))))
+        : response;
   }
 
   private RouteResponse createSummary(

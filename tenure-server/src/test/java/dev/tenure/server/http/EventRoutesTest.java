@@ -12,6 +12,8 @@ import dev.tenure.client.Connection;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.schema.Invocation;
@@ -416,26 +418,33 @@ class EventRoutesTest {
     public void submit(Submission submission, Consumer<Completion> callback) {
       if (VersionPin.isQuery(submission.payload()) && submission.idempotencyKey() != null) {
         callback.accept(
-            lastCompletion != null ? lastCompletion : Completion.createRefusal(null, "no outcome"));
+            lastCompletion != null
+                ? lastCompletion
+                : Completion.createRefusal(null, RefusalCause.ABORTED.createRefusal("no outcome")));
         return;
       }
       if (VersionPin.isQuery(submission.payload())) {
         callback.accept(
             isVersionQueryRefused
-                ? Completion.createRefusal(REQUEST_ID, "deadline exceeded")
+                ? Completion.createRefusal(
+                    REQUEST_ID, RefusalCause.DEADLINE.createRefusal("deadline exceeded"))
                 : new Completion(Completion.Status.COMMITTED, REQUEST_ID, 1, new byte[0]));
         return;
       }
       submissions.add(submission);
+      if (forcedRefusal != null) {
+        callback.accept(Completion.createRefusal(REQUEST_ID, forcedRefusal));
+        return;
+      }
       if (unavailablePin != null) {
         isConnectionClosed = !isClusterReachable;
-        byte[] reason = unavailablePin.describeRefusal().getBytes(UTF_8);
+        byte[] reason = unavailablePin.createRefusal().encode();
         callback.accept(new Completion(forcedStatus, REQUEST_ID, 0, reason));
         return;
       }
       if (deployedSchema != null) {
         schema = deployedSchema;
-        byte[] reason = schema.pin().describeRefusal().getBytes(UTF_8);
+        byte[] reason = schema.pin().createRefusal().encode();
         callback.accept(new Completion(forcedStatus, REQUEST_ID, 0, reason));
         return;
       }
@@ -475,7 +484,9 @@ class EventRoutesTest {
         return;
       }
       callback.accept(
-          id.equals(REQUEST_ID) ? lastCompletion : Completion.createRefusal(id, "absent"));
+          id.equals(REQUEST_ID)
+              ? lastCompletion
+              : Completion.createRefusal(id, RefusalCause.ABORTED.createRefusal("absent")));
     }
 
     @Override
@@ -520,6 +531,7 @@ class EventRoutesTest {
 
   private volatile Completion lastCompletion;
   private volatile Completion.Status forcedStatus;
+  private volatile Refusal forcedRefusal;
   private volatile boolean isClusterReachable = true;
   private volatile Completion.Status lookUpStatus;
   private volatile boolean isVersionQueryRefused;
@@ -873,6 +885,22 @@ class EventRoutesTest {
     assertThat(JsonMapper.shared().readTree(body).path("result").asString())
         .as(body)
         .isEqualTo("\ud83d\ude00 \ud83dx \ude00");
+  }
+
+  @Test
+  void retryableRefusalHasItsCodeAndDelay() throws Exception {
+    forcedRefusal = RefusalCause.STORAGE_FULL.createRefusal("storage full");
+    HttpResponse<String> response = postJson("Echo/e1/getId", "");
+    assertResponse(response, 503, "\"code\":\"storage_full\"");
+    assertThat(response.headers().firstValue("Retry-After")).hasValue("10");
+  }
+
+  @Test
+  void permanentRefusalHasNoDelay() throws Exception {
+    forcedRefusal = RefusalCause.EVENT_SIZE.createRefusal("too large");
+    HttpResponse<String> response = postJson("Echo/e1/getId", "");
+    assertResponse(response, 503, "\"code\":\"too_large\"");
+    assertThat(response.headers().firstValue("Retry-After")).isEmpty();
   }
 
   @Test

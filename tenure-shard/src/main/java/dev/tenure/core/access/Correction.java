@@ -2,9 +2,9 @@ package dev.tenure.core.access;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One way in which a plan was stale, with what the next plan needs to know. */
@@ -29,13 +29,12 @@ public record Correction(Kind kind, ContextKey context, byte[] key, byte @Nullab
     RECALL,
     /** The event's time must exceed the microseconds that {@code value} encodes as a counter. */
     TIME,
-    /** The shard has no room for the writes. {@code value} is the reason, in UTF-8. */
+    /** The shard has no room for the writes. {@code value} is the encoded {@link Refusal}. */
     REFUSAL
   }
 
-  public static Correction createRefusal(ContextKey context, String reason) {
-    return new Correction(
-        Kind.REFUSAL, context, UnitKeys.MIN, reason.getBytes(StandardCharsets.UTF_8));
+  public static Correction createRefusal(ContextKey context, Refusal refusal) {
+    return new Correction(Kind.REFUSAL, context, UnitKeys.MIN, refusal.encode());
   }
 
   /** Returns a correction that makes the next run fetch the unit {@code key}. */

@@ -5,6 +5,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
@@ -193,7 +194,10 @@ final class AdmissionQueue {
 
   private void refuseTicket(Ticket ticket) {
     if (refusal == null) {
-      refusal = EventOutcome.createRefusal(kind.refusalFormat.formatted(leader.getShard()));
+      refusal =
+          EventOutcome.createRefusal(
+              RefusalCause.ADMISSION_QUEUE.createRefusal(
+                  kind.refusalFormat.formatted(leader.getShard())));
     }
     refusalCounter.increment();
     ticket.onRefused.accept(refusal);

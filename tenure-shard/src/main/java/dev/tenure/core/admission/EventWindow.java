@@ -176,7 +176,7 @@ final class EventWindow {
         if ((isOld && isOverloaded && !event.hasRank())
             || runningCount - slots.size() > leader.getOptions().maxEventsInFlight() * 3 / 4) {
           leader.incrementCounter("admission.stall_refusals");
-          event.refuseEvent(leader.getLinks().describeStall(stall));
+          event.refuseEvent(leader.getLinks().createStallRefusal(stall));
         }
       }
     }

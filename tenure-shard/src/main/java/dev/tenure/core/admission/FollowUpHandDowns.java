@@ -11,6 +11,7 @@ import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextKey;
@@ -114,9 +115,9 @@ final class FollowUpHandDowns {
               ? EventInput.MAX_FOLLOW_UP_DURATION_NS
               : EventSpec.MAX_TIMEOUT_NS;
       long deadlineNs = entry.sentNs() + durationNs + TIMEOUT_MARGIN_NS;
-      String reason = links.findHandDownRefusal(shard, entry.sentNs(), deadlineNs, nowNs);
-      if (reason != null) {
-        endHandDown(entry, EventOutcome.createRefusal(reason), false);
+      Refusal refusal = links.findHandDownRefusal(shard, entry.sentNs(), deadlineNs, nowNs);
+      if (refusal != null) {
+        endHandDown(entry, EventOutcome.createRefusal(refusal), false);
       } else if (entry.retryTimer().pollDue(links, shard, nowNs)) {
         leader.sendMessage(shard, entry.message(), Urgency.IMMEDIATE);
       }

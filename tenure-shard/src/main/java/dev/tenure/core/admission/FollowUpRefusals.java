@@ -1,10 +1,9 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.execution.FollowUp;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.SystemContexts;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,7 +27,7 @@ final class FollowUpRefusals {
   }
 
   /** Reports the {@code refusal} of the follow-up whose outbox unit has {@code key}. */
-  void reportRefusal(byte[] key, EventOutcome refusal) {
+  void reportRefusal(byte[] key, Refusal refusal) {
     byte[] followUp = leader.getStore().getValue(SystemContexts.OUTBOX, key);
     if (followUp == null) {
       return; // It was cancelled meanwhile.
@@ -41,7 +40,7 @@ final class FollowUpRefusals {
           leader.getShard(),
           HexFormat.of().formatHex(key),
           removeControlCharacters(FollowUp.decode(followUp).invocation().target().getId()),
-          removeControlCharacters(new String(refusal.body(), StandardCharsets.UTF_8)),
+          removeControlCharacters(refusal.reason()),
           unreportedCount);
       nextWarningNs = leader.getNowNs() + WARNING_INTERVAL_NS;
       unreportedCount = 0;

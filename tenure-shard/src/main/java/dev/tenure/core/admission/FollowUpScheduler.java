@@ -1,5 +1,6 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
 import dev.tenure.core.commit.Stall;
@@ -7,16 +8,17 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.execution.SystemEvents;
-import dev.tenure.core.request.Reply;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.OutboxKeys.StreamId;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -298,7 +300,7 @@ public final class FollowUpScheduler {
     if (stall == null || !stall.isShardSilent()) {
       run.isWaitingForSilentShard = false;
     } else if (run.isWaitingForSilentShard && longRunSlots.hasUnstalledWaiter()) {
-      event.refuseEvent(leader.getLinks().describeStall(stall));
+      event.refuseEvent(leader.getLinks().createStallRefusal(stall));
     } else {
       run.isWaitingForSilentShard = true;
     }
@@ -350,9 +352,13 @@ public final class FollowUpScheduler {
 
   private void endRun(Run run, @Nullable EventOutcome outcome, boolean hasOverrun) {
     scheduleScan();
+    Refusal refusal = outcome == null ? null : outcome.findRefusal();
+    RefusalCause cause = refusal == null ? null : refusal.cause();
     if (run.isLong) {
       run.stream.wasLongRunStalled =
-          run.isWaitingForSilentShard || (outcome != null && outcome.isUnreachableShardRefusal());
+          run.isWaitingForSilentShard
+              || cause == RefusalCause.SILENT_SHARD
+              || cause == RefusalCause.NO_MAJORITY;
       releaseSlot();
     }
     Stream stream = run.stream;
@@ -360,18 +366,17 @@ public final class FollowUpScheduler {
       return;
     }
     stream.run = null;
-    EventOutcome refusal =
-        outcome != null && outcome.status() == Reply.Status.REFUSED ? outcome : null;
+
     if (run.suspension != null) {
       suspendedStreams.addLast(run.suspension, stream);
       return;
     }
     replaceStall(stream, null);
-    boolean isStaleOverrun = refusal != null && refusal.isStaleOverrunRefusal();
-    stream.starvedTryCount += refusal != null && refusal.isStarvationRefusal() ? 1 : 0;
+    boolean isStaleOverrun = cause == RefusalCause.STALE_OVERRUN;
+    stream.starvedTryCount += cause == RefusalCause.STARVATION ? 1 : 0;
     if ((hasOverrun && run.isLong)
         || (isStaleOverrun && ++stream.staleOverrunCount >= MAX_STALE_OVERRUNS)) {
-      storeDeadLetter(run, EventOutcome.OVERRUN_REASON);
+      storeDeadLetter(run, EventRefusals.OVERRUN.reason());
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
       stream.staleOverrunCount = 0;
@@ -380,8 +385,8 @@ public final class FollowUpScheduler {
     } else if (refusal != null && switchShard(run, refusal)) {
       refusals.reportRefusal(run.key, refusal);
       enqueueStream(stream, RETRY_DELAY_NS);
-    } else if (refusal != null && refusal.isPermanentRefusal() && !run.isStoringDeadLetter) {
-      storeDeadLetter(run, new String(refusal.body(), StandardCharsets.UTF_8));
+    } else if (refusal != null && isPermanent(refusal) && !run.isStoringDeadLetter) {
+      storeDeadLetter(run, refusal.reason());
     } else {
       if (refusal != null) {
         refusals.reportRefusal(run.key, refusal);
@@ -390,15 +395,20 @@ public final class FollowUpScheduler {
     }
   }
 
+  /** Returns whether {@code refusal} is for the size of the plan, or a defect of the runtime. */
+  private static boolean isPermanent(Refusal refusal) {
+    return refusal.getCode() == RefusalCode.TOO_LARGE
+        || refusal.getCode() == RefusalCode.INTERNAL_ERROR;
+  }
+
   /**
    * Returns whether the next try runs on the other of this shard and the one that the follow-up was
    * handed to. Its size and its duration depend on which of its units are remote.
    */
-  private static boolean switchShard(Run run, EventOutcome refusal) {
+  private static boolean switchShard(Run run, Refusal refusal) {
     Stream stream = run.stream;
-    boolean isTooLarge =
-        new String(refusal.body(), StandardCharsets.UTF_8).startsWith("too large: the footprint");
-    if (run.isStoringDeadLetter || (refusal.isPermanentRefusal() && !isTooLarge)) {
+    boolean isTooLarge = refusal.cause() == RefusalCause.FOOTPRINT_SIZE;
+    if (run.isStoringDeadLetter || (isPermanent(refusal) && !isTooLarge)) {
       return false;
     }
     if (run.isHandedDown) {
@@ -430,7 +440,7 @@ public final class FollowUpScheduler {
         replaceStall(run.stream, stall);
         if (!stalls.add(stall)) {
           run.suspension = stall;
-          event.refuseEvent("suspended");
+          event.refuseEvent(RefusalCause.ABORTED.createRefusal("suspended"));
         }
       }
     }

@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.ResendBudget;
 import java.util.ArrayList;
@@ -165,16 +166,16 @@ final class HandDownTracker {
   }
 
   private void refuseAsOverloaded(PendingRequest pending) {
-    refuseHandedDown(pending, leader.getLinks().describeBacklog(pending.handedToShard));
+    refuseHandedDown(pending, leader.getLinks().createBacklogRefusal(pending.handedToShard));
   }
 
   private void checkHandDown(PendingRequest pending, long nowNs) {
     ShardLinks links = leader.getLinks();
     int shard = pending.handedToShard;
-    String reason =
+    Refusal refusal =
         links.findHandDownRefusal(shard, pending.handedDownNs, pending.deadlineNs, nowNs);
-    if (reason != null) {
-      refuseHandedDown(pending, reason);
+    if (refusal != null) {
+      refuseHandedDown(pending, refusal);
     } else if (pending.handDownSequence > 0
         && Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
         && resendBudget.tryAcquirePermit(nowNs)
@@ -184,9 +185,9 @@ final class HandDownTracker {
     }
   }
 
-  private void refuseHandedDown(PendingRequest pending, String reason) {
+  private void refuseHandedDown(PendingRequest pending, Refusal refusal) {
     if (removeRequest(pending)) {
-      onOutcome.accept(pending, EventOutcome.createRefusal(reason));
+      onOutcome.accept(pending, EventOutcome.createRefusal(refusal));
     }
   }
 

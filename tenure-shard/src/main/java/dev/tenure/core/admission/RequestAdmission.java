@@ -16,8 +16,11 @@ import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -30,7 +33,6 @@ import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -63,12 +65,14 @@ public final class RequestAdmission {
   private static final long MAX_DEADLINE_EXCESS_NS = 250_000_000;
 
   private static final EventOutcome DEADLINE_REFUSAL =
-      EventOutcome.createRefusal("deadline exceeded before the request was decided");
+      EventOutcome.createRefusal(
+          RefusalCause.DEADLINE.createRefusal("deadline exceeded before the request was decided"));
 
   /** Stored in place of a large result that wrote nothing. It only has to stop the other copies. */
   private static final EventOutcome DISCARDED_RESULT =
       EventOutcome.createRefusal(
-          "overloaded: the event changed nothing, and its result was too large to keep for a repeated request");
+          RefusalCause.MEMORY.createRefusal(
+              "overloaded: the event changed nothing, and its result was too large to keep for a repeated request"));
 
   private final LeaderTerm leader;
   private final Coordinator coordinator;
@@ -133,7 +137,7 @@ public final class RequestAdmission {
       sendStatus(pending, Reply.Status.EXPIRED);
       return;
     }
-    String versionRefusal =
+    Refusal versionRefusal =
         request.id().isKeyed() ? events.findVersionRefusal(request.payload()) : null;
     if (versionRefusal != null) {
       // Final for this copy, but not the key's outcome: its sender repeats the key with the current
@@ -308,23 +312,28 @@ public final class RequestAdmission {
     } else if (request.kind() == Request.Kind.LOOK_UP) {
       settleRequest(
           pending,
-          EventOutcome.createRefusal("the request had not committed when it was looked up"),
+          EventOutcome.createRefusal(
+              RefusalCause.ABORTED.createRefusal(
+                  "the request had not committed when it was looked up")),
           -1);
     } else if (request.kind() == Request.Kind.TIMED_OUT) {
       settleRequest(pending, DEADLINE_REFUSAL, -1);
     } else if (request.kind() == Request.Kind.SHED) {
       settleRequest(
           pending,
-          EventOutcome.createRefusal("overloaded: the client has too many requests pending"),
+          EventOutcome.createRefusal(
+              RefusalCause.CLIENT_LIMIT.createRefusal(
+                  "overloaded: the client has too many requests pending")),
           -1);
     } else if (request.payload().length > Request.MAX_PAYLOAD_BYTES) {
       settleRequest(
           pending,
           EventOutcome.createRefusal(
-              "the arguments take "
-                  + request.payload().length
-                  + " bytes; the limit is "
-                  + Request.MAX_PAYLOAD_BYTES),
+              RefusalCause.EVENT_SIZE.createRefusal(
+                  "the arguments take "
+                      + request.payload().length
+                      + " bytes; the limit is "
+                      + Request.MAX_PAYLOAD_BYTES)),
           -1);
     } else {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
@@ -350,7 +359,7 @@ public final class RequestAdmission {
   }
 
   private void refuseKey(PendingRequest pending) {
-    EventOutcome refusal = EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON);
+    EventOutcome refusal = EventOutcome.createRefusal(EventRefusals.OUTCOMES_FULL);
     if (isStorageAt(StorageLevel.OUTCOMES_FULL)) {
       refusedKeys.addKey(pending.request.id(), outcomes.getEpoch());
       leader.getLog().runAfterCommit(() -> finishRequest(pending, refusal, true, -1));
@@ -443,8 +452,8 @@ public final class RequestAdmission {
   }
 
   private static boolean isVersionRefusal(EventOutcome outcome) {
-    return outcome.status() == Reply.Status.REFUSED
-        && VersionPin.findInRefusal(new String(outcome.body(), StandardCharsets.UTF_8)) != null;
+    Refusal refusal = outcome.findRefusal();
+    return refusal != null && refusal.cause() == RefusalCause.STALE_APPLICATION;
   }
 
   /** Returns {@code result}, which wrote nothing, or the refusal that replaces it. */
@@ -452,12 +461,13 @@ public final class RequestAdmission {
     if (!hasRoomForReply(pending, result.body().length)) {
       leader.incrementCounter("event.memory_refusals");
       return EventOutcome.createRefusal(
-          "overloaded: shard "
-              + leader.getShard()
-              + " has too many large results that clients have yet to read");
+          RefusalCause.MEMORY.createRefusal(
+              "overloaded: shard "
+                  + leader.getShard()
+                  + " has too many large results that clients have yet to read"));
     }
     return pending.request.id().isKeyed() && isStorageAt(StorageLevel.OUTCOMES_FULL)
-        ? EventOutcome.createRefusal(EventOutcome.OUTCOMES_FULL_REASON)
+        ? EventOutcome.createRefusal(EventRefusals.OUTCOMES_FULL)
         : result;
   }
 
@@ -630,7 +640,7 @@ public final class RequestAdmission {
 
     /** The outcome depends on a shard that cannot be reached, so no answer would be true. */
     @Override
-    public void onFailed(Attempt.Failure failure, String reason) {
+    public void onFailed(Attempt.Failure failure, Refusal refusal) {
       if (pending.request.id().isKeyed() && isOutcomeHeld(pending)) {
         // A later look-up could not tell an aborted attempt from a deleted outcome.
         releaseTicket(pending);

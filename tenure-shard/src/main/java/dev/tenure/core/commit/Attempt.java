@@ -12,6 +12,8 @@ import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
@@ -45,7 +47,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     void onStale();
 
     /** The attempt has been aborted, and will never commit. */
-    void onFailed(Failure failure, String reason);
+    void onFailed(Failure failure, Refusal refusal);
 
     /** Reports why a part was stale, ahead of {@link #onStale}. Must not call the attempt. */
     default void onCorrections(int shard, List<Correction> corrections) {}
@@ -297,7 +299,9 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       countConfirmation();
     } else {
       leader.incrementCounter("coordinator.lost_read_grants");
-      failAttempt(Failure.ACCESS_LOST, "shard " + shard + " changed its leader");
+      failAttempt(
+          Failure.ACCESS_LOST,
+          RefusalCause.ABORTED.createRefusal("shard " + shard + " changed its leader"));
     }
   }
 
@@ -356,33 +360,34 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (state == State.ENDED) {
       return;
     }
-    String refusalReason = findRefusalReason(nowNs);
-    if (refusalReason == null) {
+    Refusal refusal = findRefusal(nowNs);
+    if (refusal == null) {
       parts.resendDueRequests(nowNs);
     } else {
-      failAttempt(Failure.REFUSED, refusalReason);
+      failAttempt(Failure.REFUSED, refusal);
     }
   }
 
-  void failAttempt(Failure failure, String reason) {
+  void failAttempt(Failure failure, Refusal refusal) {
     if (state != State.ENDED) {
       abortAttempt();
-      listener.onFailed(failure, reason);
+      listener.onFailed(failure, refusal);
     }
   }
 
-  private @Nullable String findRefusalReason(long nowNs) {
+  private @Nullable Refusal findRefusal(long nowNs) {
     RemotePart silent = parts.findSilentPart(nowNs);
     if (silent != null
         && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
-      return leader.getLinks().describeUnreachable(silent.shard);
+      return leader.getLinks().createUnreachableRefusal(silent.shard);
     }
     if (nowNs - deadlineNs >= 0) {
-      return "deadline exceeded while "
-          + state.name().toLowerCase(Locale.ROOT)
-          + (silent == null ? "" : ", waiting for shard " + silent.shard);
+      return RefusalCause.DEADLINE.createRefusal(
+          "deadline exceeded while "
+              + state.name().toLowerCase(Locale.ROOT)
+              + (silent == null ? "" : ", waiting for shard " + silent.shard));
     }
-    return parts.describeOversizedPart();
+    return parts.findSizeRefusal();
   }
 
   private void handleWaiting(RemotePart part, Wait wait) {

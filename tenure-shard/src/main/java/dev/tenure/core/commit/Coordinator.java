@@ -6,6 +6,7 @@ import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import java.util.LinkedHashMap;
@@ -134,7 +135,8 @@ public final class Coordinator {
     recoveries.values().forEach(StageRecovery::releaseAccess);
     for (Attempt attempt : attempts.listEntries()) {
       attempt.failAttempt(
-          Attempt.Failure.LEADERSHIP_LOST, "shard " + leader.getShard() + " changed its leader");
+          Attempt.Failure.LEADERSHIP_LOST,
+          RefusalCause.ABORTED.createRefusal("shard " + leader.getShard() + " changed its leader"));
     }
   }
 

@@ -8,6 +8,8 @@ import dev.tenure.core.commit.ShardMessage.Fetch;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
@@ -35,7 +37,7 @@ public final class Fetcher {
 
     void onFetched();
 
-    void onFetchFailed(String reason);
+    void onFetchFailed(Refusal refusal);
 
     /** Returns whether to call {@link #onFetched} although silent shards have not answered. */
     boolean acceptPartialFetch();
@@ -121,9 +123,10 @@ public final class Fetcher {
           .round()
           .listener
           .onFetchFailed(
-              "overloaded: the leader of shard "
-                  + leader.getShard()
-                  + " has no memory for more state of other shards; read less in one event");
+              RefusalCause.MEMORY.createRefusal(
+                  "overloaded: the leader of shard "
+                      + leader.getShard()
+                      + " has no memory for more state of other shards; read less in one event"));
       return;
     }
     pending.round().hasNewUnits = true;
@@ -193,7 +196,7 @@ public final class Fetcher {
     silentCounts.forEach(this::endRoundIfPartial);
     for (PendingFetch pending : unreachable) {
       if (pending.round().pendingCount > 0) {
-        pending.round().listener.onFetchFailed(links.describeUnreachable(pending.shard()));
+        pending.round().listener.onFetchFailed(links.createUnreachableRefusal(pending.shard()));
       }
     }
     return !fetches.isEmpty();

@@ -3,6 +3,8 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
@@ -314,12 +316,13 @@ final class Parts {
     return silent;
   }
 
-  /** Returns the reason for refusing a demand that exceeds the size of a message, or null. */
-  @Nullable String describeOversizedPart() {
+  /** Returns the refusal of a demand that exceeds the size of a message, or null. */
+  @Nullable Refusal findSizeRefusal() {
     for (RemotePart part = local.next; part != null; part = part.next) {
       if (part.isOversized) {
-        return "too large: the footprint on shard %d exceeds %d bytes"
-            .formatted(part.shard, RemotePart.MAX_DEMAND_BYTES);
+        return RefusalCause.FOOTPRINT_SIZE.createRefusal(
+            "too large: the footprint on shard %d exceeds %d bytes"
+                .formatted(part.shard, RemotePart.MAX_DEMAND_BYTES));
       }
     }
     return null;

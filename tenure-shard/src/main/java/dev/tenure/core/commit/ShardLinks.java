@@ -4,7 +4,8 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
-import dev.tenure.core.request.Reply;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * One node's contact with the leaders of all shards: sends to them, and notices which are silent.
  */
 public final class ShardLinks {
-  /** Ends the reason of a refusal for a shard whose leader does not answer queries. */
-  public static final String UNREACHABLE_SUFFIX = " has no reachable leader";
 
   /** After this long without an answer, a shard's leader is looked up again. */
   static final long SILENCE_TIMEOUT_NS = 100_000_000;
@@ -79,26 +78,25 @@ public final class ShardLinks {
     return links[shard].prepareWindow;
   }
 
-  /** Returns the reason for refusing an event because too many others wait for {@code shard}. */
-  public String describeBacklog(int shard) {
+  /** Returns the refusal of an event because too many others wait for {@code shard}. */
+  public Refusal createBacklogRefusal(int shard) {
     Link link = links[shard];
     return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
-        ? describeUnreachable(shard)
-        : describeOverload(shard);
+        ? createUnreachableRefusal(shard)
+        : createOverloadRefusal(shard);
   }
 
-  private static String describeOverload(int shard) {
-    return "overloaded: shard " + shard + " receives more prepares than it can answer";
+  private static Refusal createOverloadRefusal(int shard) {
+    return RefusalCause.PREPARE_BACKLOG.createRefusal(
+        "overloaded: shard " + shard + " receives more prepares than it can answer");
   }
 
-  /**
-   * Returns the reason for refusing an event with {@code stall} because too many events are
-   * stalled.
-   */
-  public String describeStall(Stall stall) {
+  /** Returns the refusal of an event with {@code stall} because too many events are stalled. */
+  public Refusal createStallRefusal(Stall stall) {
     return stall.isShardSilent()
-        ? describeBacklog(stall.shard())
-        : Reply.WAITER_LIMIT_PREFIX + stall.shard();
+        ? createBacklogRefusal(stall.shard())
+        : RefusalCause.ACCESS_QUEUE.createRefusal(
+            "overloaded: too many events wait for access on shard " + stall.shard());
   }
 
   /**
@@ -164,12 +162,14 @@ public final class ShardLinks {
    * Checks for silence, and returns why to give up an event that was handed to {@code shard} at
    * {@code sinceNs}, or null.
    */
-  public @Nullable String findHandDownRefusal(
+  public @Nullable Refusal findHandDownRefusal(
       int shard, long sinceNs, long deadlineNs, long nowNs) {
     if (checkSilence(shard, sinceNs, nowNs) && isUnreachable(shard, sinceNs, nowNs)) {
-      return describeUnreachable(shard);
+      return createUnreachableRefusal(shard);
     }
-    return nowNs - deadlineNs >= 0 ? "deadline exceeded, waiting for shard " + shard : null;
+    return nowNs - deadlineNs >= 0
+        ? RefusalCause.DEADLINE.createRefusal("deadline exceeded, waiting for shard " + shard)
+        : null;
   }
 
   /**
@@ -200,12 +200,14 @@ public final class ShardLinks {
   }
 
   /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */
-  public String describeUnreachable(int shard) {
+  public Refusal createUnreachableRefusal(int shard) {
     if (router.isLeaderAnswering(shard)) {
-      return describeOverload(shard);
+      return createOverloadRefusal(shard);
     }
-    String category = router.isMajorityLossReported(shard) ? "no majority" : "deadline exceeded";
-    return category + ": shard " + shard + UNREACHABLE_SUFFIX;
+    String reason = "shard " + shard + " has no reachable leader";
+    return router.isMajorityLossReported(shard)
+        ? RefusalCause.NO_MAJORITY.createRefusal("no majority: " + reason)
+        : RefusalCause.SILENT_SHARD.createRefusal("deadline exceeded: " + reason);
   }
 
   public Address getLeader(int shard) {

@@ -3,6 +3,7 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.GuardValidator;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCursor;
@@ -88,10 +89,10 @@ final class ShardUnits {
       found.addFirst(earlyTime);
     }
     List<ContextClaims> contexts = demand.contexts();
-    String refusalReason =
-        found.isEmpty() ? WriteLimits.findRefusalReason(leader, contexts, isCoordinatedHere) : null;
-    if (refusalReason != null) {
-      found.add(Correction.createRefusal(contexts.getFirst().context(), refusalReason));
+    Refusal refusal =
+        found.isEmpty() ? WriteLimits.findRefusal(leader, contexts, isCoordinatedHere) : null;
+    if (refusal != null) {
+      found.add(Correction.createRefusal(contexts.getFirst().context(), refusal));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.environment.Network;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
@@ -54,21 +56,23 @@ public final class WriteLimits {
   }
 
   /** Returns why the shard has no room for its part {@code contexts}, or null if it has. */
-  static @Nullable String findRefusalReason(
+  static @Nullable Refusal findRefusal(
       LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
     UnitStore store = leader.getStore();
     StorageLevel level = leader.getMemory().getStorageLevel();
     if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(leader, contexts, level) > 0) {
       leader.incrementCounter("store.full_refusals");
-      return "storage full: a node of shard "
-          + leader.getShard()
-          + " has reached its storage limit; delete data, add nodes or give them more memory";
+      return RefusalCause.STORAGE_FULL.createRefusal(
+          "storage full: a node of shard "
+              + leader.getShard()
+              + " has reached its storage limit; delete data, add nodes or give them more memory");
     }
     // Each coordinator limits only its own plans, and many may prepare here at once.
     if (!isCoordinatedHere
         && store.getByteCount(SystemContexts.PREPARES) > leader.getMemory().getMaxPreparedBytes()
         && countWrittenBytes(contexts, leader.borrowCursor()) > SMALL_PART_BYTES) {
-      return "overloaded: shard " + leader.getShard() + " has too many large writes in progress";
+      return RefusalCause.MEMORY.createRefusal(
+          "overloaded: shard " + leader.getShard() + " has too many large writes in progress");
     }
     return null;
   }

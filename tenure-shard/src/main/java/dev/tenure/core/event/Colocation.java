@@ -2,12 +2,14 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.unit.ContextKey;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves two contended contexts to one shard when events keep needing both.
@@ -100,7 +102,11 @@ final class Colocation {
     boolean hasFailed =
         end instanceof EventEnd.Completed completed
             && completed.outcome().status() != Reply.Status.COMMITTED
-            && !completed.outcome().isTransientRefusal();
+            && !isRetryable(completed.outcome().findRefusal());
     events.leader.scheduleTask(hasFailed ? RETRY_DELAY_NS : 0, () -> movingContexts.remove(moved));
+  }
+
+  private static boolean isRetryable(@Nullable Refusal refusal) {
+    return refusal != null && refusal.getCode().isRetryable();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.event;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
@@ -15,6 +16,8 @@ import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.commit.WriteLimits;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
@@ -25,7 +28,6 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
-import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -92,7 +94,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private long reservedBytes;
 
   /** Why a shard has no room for the plan. */
-  private @Nullable String shardRefusal;
+  private @Nullable Refusal shardRefusal;
 
   /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
   private boolean mayBeStaged;
@@ -119,7 +121,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   void start() {
     if (leader.getNowNs() - deadlineNs >= 0) {
-      refuseEvent("deadline exceeded before the event could start");
+      refuseEvent(EventRefusals.LATE_START);
     } else if (isExclusive && admission == null && spec.queuesAtDominator()) {
       leader.incrementCounter("event.exclusive_admissions");
       trace.enterPhase(Phase.WAITING);
@@ -161,8 +163,8 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   @Override
-  public void refuseEvent(String reason) {
-    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(reason), false, -1));
+  public void refuseEvent(Refusal refusal) {
+    endEvent(new EventEnd.Completed(EventOutcome.createRefusal(refusal), false, -1));
   }
 
   /**
@@ -184,7 +186,7 @@ final class Event implements Attempt.Listener, RunningEvent {
    */
   void validateOverrun(RunResult result) {
     if (result instanceof RunResult.Incomplete) {
-      refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
+      refuseEvent(EventRefusals.STALE_OVERRUN);
       return;
     }
     isValidatingOverrun = true;
@@ -200,7 +202,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (isValidatingOverrun) {
       attempt.confirmPlan(() -> {
         isOverrunConfirmed = true;
-        refuseEvent(EventOutcome.OVERRUN_REASON);
+        refuseEvent(EventRefusals.OVERRUN);
       });
     } else if (run instanceof RunResult.Planned) {
       if (validated.hasEffect()) {
@@ -218,9 +220,9 @@ final class Event implements Attempt.Listener, RunningEvent {
       restartEvent();
     } else {
       // A deposed leader validates guards against stale state.
-      String reason = ((RunResult.LimitExceeded) Objects.requireNonNull(run)).reason();
+      Refusal refusal = ((RunResult.LimitExceeded) Objects.requireNonNull(run)).refusal();
       trace.enterPhase(Phase.CONFIRMING);
-      attempt.confirmPlan(() -> refuseEvent(reason));
+      attempt.confirmPlan(() -> refuseEvent(refusal));
     }
   }
 
@@ -230,8 +232,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     for (Correction correction : corrections) {
       ContextKey context = correction.context();
       if (correction.kind() == Correction.Kind.REFUSAL) {
-        shardRefusal =
-            new String(Objects.requireNonNull(correction.value()), StandardCharsets.UTF_8);
+        shardRefusal = Refusal.decode(Objects.requireNonNull(correction.value()));
       } else if (context.equals(SystemContexts.OUTCOMES)) {
         isSuperseded = true;
       } else if (correction.kind() == Correction.Kind.TIME) {
@@ -262,7 +263,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (isSuperseded) {
       endEvent(EventEnd.Aborted.SUPERSEDED);
     } else if (isValidatingOverrun) {
-      refuseEvent(EventOutcome.STALE_OVERRUN_REASON);
+      refuseEvent(EventRefusals.STALE_OVERRUN);
     } else if (shardRefusal != null) {
       refusePlan(shardRefusal);
     } else if (!isExclusive
@@ -326,19 +327,19 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   @Override
-  public void onFailed(Attempt.Failure failure, String reason) {
+  public void onFailed(Attempt.Failure failure, Refusal refusal) {
     switch (failure) {
       case REFUSED -> {
         ContextKey routingContext = planner.getRoutingContext();
-        if (routingContext != null && EventOutcome.isTooLarge(reason)) {
+        if (routingContext != null && refusal.getCode() == RefusalCode.TOO_LARGE) {
           // The coordinator's own guards are in no message.
           onRemoteHome(planner.getRoutingShard(), routingContext);
         }
-        if (EventOutcome.isTooLarge(reason) && !planner.isFinished()) {
+        if (refusal.getCode() == RefusalCode.TOO_LARGE && !planner.isFinished()) {
           attempt = startAttempt();
-          validateSizeRefusal(reason);
+          validateSizeRefusal(refusal);
         } else if (!tryRenewDeadline()) {
-          refuseEvent(explainRefusal(reason));
+          refuseEvent(explainRefusal(refusal));
         }
       }
       case ACCESS_LOST -> restartEvent();
@@ -442,27 +443,28 @@ final class Event implements Attempt.Listener, RunningEvent {
         : ((RunResult.LimitExceeded) result).footprint();
   }
 
-  private String explainRefusal(String reason) {
+  private Refusal explainRefusal(Refusal refusal) {
     if (deferringShard >= 0) {
-      return leader.getLinks().describeBacklog(deferringShard);
+      return leader.getLinks().createBacklogRefusal(deferringShard);
     }
     if (planner.isWaitingForWorker()) {
-      return "overloaded: the leader of shard " + leader.getShard() + " has no free worker thread";
+      return RefusalCause.NO_WORKER.createRefusal(
+          "overloaded: the leader of shard " + leader.getShard() + " has no free worker thread");
     }
     if (spec.isLongFollowUp()
         && planner.hasWorkerTask()
         && stalePlanCount >= MAX_STALE_PLANS_FOR_RENEWAL) {
-      return EventOutcome.STARVATION_REASON;
+      return EventRefusals.STARVATION;
     }
     if (run instanceof RunResult.LimitExceeded exceeded) {
       // A step budget is raised until it reaches the limit, so its reason is not the event's.
-      return reason
-          + ": "
-          + (exceeded.isStepLimit()
-              ? "the event's code had not finished; check that it terminates, or split it"
-              : exceeded.reason());
+      return refusal.appendToReason(
+          ": "
+              + (exceeded.isStepLimit()
+                  ? "the event's code had not finished; check that it terminates, or split it"
+                  : exceeded.refusal().reason()));
     }
-    return reason;
+    return refusal;
   }
 
   private Attempt startAttempt() {
@@ -477,7 +479,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private void restartEvent() {
     if (isValidatingOverrun) {
       // Another plan would be taken for that of the aborted run.
-      refuseEvent(EventOutcome.UNVALIDATED_OVERRUN_REASON);
+      refuseEvent(EventRefusals.UNVALIDATED_OVERRUN);
       return;
     }
     attempt.abortAttempt();
@@ -502,11 +504,11 @@ final class Event implements Attempt.Listener, RunningEvent {
     encodedOutcome = null;
     shardRefusal = null;
     plan = buildPlan(getFootprint(result));
-    String refusalReason =
+    Refusal refusal =
         reserveMemory(
             plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
-    if (refusalReason != null) {
-      refusePlan(refusalReason);
+    if (refusal != null) {
+      refusePlan(refusal);
     } else if (plan.isSliced()) {
       scheduleStep(this::submitPlan);
     } else {
@@ -535,23 +537,22 @@ final class Event implements Attempt.Listener, RunningEvent {
         });
   }
 
-  private void refusePlan(String reason) {
-    if (EventOutcome.isSizeRefusal(reason)) {
-      validateSizeRefusal(reason);
+  private void refusePlan(Refusal refusal) {
+    if (refusal.getCode() == RefusalCode.TOO_LARGE
+        || refusal.getCode() == RefusalCode.STORAGE_FULL) {
+      validateSizeRefusal(refusal);
     } else {
-      refuseEvent(reason);
+      refuseEvent(refusal);
     }
   }
 
   /** Refuses the event for the size of {@link #plan}, unless a stale read may have caused that. */
-  private void validateSizeRefusal(String reason) {
+  private void validateSizeRefusal(Refusal refusal) {
     shardRefusal = null;
     plan =
         RefusalGuards.createPlan(Objects.requireNonNull(plan).contexts(), planner.getReadTimeUs());
-    run =
-        new RunResult.LimitExceeded(
-            new Footprint(plan.contexts()), reason, /* isStepLimit= */ false);
-    String memoryRefusal = reserveMemory(plan, 0);
+    run = new RunResult.LimitExceeded(new Footprint(plan.contexts()), refusal);
+    Refusal memoryRefusal = reserveMemory(plan, 0);
     if (memoryRefusal != null) {
       refuseEvent(memoryRefusal);
     } else {
@@ -562,23 +563,24 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   /** Replaces the previous plan's reservation, and returns null, or why {@code next} is refused. */
-  private @Nullable String reserveMemory(Plan next, int resultBytes) {
+  private @Nullable Refusal reserveMemory(Plan next, int resultBytes) {
     releaseMemory();
     TermMemory memory = leader.getMemory();
     long writtenBytes = 0;
     if (next.hasEffect()) {
       writtenBytes = WriteLimits.countWrittenBytes(next.contexts(), leader.borrowCursor());
-      String reason = EventMemory.findWriteRefusal(memory, spec, next, writtenBytes, resultBytes);
-      if (reason != null) {
-        return reason;
+      Refusal refusal = EventMemory.findWriteRefusal(memory, spec, next, writtenBytes, resultBytes);
+      if (refusal != null) {
+        return refusal;
       }
     }
     long byteCount = EventMemory.computeReservation(next, writtenBytes, resultBytes);
     if (byteCount > 0 && !memory.hasRoomForEvent(byteCount)) {
       leader.incrementCounter("event.memory_refusals");
-      return "overloaded: the leader of shard "
-          + leader.getShard()
-          + " has no memory for more large events and results";
+      return RefusalCause.MEMORY.createRefusal(
+          "overloaded: the leader of shard "
+              + leader.getShard()
+              + " has no memory for more large events and results");
     }
     reservedBytes = byteCount;
     memory.addEventBytes(byteCount);
@@ -644,9 +646,9 @@ final class Event implements Attempt.Listener, RunningEvent {
             return;
           }
           if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
-            refuseEvent(links.describeUnreachable(shard));
+            refuseEvent(links.createUnreachableRefusal(shard));
           } else if (isOverdue) {
-            refuseEvent(links.describeBacklog(shard));
+            refuseEvent(links.createBacklogRefusal(shard));
           } else if (!tryHandDown(next)) {
             prepareWithinWindows(next);
           }
@@ -654,7 +656,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (links.getPrepareWindow(shard).tryDefer(resumption)) {
       leader.incrementCounter("event.deferred_prepares");
     } else {
-      refuseEvent(links.describeBacklog(shard));
+      refuseEvent(links.createBacklogRefusal(shard));
     }
   }
 

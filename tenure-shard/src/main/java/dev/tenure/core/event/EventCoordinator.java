@@ -10,6 +10,7 @@ import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -85,7 +86,7 @@ public final class EventCoordinator {
   }
 
   /** Returns why this shard's application cannot run a client's {@code payload}, if it cannot. */
-  public @Nullable String findVersionRefusal(byte[] payload) {
+  public @Nullable Refusal findVersionRefusal(byte[] payload) {
     return runner.findVersionRefusal(payload, leader.getStore()::getValue);
   }
 

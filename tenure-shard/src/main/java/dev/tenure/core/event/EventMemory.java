@@ -3,6 +3,8 @@ package dev.tenure.core.event;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.commit.WriteLimits;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.store.StorageLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -30,30 +32,31 @@ final class EventMemory {
   }
 
   /** Returns why the writes of {@code plan} and their outcome cannot be logged, or null. */
-  static @Nullable String findWriteRefusal(
+  static @Nullable Refusal findWriteRefusal(
       TermMemory memory, EventSpec spec, Plan plan, long writtenBytes, int resultBytes) {
     long byteCount = writtenBytes + resultBytes;
     if (byteCount > WriteLimits.MAX_SHARD_BYTES
         && !WriteLimits.fitsInLogEntries(plan.contexts(), resultBytes)) {
-      return describeExcess(byteCount, WriteLimits.MAX_SHARD_BYTES + " on one shard");
+      return createSizeRefusal(byteCount, WriteLimits.MAX_SHARD_BYTES + " on one shard");
     }
     if (byteCount > memory.getMaxWriteBytes()) {
-      return describeExcess(byteCount, memory.getMaxWriteBytes() + " with this node's memory");
+      return createSizeRefusal(byteCount, memory.getMaxWriteBytes() + " with this node's memory");
     }
     StorageLevel refusingLevel =
         resultBytes > TermMemory.SMALL_RESULT_BYTES
             ? StorageLevel.OUTCOMES_FULL
             : StorageLevel.EXHAUSTED;
     return spec.outcomeClaim() != null && memory.getStorageLevel().isAtLeast(refusingLevel)
-        ? EventOutcome.OUTCOMES_FULL_REASON
+        ? EventRefusals.OUTCOMES_FULL
         : null;
   }
 
-  private static String describeExcess(long byteCount, String limit) {
-    return "too large: the event writes and returns "
-        + byteCount
-        + " bytes, and the limit is "
-        + limit
-        + "; split it into several events";
+  private static Refusal createSizeRefusal(long byteCount, String limit) {
+    return RefusalCause.EVENT_SIZE.createRefusal(
+        "too large: the event writes and returns "
+            + byteCount
+            + " bytes, and the limit is "
+            + limit
+            + "; split it into several events");
   }
 }

@@ -4,6 +4,7 @@ import dev.tenure.core.access.Demand;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Stall;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -79,7 +80,7 @@ final class ExclusiveAdmission implements Attempt.Listener {
   }
 
   @Override
-  public void onFailed(Attempt.Failure failure, String reason) {
-    event.onFailed(failure, reason);
+  public void onFailed(Attempt.Failure failure, Refusal refusal) {
+    event.onFailed(failure, refusal);
   }
 }

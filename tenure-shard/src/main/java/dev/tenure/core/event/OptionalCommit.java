@@ -6,6 +6,7 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 
@@ -48,7 +49,7 @@ final class OptionalCommit implements Attempt.Listener {
   }
 
   @Override
-  public void onFailed(Attempt.Failure failure, String reason) {
+  public void onFailed(Attempt.Failure failure, Refusal refusal) {
     leader.incrementCounter("standing.failed_grants");
     onEnd.run();
   }

@@ -8,6 +8,8 @@ import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.environment.Workers;
 import dev.tenure.core.hook.RunAbortedError;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
@@ -302,9 +304,9 @@ final class Planner implements Fetcher.Listener {
   }
 
   @Override
-  public void onFetchFailed(String reason) {
+  public void onFetchFailed(Refusal refusal) {
     if (!isFinished) {
-      listener.refuseEvent(reason);
+      listener.refuseEvent(refusal);
     }
   }
 
@@ -324,7 +326,7 @@ final class Planner implements Fetcher.Listener {
               events.leader.getEnvironment().workers().onTaskAbandoned(task);
             }
             if (spec.isLongFollowUp() && hasReachedTimeLimit()) {
-              listener.refuseEvent(EventOutcome.OVERRUN_REASON);
+              listener.refuseEvent(EventRefusals.OVERRUN);
             } else {
               measureWorkerTime(runView, task);
             }
@@ -352,7 +354,8 @@ final class Planner implements Fetcher.Listener {
     } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
       LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);
       return new RunResult.LimitExceeded(
-          new Footprint(new ArrayList<>()), EventOutcome.INTERNAL_ERROR_PREFIX + e, false);
+          new Footprint(new ArrayList<>()),
+          RefusalCause.INTERNAL_ERROR.createRefusal("internal error: " + e));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.commit.Stall;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;
 
@@ -25,5 +26,5 @@ public interface RunningEvent {
   boolean hasOverrun();
 
   /** Refuses the event, unless it is decided or has ended. */
-  void refuseEvent(String reason);
+  void refuseEvent(Refusal refusal);
 }

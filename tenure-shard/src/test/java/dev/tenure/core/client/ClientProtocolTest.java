@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.Request.Kind;
@@ -299,7 +300,13 @@ class ClientProtocolTest {
     for (int retryCount = 0; retryCount < 2; retryCount++) {
       cluster.runFor(1_000);
       assertThat(
-              client.createUnsentCompletion(retry, cluster.getNowNs(), "overloaded").id().epoch())
+              client
+                  .createUnsentCompletion(
+                      retry,
+                      cluster.getNowNs(),
+                      RefusalCause.CLIENT_LIMIT.createRefusal("overloaded"))
+                  .id()
+                  .epoch())
           .isEqualTo(firstEpoch);
       cluster.runFor(240_000);
     }
@@ -390,7 +397,7 @@ class ClientProtocolTest {
     cluster.runFor(600);
     cluster.refuseStalePin(1, new VersionPin(2));
     assertStatuses(UNKNOWN);
-    assertThat(VersionPin.findInRefusal(completions.getFirst().getReason()))
+    assertThat(VersionPin.findInRefusal(completions.getFirst().getRefusal()))
         .isEqualTo(new VersionPin(2));
   }
 
@@ -441,7 +448,8 @@ class ClientProtocolTest {
   @Test
   void overloadedShardGetsFewRequestsUntilItsRefusalsCease() {
     submitEvent();
-    cluster.refuseRequest(0, "overloaded: a queue is full");
+    cluster.refuseRequest(
+        0, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded: a queue is full"));
     for (int count = 0; count < 1_000; count++) {
       submitEvent();
     }

@@ -7,11 +7,11 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.environment.VirtualClock;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.VersionPin;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -48,13 +48,12 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
     deliverReply(sent.get(index), status, false, -1);
   }
 
-  void refuseRequest(int index, String reason) {
-    deliverReply(
-        sent.get(index), Reply.Status.REFUSED, false, -1, reason.getBytes(StandardCharsets.UTF_8));
+  void refuseRequest(int index, Refusal refusal) {
+    deliverReply(sent.get(index), Reply.Status.REFUSED, false, -1, refusal.encode());
   }
 
   void refuseStalePin(int index, VersionPin current) {
-    byte[] reason = current.describeRefusal().getBytes(StandardCharsets.UTF_8);
+    byte[] reason = current.createRefusal().encode();
     deliverReply(sent.get(index), Reply.Status.REFUSED, true, -1, reason);
   }
 

@@ -1,10 +1,10 @@
 package dev.tenure.core.shard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.shard.ScriptedCluster.Call;
@@ -55,7 +55,7 @@ class MemoryBoundsTest {
       reply = submitWrite(fieldCount++, WRITE_BYTES).awaitReply();
     } while (reply.status() == Reply.Status.COMMITTED);
 
-    assertThat(new String(reply.body(), UTF_8))
+    assertThat(Refusal.decode(reply.body()).reason())
         .isEqualTo("overloaded: shard 1 has too many large writes in progress");
     assertThat(cluster.getLeaderNode(1).host.getStore(1).getByteCount(SystemContexts.PREPARES))
         .isBetween(HEAP_BYTES / 40, HEAP_BYTES / 40 + 2 * WRITE_BYTES);

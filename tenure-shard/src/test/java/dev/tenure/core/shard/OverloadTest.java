@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
 import dev.tenure.core.unit.ContextKey;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -312,7 +312,7 @@ class OverloadTest {
     return calls.stream()
         .map(Call::awaitReply)
         .filter(reply -> reply.status() == Reply.Status.REFUSED)
-        .map(reply -> new String(reply.body(), StandardCharsets.UTF_8))
+        .map(reply -> Refusal.decode(reply.body()).reason())
         .toList();
   }
 

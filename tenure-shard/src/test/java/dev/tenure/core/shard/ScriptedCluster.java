@@ -14,6 +14,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.environment.Workers;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -131,7 +132,10 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
     String awaitResult() {
       Reply reply = awaitReply();
-      String body = new String(reply.body(), StandardCharsets.UTF_8);
+      String body =
+          reply.status() == Reply.Status.REFUSED
+              ? Refusal.decode(reply.body()).reason()
+              : new String(reply.body(), StandardCharsets.UTF_8);
       assertThat(reply.status()).as(body).isEqualTo(Reply.Status.COMMITTED);
       return body;
     }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.unit.ContextKey;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -185,7 +185,7 @@ class StaleMessageTest {
     Gate prepare = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
     Call call = cluster.submitEvent(0, run -> run.incrementField(first, 0));
     cluster.clock.runFor(9_000);
-    assertThat(new String(call.awaitReply().body(), StandardCharsets.UTF_8))
+    assertThat(Refusal.decode(call.awaitReply().body()).reason())
         .isEqualTo("deadline exceeded: shard 1 has no reachable leader");
 
     prepare.deliverMessages();

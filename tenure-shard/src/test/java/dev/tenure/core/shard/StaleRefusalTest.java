@@ -1,10 +1,10 @@
 package dev.tenure.core.shard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.shard.ScriptedCluster.Call;
@@ -65,7 +65,7 @@ class StaleRefusalTest {
             .sendCopy(Request.Kind.ONLY_COPY, deposedLeader.address);
     cluster.clock.runFor(100);
 
-    assertThat(call.replies).extracting(reply -> new String(reply.body(), UTF_8)).isEmpty();
+    assertThat(call.replies).extracting(reply -> Refusal.decode(reply.body()).reason()).isEmpty();
     assertThat(call.sendCopy(Request.Kind.RETRY).awaitResult()).isEqualTo("1");
   }
 
@@ -106,6 +106,6 @@ class StaleRefusalTest {
   private static void assertRefused(Call call, String expectedPrefix) {
     Reply reply = call.awaitReply();
     assertThat(reply.status()).isEqualTo(Reply.Status.REFUSED);
-    assertThat(new String(reply.body(), UTF_8)).startsWith(expectedPrefix);
+    assertThat(Refusal.decode(reply.body()).reason()).startsWith(expectedPrefix);
   }
 }

@@ -2,11 +2,12 @@ package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.Footprint;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,9 @@ class WorkerQueueTest {
   @BeforeEach
   void submitEvent() {
     cluster.workerResult =
-        new RunResult.LimitExceeded(new Footprint(new ArrayList<>()), STEP_LIMIT_REASON, true);
+        new RunResult.LimitExceeded(
+            new Footprint(new ArrayList<>()),
+            RefusalCause.STEP_LIMIT.createRefusal(STEP_LIMIT_REASON));
     call = cluster.createCall(0, _ -> 0).setTimeoutMs(500).sendCopy(Request.Kind.ONLY_COPY);
     cluster.clock.runFor(10);
   }
@@ -47,6 +50,6 @@ class WorkerQueueTest {
   private String awaitRefusalReason() {
     Reply reply = call.awaitReply();
     assertThat(reply.status()).isEqualTo(Reply.Status.REFUSED);
-    return new String(reply.body(), StandardCharsets.UTF_8);
+    return Refusal.decode(reply.body()).reason();
   }
 }

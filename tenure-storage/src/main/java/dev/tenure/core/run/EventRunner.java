@@ -1,5 +1,6 @@
 package dev.tenure.core.run;
 
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public interface EventRunner {
    * Returns why a client's {@code payload} cannot run with the application that a shard stores, or
    * null if it can. {@code units} returns the shard's value of a context's unit.
    */
-  default @Nullable String findVersionRefusal(
+  default @Nullable Refusal findVersionRefusal(
       byte[] payload, BiFunction<ContextKey, byte[], byte @Nullable []> units) {
     return null;
   }

@@ -1,5 +1,7 @@
 package dev.tenure.core.run;
 
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.Footprint;
 
 /** How one run of an event ended. */
@@ -22,11 +24,13 @@ public sealed interface RunResult {
 
   /**
    * A run on a worker used up its steps, or a run exceeded another limit. A stale view may be the
-   * cause, so the event is refused with {@code reason} only if {@code footprint}, which has no
+   * cause, so the event is refused with {@code refusal} only if {@code footprint}, which has no
    * effects, is validated.
-   *
-   * @param isStepLimit whether a run with a larger step budget could complete
    */
-  record LimitExceeded(Footprint footprint, String reason, boolean isStepLimit)
-      implements RunResult {}
+  record LimitExceeded(Footprint footprint, Refusal refusal) implements RunResult {
+    /** Returns whether a run with a larger step budget could complete. */
+    public boolean isStepLimit() {
+      return refusal.cause() == RefusalCause.STEP_LIMIT;
+    }
+  }
 }

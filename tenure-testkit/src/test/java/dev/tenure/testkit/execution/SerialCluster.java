@@ -34,7 +34,6 @@ import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.state.OwnershipChecker;
 import dev.tenure.testkit.state.ShardImage;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,8 +115,7 @@ final class SerialCluster implements Connection {
             planned.result());
       } else if (result instanceof RunResult.LimitExceeded exceeded
           && commitFootprint(coordinator, exceeded.footprint())) {
-        return new Completion(
-            Completion.Status.REFUSED, null, 0, exceeded.reason().getBytes(StandardCharsets.UTF_8));
+        return new Completion(Completion.Status.REFUSED, null, 0, exceeded.refusal().encode());
       } else if (result == RunResult.Incomplete.NEEDS_WORKER) {
         isOnEventLoop = false;
       } else if (result == RunResult.Incomplete.CACHE_MISS) {

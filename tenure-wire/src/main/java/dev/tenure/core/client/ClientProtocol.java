@@ -11,6 +11,8 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -42,9 +44,11 @@ public final class ClientProtocol {
   private static final long MAX_PENDING_BYTES = 256L << 20;
   private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
   private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);
-  private static final String CLOSED_REASON = "closed: the client was closed";
-  private static final String THROTTLED_REASON =
-      "overloaded: the shard refuses most of this client's requests, so this one was not sent";
+  private static final Refusal CLOSED_REFUSAL =
+      RefusalCause.CLOSED.createRefusal("closed: the client was closed");
+  private static final Refusal THROTTLED_REFUSAL =
+      RefusalCause.CLIENT_LIMIT.createRefusal(
+          "overloaded: the shard refuses most of this client's requests, so this one was not sent");
 
   private final Scheduler scheduler;
   private final HomeShardCache homeShards;
@@ -119,12 +123,13 @@ public final class ClientProtocol {
     long nowNs = scheduler.getNowNs();
     int payloadSize = submission.payload().length;
     if (payloadSize > Request.MAX_PAYLOAD_BYTES) {
-      String reason =
-          "too large: the request has "
-              + payloadSize
-              + " bytes, and the limit is "
-              + Request.MAX_PAYLOAD_BYTES;
-      deferCompletion(() -> callback.accept(Completion.createRefusal(null, reason)));
+      Refusal refusal =
+          RefusalCause.EVENT_SIZE.createRefusal(
+              "too large: the request has "
+                  + payloadSize
+                  + " bytes, and the limit is "
+                  + Request.MAX_PAYLOAD_BYTES);
+      deferCompletion(() -> callback.accept(Completion.createRefusal(null, refusal)));
       return;
     }
     String idempotencyKey = submission.idempotencyKey();
@@ -182,7 +187,7 @@ public final class ClientProtocol {
   public void close() {
     isClosed = true;
     for (ShardClient shard : shards) {
-      shard.abandonAllRequests(scheduler.getNowNs(), CLOSED_REASON);
+      shard.abandonAllRequests(scheduler.getNowNs(), CLOSED_REFUSAL);
     }
     runDeferredCompletions();
   }
@@ -191,15 +196,17 @@ public final class ClientProtocol {
    * Returns the outcome of a submission that never reaches {@link #submit}. Any thread may call
    * this. A keyed one is unknown, since another call with its key may have committed.
    */
-  public Completion createUnsentCompletion(Submission submission, long submittedNs, String reason) {
+  public Completion createUnsentCompletion(
+      Submission submission, long submittedNs, Refusal refusal) {
     String key = submission.idempotencyKey();
     if (key == null) {
-      return Completion.createRefusal(null, reason);
+      return Completion.createRefusal(null, refusal);
     }
     RequestId id = createKeyedId(key, submission.payload());
     Long firstEpoch = unresolvedKeys.findFirstEpoch(id, submittedNs);
     unresolvedKeys.addCall(id, submittedNs, /* completedNs= */ submittedNs, /* wasSent= */ false);
-    return Completion.createUnknown(firstEpoch == null ? id : id.withEpoch(firstEpoch), reason);
+    return Completion.createUnknown(
+        firstEpoch == null ? id : id.withEpoch(firstEpoch), refusal.reason());
   }
 
   private RequestId createKeyedId(String key, byte[] payload) {
@@ -225,45 +232,46 @@ public final class ClientProtocol {
   }
 
   private void addRequest(int shard, PendingRequest request, long nowNs) {
-    String reason = findRefusalReason(shards[shard], request, nowNs);
-    if (reason == null) {
+    Refusal refusal = findRefusal(shards[shard], request, nowNs);
+    if (refusal == null) {
       shards[shard].addRequest(request, nowNs);
       scheduleTick();
     } else {
-      deferCompletion(() -> shards[shard].abandonUnsentRequest(request, reason));
+      deferCompletion(() -> shards[shard].abandonUnsentRequest(request, refusal));
     }
   }
 
-  private @Nullable String findRefusalReason(
-      ShardClient shard, PendingRequest request, long nowNs) {
+  private @Nullable Refusal findRefusal(ShardClient shard, PendingRequest request, long nowNs) {
     if (isClosed) {
-      return CLOSED_REASON;
+      return CLOSED_REFUSAL;
     }
     if (request.hasExternalId() && !shard.hasLostContact(nowNs)) {
       // Only the shard can refuse it. It has no payload if the client is at a limit.
       return null;
     }
     if (shard.getPendingCount() >= MAX_PENDING_COUNT_PER_SHARD) {
-      String reason =
-          "overloaded: this client has "
-              + MAX_PENDING_COUNT_PER_SHARD
-              + " requests pending for one shard";
+      Refusal refusal =
+          RefusalCause.CLIENT_LIMIT.createRefusal(
+              "overloaded: this client has "
+                  + MAX_PENDING_COUNT_PER_SHARD
+                  + " requests pending for one shard");
       return shard.getContact().isFresh(nowNs)
-          ? reason
-          : reason + "; " + shard.describeLostContact();
+          ? refusal
+          : refusal.appendToReason("; " + shard.createLostContactRefusal().reason());
     }
     if (totals.requestCount > MAX_PENDING_COUNT || totals.byteCount > MAX_PENDING_BYTES) {
-      return "overloaded: this client has reached its limit of "
-          + MAX_PENDING_COUNT
-          + " requests or "
-          + MAX_PENDING_BYTES
-          + " bytes pending";
+      return RefusalCause.CLIENT_LIMIT.createRefusal(
+          "overloaded: this client has reached its limit of "
+              + MAX_PENDING_COUNT
+              + " requests or "
+              + MAX_PENDING_BYTES
+              + " bytes pending");
     }
     return request.hasExternalId()
             || request.isVersionQuery()
             || shard.getThrottle().tryAcquirePermit(nowNs)
         ? null
-        : THROTTLED_REASON;
+        : THROTTLED_REFUSAL;
   }
 
   private void handleReply(Address sender, ByteReader reader) {

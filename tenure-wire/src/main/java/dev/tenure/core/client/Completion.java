@@ -1,5 +1,6 @@
 package dev.tenure.core.client;
 
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.RequestId;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id null if the client refused the request before it sent a copy, and with a key mismatch
  * @param shardCount how many shards the event touched, or 0 if that is not known
- * @param body the encoded result or exception, or a reason in UTF-8
+ * @param body the encoded result or exception, or the encoded {@link Refusal}, or a reason in UTF-8
  * @param isStored whether the shard has stored this outcome. If not, an answered event wrote
  *     nothing
  */
@@ -35,8 +36,8 @@ public record Completion(
     KEY_MISMATCH
   }
 
-  public static Completion createRefusal(@Nullable RequestId id, String reason) {
-    return new Completion(Status.REFUSED, id, 0, reason.getBytes(StandardCharsets.UTF_8));
+  public static Completion createRefusal(@Nullable RequestId id, Refusal refusal) {
+    return new Completion(Status.REFUSED, id, 0, refusal.encode());
   }
 
   public static Completion createUnknown(RequestId id, String reason) {
@@ -68,6 +69,11 @@ public record Completion(
 
   /** Returns the reason of an outcome that is neither committed nor rejected. */
   public String getReason() {
-    return new String(body, StandardCharsets.UTF_8);
+    return getRefusal().reason();
+  }
+
+  /** Returns why the request was refused. Any other outcome without a value has only a reason. */
+  public Refusal getRefusal() {
+    return Refusal.decode(body);
   }
 }

@@ -2,8 +2,10 @@ package dev.tenure.core.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tenure.RefusalCode;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Limits the requests to an overloaded shard to twice as many as it executes. A refusal is cheap,
@@ -24,14 +26,15 @@ final class OverloadThrottle {
   void recordOutcome(Reply reply, long nowNs) {
     if (reply.status() != Reply.Status.REFUSED) {
       permitCount = Math.min(permitCount + PERMITS_PER_EXECUTION, MAX_PERMITS);
-    } else if (isShardOverload(new String(reply.body(), StandardCharsets.UTF_8))) {
+    } else if (isShardOverload(Refusal.decode(reply.body()))) {
       throttledUntilNs = nowNs + THROTTLE_DURATION_NS;
     }
   }
 
   /** A shard that refuses the waiters of a blocked unit still has capacity for other events. */
-  private static boolean isShardOverload(String reason) {
-    return reason.startsWith("overloaded") && !reason.startsWith(Reply.WAITER_LIMIT_PREFIX);
+  private static boolean isShardOverload(Refusal refusal) {
+    return refusal.getCode() == RefusalCode.OVERLOADED
+        && refusal.cause() != RefusalCause.ACCESS_QUEUE;
   }
 
   /** Returns whether a new request may be sent, and if so counts it. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.VersionPin;
@@ -339,13 +340,13 @@ final class PendingRequest {
   }
 
   /** Completes without an answer: refused if no copy can take effect, and otherwise unknown. */
-  void abandon(String reason) {
+  void abandon(Refusal refusal) {
     if (deferredRefusal != null) {
       complete(deferredRefusal);
     } else if (hasLiveCopy()) {
-      complete(Completion.createUnknown(Objects.requireNonNull(id), reason));
+      complete(Completion.createUnknown(Objects.requireNonNull(id), refusal.reason()));
     } else {
-      complete(Completion.createRefusal(id, reason));
+      complete(Completion.createRefusal(id, refusal));
     }
   }
 

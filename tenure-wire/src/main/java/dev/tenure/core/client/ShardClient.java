@@ -2,12 +2,13 @@ package dev.tenure.core.client;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -132,7 +133,7 @@ final class ShardClient {
         nowNs,
         PendingRequest.COORDINATOR_TIMEOUT_NS,
         PendingRequest.CLIENT_TIMEOUT_NS,
-        () -> describeTimeout(nowNs));
+        () -> createTimeoutRefusal(nowNs));
     if (!contact.isFresh(nowNs)
         && contact.isMajorityLost(nowNs - PendingRequest.CLIENT_TIMEOUT_NS)) {
       refuseRequestsWithoutLiveCopy();
@@ -164,8 +165,8 @@ final class ShardClient {
     held.removeRequest(request);
   }
 
-  void abandonAllRequests(long nowNs, String reason) {
-    abandonRequests(nowNs, 0, 0, () -> reason);
+  void abandonAllRequests(long nowNs, Refusal refusal) {
+    abandonRequests(nowNs, 0, 0, () -> refusal);
   }
 
   /** Returns whether a request has waited in vain for the leader, which an idle client has not. */
@@ -176,32 +177,38 @@ final class ShardClient {
         && queue.getOldest().getAgeNs(nowNs) > PendingRequest.MIN_BACKOFF_NS;
   }
 
-  String describeLostContact() {
+  Refusal createLostContactRefusal() {
     String reason = "shard " + shard + " has no leader that this client can reach";
     String handshakeFailure = contact.describeHandshakeFailure();
     if (handshakeFailure != null) {
-      return "not connected: " + reason + "; " + handshakeFailure;
+      return RefusalCause.NOT_CONNECTED.createRefusal(
+          "not connected: " + reason + "; " + handshakeFailure);
     }
-    return (contact.isMajorityLossReported() ? "no majority: " : "deadline exceeded: ") + reason;
+    return contact.isMajorityLossReported()
+        ? RefusalCause.NO_MAJORITY.createRefusal("no majority: " + reason)
+        : RefusalCause.SILENT_SHARD.createRefusal("deadline exceeded: " + reason);
   }
 
-  private String describeTimeout(long nowNs) {
+  private Refusal createTimeoutRefusal(long nowNs) {
     return contact.isFresh(nowNs)
-        ? "deadline exceeded: the leader of shard " + shard + " reported no final outcome in time"
-        : describeLostContact();
+        ? RefusalCause.DEADLINE.createRefusal(
+            "deadline exceeded: the leader of shard "
+                + shard
+                + " reported no final outcome in time")
+        : createLostContactRefusal();
   }
 
   private void abandonRequests(
-      long nowNs, long heldTimeoutNs, long sentTimeoutNs, Supplier<String> reason) {
+      long nowNs, long heldTimeoutNs, long sentTimeoutNs, Supplier<Refusal> refusal) {
     while (!sent.isEmpty() && sent.getOldest().getAgeNs(nowNs) >= sentTimeoutNs) {
       counters.increment("client.abandoned_after_sending");
       PendingRequest request = sent.getOldest();
       replaceWithDuplicate(request, nowNs, sentTimeoutNs);
-      request.abandon(reason.get());
+      request.abandon(refusal.get());
     }
     while (!held.isEmpty() && held.getOldest().getAgeNs(nowNs) >= heldTimeoutNs) {
       counters.increment("client.abandoned_before_sending");
-      abandonUnsentRequest(held.getOldest(), reason.get());
+      abandonUnsentRequest(held.getOldest(), refusal.get());
     }
   }
 
@@ -216,14 +223,14 @@ final class ShardClient {
   }
 
   /** Completes {@code request}, of which no copy was sent. */
-  void abandonUnsentRequest(PendingRequest request, String reason) {
+  void abandonUnsentRequest(PendingRequest request, Refusal refusal) {
     index.recordUnsentRequest(request, contact);
-    request.abandon(reason);
+    request.abandon(refusal);
   }
 
-  private void abandonRequest(PendingRequest request, String reason) {
+  private void abandonRequest(PendingRequest request, Refusal refusal) {
     index.removeRequest(request);
-    request.abandon(reason);
+    request.abandon(refusal);
   }
 
   /**
@@ -240,7 +247,7 @@ final class ShardClient {
     }
     for (PendingRequest request : refused) {
       counters.increment("client.refused_without_majority");
-      abandonRequest(request, describeLostContact());
+      abandonRequest(request, createLostContactRefusal());
     }
   }
 
@@ -269,7 +276,9 @@ final class ShardClient {
     PendingRequest request = index.findRequest(id);
     if (request != null && request.isVersionQuery()) {
       replaceWithDuplicate(request, nowNs, PendingRequest.CLIENT_TIMEOUT_NS);
-      request.complete(Completion.createRefusal(null, "the idempotency key has no outcome"));
+      request.complete(
+          Completion.createRefusal(
+              null, RefusalCause.ABORTED.createRefusal("the idempotency key has no outcome")));
     }
   }
 
@@ -281,8 +290,7 @@ final class ShardClient {
     }
     window.acknowledgeUpTo(request.windowSequence, nowNs);
     if (reply.id().isKeyed() && status == Completion.Status.REFUSED) {
-      VersionPin current =
-          VersionPin.findInRefusal(new String(reply.body(), StandardCharsets.UTF_8));
+      VersionPin current = VersionPin.findInRefusal(Refusal.decode(reply.body()));
       if (current != null) {
         handleVersionRefusal(request, current, reply, nowNs);
         return;
@@ -382,7 +390,10 @@ final class ShardClient {
       PendingRequest request = held.getOldest();
       if (request.isPastClientTimeout(nowNs)) {
         // After a pause of this process, a fresh epoch would hide that its key may have expired.
-        abandonUnsentRequest(request, "deadline exceeded: the request timed out in the client");
+        abandonUnsentRequest(
+            request,
+            RefusalCause.DEADLINE.createRefusal(
+                "deadline exceeded: the request timed out in the client"));
       } else if (isWindowFull(nowNs) && !request.isVersionQuery()) {
         if (nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS
             || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
@@ -418,11 +429,12 @@ final class ShardClient {
       sendFirstCopy(request, nowNs);
     } else {
       request.abandon(
-          "overloaded: this client submits more "
-              + resourceName
-              + " than shard "
-              + shard
-              + " receives");
+          RefusalCause.CLIENT_LIMIT.createRefusal(
+              "overloaded: this client submits more "
+                  + resourceName
+                  + " than shard "
+                  + shard
+                  + " receives"));
     }
   }
 

@@ -16,7 +16,7 @@ import dev.tenure.core.environment.Message;
  * @param epoch the shard's current outcome epoch; a lower bound with NOT_LEADER
  * @param shardCount how many shards the event touched; 0 if the outcome was read from the log
  * @param homeShard where the routing context lives if that is not {@code id.shard()}, else -1
- * @param body the encoded result or exception, or a reason in UTF-8
+ * @param body the encoded result or exception, or the encoded {@code Refusal}
  */
 public record Reply(
     Status status,
@@ -29,9 +29,6 @@ public record Reply(
     int homeShard,
     byte[] body)
     implements Message {
-  /** With a shard's number, the reason for refusing an event that would wait for access there. */
-  public static final String WAITER_LIMIT_PREFIX =
-      "overloaded: too many events wait for access on shard ";
 
   private static final Status[] STATUSES = Status.values();
 

@@ -2,6 +2,8 @@ package dev.tenure.core.schema;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param digestPrefix the first eight bytes of the digest of the application's code
  */
 public record VersionPin(long digestPrefix) {
-  /** Starts the reason for refusing a payload that is pinned to another application. */
-  private static final String REFUSAL_PREFIX = "stale application: the cluster runs ";
 
   /** No invocation starts with this byte, since that is its format version. */
   private static final byte MARKER = (byte) 0x80;
@@ -54,16 +54,18 @@ public record VersionPin(long digestPrefix) {
         : new ByteReader(payload, 1 + Long.BYTES, Integer.BYTES).readInt();
   }
 
-  /** Returns the pin of the current application if {@code reason} is a stale pin's refusal. */
-  public static @Nullable VersionPin findInRefusal(String reason) {
-    return reason.startsWith(REFUSAL_PREFIX)
-        ? ofDigest(reason.substring(REFUSAL_PREFIX.length()))
+  /** Returns the pin of the current application if {@code refusal} is that of a stale pin. */
+  public static @Nullable VersionPin findInRefusal(Refusal refusal) {
+    return refusal.cause() == RefusalCause.STALE_APPLICATION
+        ? new VersionPin(refusal.applicationDigest())
         : null;
   }
 
-  /** Returns the reason for refusing other pins while this one is current. */
-  public String describeRefusal() {
-    return REFUSAL_PREFIX + HexFormat.of().toHexDigits(digestPrefix);
+  /** Returns the refusal of other pins while this one is current. */
+  public Refusal createRefusal() {
+    String reason =
+        "stale application: the cluster runs " + HexFormat.of().toHexDigits(digestPrefix);
+    return new Refusal(RefusalCause.STALE_APPLICATION, reason, /* retryAfterMs= */ 0, digestPrefix);
   }
 
   public byte[] pinPayload(byte[] invocation) {
