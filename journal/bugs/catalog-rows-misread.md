@@ -1,5 +1,7 @@
 # Catalog rows were misread with exit 0
 
+Partly superseded by [spellings in a catalog](../catalog-spellings.md).
+
 **Found by** an independent tester, and for ids by an earlier review. Data rows above the header were dropped, an unquoted `2,200` before an empty last cell was read as 2,
 `1:00` to `2:15 PM` began at night, and the id `74311.0` named another student. An id over 1,024 characters passed `check` and failed in the import.
 

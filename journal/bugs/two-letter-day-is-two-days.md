@@ -1,5 +1,7 @@
 # The days `TU`, `FR` and `SU` were imported as two days each
 
+Partly superseded by [spellings in a catalog](../catalog-spellings.md).
+
 **Found by** a developer, who reproduced a lead. A section on `FR` also met on Thursday. `TH` was refused only because `H` is no day letter.
 
 **Cause.** These abbreviations consist of day letters.

@@ -1,5 +1,7 @@
 # A catalog with a weekend section was refused
 
+Partly superseded by [spellings in a catalog](../catalog-spellings.md).
+
 **Found by** an independent tester. `SU` is how the catalog format spells Saturday and Sunday, and `import` refused the whole catalog.
 
 **Cause.** The [refusal of two-letter days](two-letter-day-is-two-days.md) judged each value alone.

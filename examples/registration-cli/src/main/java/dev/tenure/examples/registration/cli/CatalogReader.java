@@ -11,26 +11,22 @@ import dev.tenure.examples.registration.cli.Catalog.StudentRow;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads a catalog directory, and checks that its files are well-formed and consistent. */
 public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
-  /** Two-letter days that consist of day letters, but not in the order of the week. */
-  private static final Pattern AMBIGUOUS_DAYS = Pattern.compile("(?i)(TU|SU)*FR(TU|SU)*");
-
-  /** One letter case only, because "Tu" and "Su" would be misread as two days each. */
-  private static final Pattern DAYS =
-      Pattern.compile(
-          "[" + Meeting.DAY_LETTERS + "]+|[" + Meeting.DAY_LETTERS.toLowerCase(Locale.ROOT) + "]+");
+  /** What registrars write for the days and times of a section without a fixed meeting. */
+  private static final Pattern NO_MEETING =
+      Pattern.compile("(?i)|-+|TB[AD]|ARR|ARRANGED|ONLINE|N/?A|NONE");
 
   private final Catalog catalog = new Catalog();
+  private final DayParser dayParser = new DayParser();
   private final EnrollmentValidator validator = new EnrollmentValidator(catalog);
 
   private CatalogReader() {}
@@ -48,7 +44,10 @@ public final class CatalogReader {
         CsvTable.findFile(directory, "courses.csv"), Catalog.COURSE_COLUMNS, reader::readCourse);
     Path sections = CsvTable.findFile(directory, "sections.csv");
     CsvTable.readRows(sections, Catalog.SECTION_COLUMNS, reader::readSection);
-    reader.requireOneLetterDays(sections);
+    if (reader.dayParser.beginSecondPass()) {
+      reader.catalog.sections().clear();
+      CsvTable.readRows(sections, Catalog.SECTION_COLUMNS, reader::readSection);
+    }
     CsvTable.readRows(
         CsvTable.findFile(directory, "students.csv"), Catalog.STUDENT_COLUMNS, reader::readStudent);
     Path enrollments = CsvTable.findFile(directory, "enrollments.csv");
@@ -87,25 +86,6 @@ public final class CatalogReader {
     }
   }
 
-  /** "TU" and "SU" are two days only if another section shows that a day has one letter. */
-  private void requireOneLetterDays(Path file) {
-    Set<String> values = new HashSet<>();
-    catalog.sections().values().forEach(section -> values.add(section.listing().meeting().days()));
-    values.remove("");
-    boolean hasSu = values.remove("SU");
-    if (values.remove("TU") && values.stream().noneMatch(days -> days.contains("T"))) {
-      throw new InputException(file + ": " + describeAmbiguity("TU"));
-    } else if (hasSu && values.isEmpty()) {
-      throw new InputException(file + ": " + describeAmbiguity("SU"));
-    }
-  }
-
-  private static String describeAmbiguity(String days) {
-    return "days "
-        + days
-        + " can be read with one or two letters for each day; write T, F or U for Tuesday, Friday or Sunday, and UT, RF or US for two days";
-  }
-
   private void readDepartment(CsvRow row) {
     String id = readListableId(row, "department_id", catalog.departments());
     if (id.equalsIgnoreCase("total") && row.getText("name").isEmpty()) {
@@ -122,7 +102,7 @@ public final class CatalogReader {
     DepartmentRow department = resolveId(row, "department_id", catalog.departments());
     Course.Definition definition =
         new Course.Definition(
-            id, row.getText("title"), row.getCount("credits"), row.getCount("capacity"));
+            id, row.getText("title"), row.getCredits("credits"), row.getCount("capacity"));
     catalog.courses().put(id, new CourseRow(department.id(), definition));
   }
 
@@ -154,7 +134,7 @@ public final class CatalogReader {
     }
     catalog
         .students()
-        .put(id, new StudentRow(id, row.getCount("max_credits"), List.copyOf(departmentIds)));
+        .put(id, new StudentRow(id, row.getCreditLimit("max_credits"), List.copyOf(departmentIds)));
   }
 
   private void readEnrollment(CsvRow row) {
@@ -164,25 +144,12 @@ public final class CatalogReader {
     catalog.enrollments().add(new EnrollmentRow(student.id(), section.listing().sectionId()));
   }
 
-  private static Meeting readMeeting(CsvRow row) {
-    if (row.getText("days").isEmpty()
-        && row.getText("start_time").isEmpty()
-        && row.getText("end_time").isEmpty()) {
+  private Meeting readMeeting(CsvRow row) {
+    if (Stream.of("days", "start_time", "end_time")
+        .allMatch(column -> NO_MEETING.matcher(row.getText(column)).matches())) {
       return new Meeting("", 0, 0);
     }
-    String days = row.getRequiredText("days");
-    // A repeated letter stands for another day, as Thursday does in "MTWTF".
-    if (!DAYS.matcher(days).matches() || days.chars().distinct().count() < days.length()) {
-      throw new InputException(
-          "days must be one letter of "
-              + Meeting.DAY_LETTERS
-              + " for each day, got '"
-              + days
-              + "'");
-    }
-    if (AMBIGUOUS_DAYS.matcher(days).matches()) {
-      throw new InputException(describeAmbiguity(days));
-    }
+    String days = dayParser.parseDays(row.getRequiredText("days"));
     int startMinute = row.getMinuteOfDay("start_time");
     int endMinute = row.getMinuteOfDay("end_time");
     if (endMinute <= startMinute) {
@@ -202,7 +169,7 @@ public final class CatalogReader {
               + row.getText("end_time")
               + "; add AM or PM");
     }
-    return new Meeting(days.toUpperCase(Locale.ROOT), startMinute, endMinute);
+    return new Meeting(days, startMinute, endMinute);
   }
 
   private static String readListableId(CsvRow row, String column, Map<String, ?> earlierRows) {

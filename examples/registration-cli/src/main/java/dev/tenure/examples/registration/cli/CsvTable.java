@@ -4,7 +4,9 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +22,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
@@ -34,9 +36,18 @@ public final class CsvTable {
   private static final int MAX_HEADER_LINE = 20;
   private static final int MAX_ERROR_COUNT = 20;
 
-  private static final Pattern SPLIT_NUMBER = Pattern.compile("[1-9]\\d{0,2},\\d{3}(\\.0+)?");
-
   private record Header(char separator, long line, List<String> names) {}
+
+  /** Records which fields of the latest row were quoted, which a {@link CsvRecord} omits. */
+  private static final class QuotedFields implements FieldModifier {
+    private final BitSet indexes = new BitSet();
+
+    @Override
+    public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
+      indexes.set(fieldIndex, isQuoted);
+      return field;
+    }
+  }
 
   private CsvTable() {}
 
@@ -104,13 +115,18 @@ public final class CsvTable {
     Map<String, Integer> columnIndexes = findColumnIndexes(file, header, columns);
     List<String> errors = new ArrayList<>();
     int rowSeparatorCount = Collections.max(columnIndexes.values());
+    QuotedFields quotedFields = new QuotedFields();
     try (CsvReader<CsvRecord> reader =
-        openReader(file, configureReader(header.separator()).allowUnclosedQuote(false))) {
+        configureReader(header.separator())
+            .allowUnclosedQuote(false)
+            .build(
+                CsvRecordHandler.of(handlerBuilder -> handlerBuilder.fieldModifier(quotedFields)),
+                openStream(file))) {
       for (CsvRecord record : reader) {
         if (isBlankFrom(record, 0)) {
           continue;
         }
-        CsvRow row = new CsvRow(record, columnIndexes, header.separator());
+        CsvRow row = new CsvRow(record, quotedFields.indexes, columnIndexes, header.separator());
         try {
           if (record.getStartingLineNumber() < header.line()) {
             requireTitle(row, header, handler);
@@ -119,7 +135,6 @@ public final class CsvTable {
           }
           if (record.getStartingLineNumber() > header.line()) {
             checkFieldCount(record, header);
-            checkSplitNumbers(record, header, columnIndexes);
             handler.accept(row);
           }
         } catch (InputException e) {
@@ -149,7 +164,7 @@ public final class CsvTable {
     List<String> fewestMissing = columns;
     long closestLine = 1;
     for (char separator : SEPARATORS) {
-      try (CsvReader<CsvRecord> reader = openReader(file, configureReader(separator))) {
+      try (CsvReader<CsvRecord> reader = configureReader(separator).ofCsvRecord(openStream(file))) {
         for (CsvRecord record : reader.stream().limit(MAX_HEADER_LINE).toList()) {
           List<String> names = record.getFields().stream().map(CsvTable::normalizeName).toList();
           List<String> missing =
@@ -218,25 +233,6 @@ public final class CsvTable {
     }
   }
 
-  /** An unquoted 2,200 shifts a value into an ignored column, and an empty cell past the last. */
-  private static void checkSplitNumbers(
-      CsvRecord record, Header header, Map<String, Integer> columnIndexes) {
-    if (header.separator() != ',' || record.getFieldCount() <= header.names().size()) {
-      return;
-    }
-    boolean hasIgnoredValue = false;
-    for (int index = header.names().size() - 1; index > 0; index--) {
-      hasIgnoredValue |= !columnIndexes.containsValue(index) && !record.getField(index).isBlank();
-      String pair = record.getField(index - 1).strip() + "," + record.getField(index);
-      if (hasIgnoredValue && SPLIT_NUMBER.matcher(pair).matches()) {
-        throw new InputException(
-            "the row has more fields than the header, so "
-                + pair
-                + " may be one number; quote it, or remove the last ','");
-      }
-    }
-  }
-
   private static boolean isBlankFrom(CsvRecord record, int firstIndex) {
     for (int index = firstIndex; index < record.getFieldCount(); index++) {
       if (!record.getField(index).isBlank()) {
@@ -248,11 +244,6 @@ public final class CsvTable {
 
   private static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\h_-]", "");
-  }
-
-  private static CsvReader<CsvRecord> openReader(Path file, CsvReaderBuilder builder)
-      throws IOException {
-    return builder.ofCsvRecord(openStream(file));
   }
 
   /** Opens {@code file}, and decompresses it if its name ends in .gz. */

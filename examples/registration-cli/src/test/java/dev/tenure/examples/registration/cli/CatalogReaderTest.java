@@ -96,6 +96,9 @@ class CatalogReaderTest {
         SECTIONS.replace("1200", "1.200E+03"),
         SECTIONS.replace("09:00,10:00", "9:00,10:00 AM"),
         SECTIONS.replace(":00\n", ":00,\n"),
+        SECTIONS.replace("09:00", "900").replace("09:30", "0930").replace("13:00", "1300"),
+        SECTIONS.replace("09:00", "9 am").replace("09:30", "9.30a").replace("13:00", "1PM"),
+        SECTIONS.replace(",,,\n", ",TBA,TBA,\n"),
         SECTIONS.replace("MW", "mw").replace(",,,\n", ""));
   }
 
@@ -116,15 +119,26 @@ class CatalogReaderTest {
           departments.csv | math,Again,5                | 4: department_id 'math' is a duplicate
           departments.csv | Total,,11                   | 4: this looks like a row of totals
           departments.csv | art,Art, fine,5             | 4: the row has 4 fields and the header has 3
-          departments.csv | art,Art,1.000               | 4: quota '1.000' is ambiguous
+          departments.csv | art,Art,1.000               | 4: quota '1.000' is ambiguous; write 1000 or 1
           departments.csv | art,Art,1.2E+05             | 4: quota '1.2E+05' may have been rounded
           departments.csv | art,Art,-1                  | 4: quota must be from 0
           courses.csv     | sets,Math,Sets,4,5          | 6: department_id 'Math' is not defined
           courses.csv     | sets,math,Sets,3.5,5        | 6: credits must be a whole number
-          sections.csv    | x,logic,5,Tu,09:00,10:00    | 7: days must be one letter of MTWRFSU
-          sections.csv    | x,logic,5,FR,09:00,10:00    | 7: days FR can be
-          sections.csv    | x,logic,5,TUFR,09:00,10:00  | 7: days TUFR can be
-          sections.csv    | x,logic,5,MTWTF,09:00,10:00 | 7: days must be one letter of MTWRFSU
+          courses.csv     | sets,math,Sets,3.500,5      | 6: credits must be a whole number
+          students.csv    | s5,1.000,math               | 6: max_credits '1.000' is ambiguous
+          sections.csv    | x,logic,5,Di,09:00,10:00    | 7: days must be letters of MTWRFSU or
+          sections.csv    | x,logic,5,/,09:00,10:00     | 7: days must be letters of MTWRFSU or
+          sections.csv    | x,logic,5,FR,09:00,10:00    | 7: days 'FR' is ambiguous; write Fri, or Fri Thu
+          sections.csv    | x,logic,5,TUFR,09:00,10:00  | 7: days 'TUFR' is ambiguous
+          sections.csv    | x,logic,5,TU,09:00,10:00    | 7: days 'TU' is ambiguous; write Tue, or Tue Sun
+          sections.csv    | x,logic,5,MTU,09:00,10:00   | 7: days 'MTU' is ambiguous
+          sections.csv    | x,logic,5,TH,09:00,10:00    | 7: days 'TH' is ambiguous; write Thu, or Tue Thu
+          sections.csv    | x,logic,5,M-W,09:00,10:00   | 7: days 'M-W' may be a range
+          sections.csv    | x,logic,5,M-W F,09:00,10:00 | 7: days 'M-W F' may be a range
+          sections.csv    | x,logic,5,MTWTF,09:00,10:00 | 7: days 'MTWTF' has Tue twice
+          sections.csv    | x,logic,5,TBA,09:00,10:00   | 7: days must be letters of MTWRFSU or
+          sections.csv    | x,logic,5,M,9.50,10.50      | 7: start_time must be a time of day
+          sections.csv    | x,logic,5,M,9,10            | 7: start_time must be a time of day
           sections.csv    | x,logic,5,,09:00,10:00      | 7: days is empty
           sections.csv    | x,logic,5,M,11:00,1:00      | 7: end_time 1:00 is not after start_time 11:00
           sections.csv    | x,logic,5,M,09:00,25:00     | 7: end_time must be a time of day
@@ -146,23 +160,85 @@ class CatalogReaderTest {
     assertError(fileName + ":" + expectedError);
   }
 
+  /** {@code otherDays} are those of an earlier row, and may show the file's notation. */
   @ParameterizedTest
-  @CsvSource({"SU, SU", "TU, TU", "su, SU"})
-  void readsTwoDaysAmongOneLetterDays(String days, String expectedDays) throws IOException {
-    SampleCatalog.replaceText(directory.resolve("sections.csv"), ",W,", "," + days + ",");
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TR   | TTH                 | TR
+          TR   | tth                 | TR
+          TR   | TTh                 | TR
+          TR   | TuTh                | TR
+          TR   | TUTH                | TR
+          TR   | T/TH                | TR
+          TR   | Tu                  | T
+          TR   | Su                  | U
+          TR   | SaSu                | SU
+          TR   | Tues. & Thurs.      | TR
+          TR   | Mondays and Fridays | MF
+          TR   | Mon, Wed, Fri       | MWF
+          TR   | M W F               | MWF
+          TR   | M-W-F               | MWF
+          TR   | -T-R---             | TR
+          TR   | MOWEFR              | MWF
+          TR   | MTWTHF              | MTWRF
+          TR   | MTWHF               | MTWRF
+          TR   | THU                 | R
+          TR   | SAT                 | S
+          TR   | UT                  | UT
+          TR   | SU                  | SU
+          F    | su                  | SU
+          ''   | MTWRFSU             | MTWRFSU
+          TTH  | TU                  | T
+          TTH  | TH                  | R
+          TTH  | MTH                 | MR
+          MOWE | FR                  | F
+          SA   | SU                  | U
+          H    | TH                  | TR
+          """)
+  void readsDaysInTheNotationOfTheirFile(String otherDays, String days, String expectedDays)
+      throws IOException {
+    writeSections(otherDays, days);
     assertThat(CatalogReader.readCatalog(directory).sections().get("logic-1").listing().meeting())
         .extracting(Meeting::days)
         .isEqualTo(expectedDays);
   }
 
   @ParameterizedTest
-  @CsvSource({"TR, TU, TU", "TR, tu, TU", "MW|TR|W, SU, SU"})
-  void reportsAmbiguousDaysIfNoOtherRowShowsTheNotation(
-      String replacedDays, String days, String expectedDays) throws IOException {
+  @CsvSource({"MW, TU", "MW, tu", "TR, TU", "MWF, TH", "'', SU", "TU, SU", "TuR, SU"})
+  void reportsAmbiguousDaysIfNoOtherRowShowsTheNotation(String otherDays, String days)
+      throws IOException {
+    writeSections(otherDays, days);
+    assertError("sections.csv:3: days '" + days + "' is ambiguous");
+  }
+
+  private void writeSections(String firstDays, String secondDays) throws IOException {
     Files.writeString(
         directory.resolve("sections.csv"),
-        SampleCatalog.SECTIONS.replaceAll(",(" + replacedDays + "),", "," + days + ","));
-    assertError("sections.csv: days " + expectedDays + " can be");
+        """
+        section_id,course_id,capacity,days,start_time,end_time
+        algebra-1,algebra,1,%s
+        logic-1,logic,5,"%s",09:30,10:30
+        """
+            .formatted(firstDays.isEmpty() ? "" : firstDays + ",09:00,10:00", secondDays));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {",|4.000|18.000", ";|4,000|18,000", ";|4.000|18.000", ",|4.0000|18.00"})
+  void readsCreditsWithDecimals(String separator, String credits, String maxCredits)
+      throws IOException {
+    for (String fileName : List.of("courses.csv", "students.csv")) {
+      SampleCatalog.replaceText(directory.resolve(fileName), ",", separator);
+    }
+    SampleCatalog.replaceText(
+        directory.resolve("courses.csv"), "Logic" + separator + 4, "Logic" + separator + credits);
+    SampleCatalog.replaceText(directory.resolve("students.csv"), "10", maxCredits);
+    Catalog catalog = CatalogReader.readCatalog(directory);
+    assertThat(catalog.courses().get("logic").definition().credits()).isEqualTo(4);
+    assertThat(catalog.students().get("s1").maxCredits()).isEqualTo(18);
   }
 
   @Test
@@ -172,12 +248,33 @@ class CatalogReaderTest {
     assertError("enrollments.csv:1: a data row is above the header of line 2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          department_id,name,quota,notes      | math,Mathematics,2,200,
+          department_id,name,quota,notes      | math,Mathematics,2,200
+          department_id,name,quota,notes,dean | math,Mathematics,2,200,closed
+          department_id,quota,name,notes      | math,2,200,Mathematics
+          """)
+  void reportsAnUnquotedNumberBeforeAnIgnoredColumn(String header, String row) throws IOException {
+    Files.writeString(directory.resolve("departments.csv"), header + "\n" + row + "\n");
+    assertError("departments.csv:2: quota and the next field may be the one number 2,200");
+  }
+
   @Test
-  void reportsAnUnquotedNumberBeforeAnIgnoredColumn() throws IOException {
+  void readsNumbersThatCannotBeSplit() throws IOException {
     Files.writeString(
         directory.resolve("departments.csv"),
-        "department_id,name,quota,notes\nmath,Mathematics,2,200,\n");
-    assertError("departments.csv:2: the row has more fields than the header, so 2,200 may be one");
+        "department_id,name,quota,room\nmath,,\"30\",101\nphysics,,30.0,101\nart,,30,\"101\"\n");
+    SampleCatalog.replaceText(directory.resolve("courses.csv"), "capacity", "capacity,room");
+    SampleCatalog.replaceText(directory.resolve("courses.csv"), "Logic,4,5", "Logic,4,200,B12");
+    Catalog catalog = CatalogReader.readCatalog(directory);
+    assertThat(catalog.departments().values())
+        .extracting(Catalog.DepartmentRow::quota)
+        .containsExactly(30, 30, 30);
+    assertThat(catalog.courses().get("logic").definition().capacity()).isEqualTo(200);
   }
 
   @Test
