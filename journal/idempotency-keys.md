@@ -1,5 +1,7 @@
 # Truthful answers for idempotency keys
 
+The width of the hash, and the order of sets and maps, are superseded by [64-bit hashes](wide-key-fingerprints.md).
+
 ## Problem
 Three answers were wrong. A key that committed, was repeated at 270 s and looked up at 490 s was `refused`. A key reused for another call returned the first call's result.
 And keyed requests that a client throttled were `unknown`, although their shard was answering.

@@ -1,5 +1,7 @@
 # A committed keyed request is misreported across a deployment
 
+The cost below is superseded by [64-bit hashes](../wide-key-fingerprints.md).
+
 **Found by** an independent tester, in three forms.
 
 | how it showed | cause | fix | test |

@@ -174,7 +174,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     connection.submit(
         new Submission(
             invocation.findRoutingContext(),
-            invocation.encode(),
+            (idempotencyKey == null ? invocation : invocation.withResultTypeHash(model)).encode(),
             isExclusive,
             idempotencyKey,
             shard),

@@ -39,7 +39,8 @@ final class JsonInvocations {
     EncodedCall call = selectOverload(model, overloads, arguments);
     ContextKey target = new ContextKey(model.getRootId(), id);
     return Invocation.ofCall(target, call.method(), call.arguments())
-        .withTypesHash(call.method().hashParameterTypes(call.types()));
+        .withTypesHash(call.method().hashParameterTypes(call.types()))
+        .withResultTypeHash(call.method());
   }
 
   /** {@code constructorName} is a class name, optionally followed by a list of parameter types. */
@@ -55,7 +56,8 @@ final class JsonInvocations {
     }
     EncodedCall call = selectOverload(model, overloads, arguments);
     return Invocation.ofCreation(
-        call.method(), arguments.listArguments(call.method()).toArray(), call.arguments());
+            call.method(), arguments.listArguments(call.method()).toArray(), call.arguments())
+        .withResultTypeHash(call.method());
   }
 
   /** Returns the public constructors and methods of each context class, as Java declarations. */

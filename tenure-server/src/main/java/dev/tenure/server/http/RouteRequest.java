@@ -59,13 +59,13 @@ public final class RouteRequest {
   }
 
   /** Returns a hash of the path and the body, which no version of the application changes. */
-  int computeSourceHash() {
+  long computeSourceHash() {
     MessageDigest digest = Digests.createDigest();
     digest.update(
         new ByteWriter()
             .writeList(target.segments(), (segment, output) -> output.writeString(segment))
             .toByteArray());
-    return new ByteReader(digest.digest(body)).readInt();
+    return new ByteReader(digest.digest(body)).readLong();
   }
 
   /** Returns when the last byte of the request arrived. */

@@ -14,6 +14,7 @@ import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.schema.Invocation;
@@ -51,6 +52,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -293,6 +296,10 @@ class EventRoutesTest {
 
     public List<Shape> echoShapes(List<Shape> value) {
       return value;
+    }
+
+    public int countOrdered(SequencedMap<String, SequencedSet<Integer>> value) {
+      return value.size();
     }
 
     public Map<Integer, SortedSet<Color>> echoMap(Map<Integer, SortedSet<Color>> value) {
@@ -756,13 +763,25 @@ class EventRoutesTest {
   }
 
   @Test
+  void declaredOrderDistinguishesCalls() throws Exception {
+    assertResponse(postJson("Echo/e1/countOrdered", "[{\"a\": [1, 2], \"b\": []}]"), 200, "2");
+    postJson("Echo/e1/countOrdered", "[{\"a\": [2, 1], \"b\": []}]");
+    postJson("Echo/e1/countOrdered", "[{\"b\": [], \"a\": [1, 2]}]");
+
+    assertThat(submissions)
+        .map(sent -> CallFingerprint.computeFingerprint(sent.payload()).callHash())
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void identicalRequestIsTheSameCallInEveryVersion() throws Exception {
     postKeyed("Echo/e1/subtract", "[9, 2]");
     schema = new PinnedSchema(new VersionPin(2), Schema.of(List.of(Widened.Echo.class)));
     forcedStatus = Completion.Status.REFUSED;
     postKeyed("Echo/e1/subtract", "[9, 2]");
     postKeyed("Echo/e1/subtract", "[9, 3]");
-    List<Long> fingerprints =
+    List<KeyFingerprints> fingerprints =
         submissions.stream()
             .map(sent -> CallFingerprint.computeFingerprint(sent.payload()))
             .toList();

@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param body the encoded result or exception, or the encoded {@link Refusal}
  * @param fingerprint that of the call, if it has an idempotency key. It is stored last, if at all
  */
-public record EventOutcome(Reply.Status status, int shardCount, byte[] body, long fingerprint) {
+public record EventOutcome(
+    Reply.Status status, int shardCount, byte[] body, KeyFingerprints fingerprint) {
   public EventOutcome(Reply.Status status, int shardCount, byte[] body) {
     this(status, shardCount, body, RequestId.NO_FINGERPRINT);
   }
@@ -32,7 +34,7 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
         reader.readEnum(Reply.Status.values()),
         reader.readVarInt(),
         reader.readBytes(),
-        reader.hasRemaining() ? reader.readLong() : RequestId.NO_FINGERPRINT);
+        KeyFingerprints.readFrom(reader));
   }
 
   /** Returns why the event was refused, or null if it was not. */
@@ -40,7 +42,7 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
     return status == Reply.Status.REFUSED ? Refusal.decode(body) : null;
   }
 
-  public EventOutcome withFingerprint(long newFingerprint) {
+  public EventOutcome withFingerprint(KeyFingerprints newFingerprint) {
     return new EventOutcome(status, shardCount, body, newFingerprint);
   }
 
@@ -50,11 +52,11 @@ public record EventOutcome(Reply.Status status, int shardCount, byte[] body, lon
             + ByteWriter.measureVarLong(shardCount)
             + ByteWriter.measureVarLong(body.length)
             + body.length
-            + (fingerprint == RequestId.NO_FINGERPRINT ? 0 : Long.BYTES);
+            + (fingerprint.isAbsent() ? 0 : KeyFingerprints.BYTES);
     ByteWriter writer =
         new ByteWriter(length).writeEnum(status).writeVarInt(shardCount).writeBytes(body);
-    if (fingerprint != RequestId.NO_FINGERPRINT) {
-      writer.writeLong(fingerprint);
+    if (!fingerprint.isAbsent()) {
+      fingerprint.writeTo(writer);
     }
     return writer.getBuffer();
   }

@@ -20,7 +20,14 @@ import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -312,6 +319,34 @@ class IdempotencyKeyTest {
     assertThat(keyed.call(till, Till::depositItems, new Till.Price(0), equalItems)).isEqualTo(1);
     assertThatThrownBy(() -> keyed.call(till, Till::depositItems, new Till.Price(1), equalItems))
         .isInstanceOf(IdempotencyKeyException.class);
+  }
+
+  @Test
+  void orderDistinguishesCallsIfTheDeclaredTypeHasOne() {
+    NavigableMap<String, Long> sorted = new TreeMap<>(Map.of("a", 10L, "b", 20L));
+    List<SequencedMap<String, Long>> amounts = List.of(new LinkedHashMap<>(sorted));
+    List<SequencedMap<String, Long>> sortedAmounts = List.of(sorted);
+    List<SequencedMap<String, Long>> reversedAmounts =
+        List.of(new LinkedHashMap<>(sorted.reversed()));
+    LinkedHashSet<String> tags = new LinkedHashSet<>(List.of("x", "yy"));
+    LinkedHashSet<String> reversedTags = new LinkedHashSet<>(tags.reversed());
+
+    assertThat(keyed.call(till, Till::depositInOrder, amounts, tags)).isEqualTo(11);
+    assertThat(keyed.call(till, Till::depositInOrder, sortedAmounts, tags)).isEqualTo(11);
+    assertThatThrownBy(() -> keyed.call(till, Till::depositInOrder, reversedAmounts, tags))
+        .isInstanceOf(IdempotencyKeyException.class);
+    assertThatThrownBy(() -> keyed.call(till, Till::depositInOrder, amounts, reversedTags))
+        .isInstanceOf(IdempotencyKeyException.class);
+  }
+
+  @Test
+  void orderDoesNotDistinguishCallsIfTheDeclaredTypeHasNone() {
+    LinkedHashSet<Long> amounts = new LinkedHashSet<>(List.of(2L, 1L));
+
+    assertThat(keyed.call(till, Till::depositAll, amounts)).isEqualTo(3);
+    assertThat(keyed.call(till, Till::depositAll, new LinkedHashSet<>(amounts.reversed())))
+        .isEqualTo(3);
+    assertThat(keyed.call(till, Till::depositAll, Set.of(1L, 2L))).isEqualTo(3);
   }
 
   @Test

@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /** The application of the tests of outcomes and storage limits. */
 @Context
@@ -31,6 +34,14 @@ public class Till {
 
   public long depositItems(Price price, Object items) {
     return deposit(price.cents() + ((Collection<?>) items).size());
+  }
+
+  public long depositInOrder(List<SequencedMap<String, Long>> amounts, SequencedSet<String> tags) {
+    return deposit(amounts.getFirst().firstEntry().getValue() + tags.getFirst().length());
+  }
+
+  public long depositAll(Set<Long> amounts) {
+    return deposit(amounts.stream().mapToLong(Long::longValue).sum());
   }
 
   public long withdraw(long amount) {

@@ -1,45 +1,90 @@
 package dev.tenure.core.request;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+
 /**
- * The layout of the fingerprint that tells apart the calls with one idempotency key. It has 24 bits
- * of a hash of the encoded call, 24 of a hash of the text that the call was converted from, if any,
- * and 16 of the declared result type. Stored outcomes depend on it.
+ * The hashes that tell apart the calls with one idempotency key. Stored outcomes and request ids
+ * depend on their encoding.
  *
- * <p>Two calls are the same if either of the first two parts is equal. A deployment can change how
- * a text is encoded, and a Java client has no text.
+ * <p>Two calls are the same if their call hashes or their source hashes are equal. A deployment can
+ * change how a text is encoded, and a Java client has no text.
+ *
+ * @param shortHashes all that an outcome or id of formats 2 to 4 has, and compared only with one of
+ *     those: 24 bits for the call, 24 for the source and 16 for the result type
+ * @param callHash of the target, the method and the arguments; 0 only before format 5
+ * @param sourceHash of the text that the call was converted from; 0 without one
+ * @param resultTypeHash of the declared result type
  */
-public final class KeyFingerprints {
-  private static final int HASH_BITS = 24;
-  private static final int HASH_MASK = (1 << HASH_BITS) - 1;
+public record KeyFingerprints(
+    long shortHashes, long callHash, long sourceHash, long resultTypeHash) {
+  /** The length of the encoding, unless the fingerprint {@linkplain #isAbsent is absent}. */
+  public static final int BYTES = 4 * Long.BYTES;
 
-  private KeyFingerprints() {}
+  /** Matches every call. It is that of a request without a key, and of any in format 1. */
+  static final KeyFingerprints NONE = new KeyFingerprints(0, 0, 0, 0);
 
-  /** {@code sourceHash} is 0 for a call without a text. The result is never 0. */
-  public static long combineHashes(int callHash, int sourceHash, int resultTypeHash) {
+  private static final int SHORT_HASH_BITS = 24;
+  private static final int SHORT_HASH_MASK = (1 << SHORT_HASH_BITS) - 1;
+
+  /** Returns {@link #shortHashes}, which is never 0. {@code sourceHash} is 0 without a text. */
+  public static long combineShortHashes(int callHash, int sourceHash, int resultTypeHash) {
     long hashes =
-        ((long) shortenHash(callHash) << HASH_BITS)
+        ((long) shortenHash(callHash) << SHORT_HASH_BITS)
             | (sourceHash == 0 ? 0 : shortenHash(sourceHash));
     return (hashes << Short.SIZE) | (char) resultTypeHash;
   }
 
-  static boolean isSameCall(long first, long second) {
-    return getCallHash(first) == getCallHash(second)
-        || (getSourceHash(first) != 0 && getSourceHash(first) == getSourceHash(second));
+  /** The encoding of an earlier format is a prefix of this one's, and ends its input. */
+  public static KeyFingerprints readFrom(ByteReader reader) {
+    long shortHashes = reader.hasRemaining() ? reader.readLong() : 0;
+    if (shortHashes == 0) {
+      return NONE;
+    }
+    return reader.hasRemaining()
+        ? new KeyFingerprints(shortHashes, reader.readLong(), reader.readLong(), reader.readLong())
+        : new KeyFingerprints(shortHashes, 0, 0, 0);
   }
 
-  static boolean haveSameResultType(long first, long second) {
-    return (short) first == (short) second;
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(shortHashes);
+    if (!isAbsent()) {
+      writer.writeLong(callHash).writeLong(sourceHash).writeLong(resultTypeHash);
+    }
+  }
+
+  public boolean isAbsent() {
+    return shortHashes == 0;
+  }
+
+  boolean matchesCall(KeyFingerprints other) {
+    if (isAbsent() || other.isAbsent()) {
+      return true;
+    } else if (callHash == 0 || other.callHash == 0) {
+      return getShortCallHash() == other.getShortCallHash()
+          || (getShortSourceHash() != 0 && getShortSourceHash() == other.getShortSourceHash());
+    }
+    return callHash == other.callHash || (sourceHash != 0 && sourceHash == other.sourceHash);
+  }
+
+  boolean matchesResultType(KeyFingerprints other) {
+    if (isAbsent() || other.isAbsent()) {
+      return true;
+    } else if (callHash == 0 || other.callHash == 0) {
+      return (short) shortHashes == (short) other.shortHashes;
+    }
+    return resultTypeHash == other.resultTypeHash;
   }
 
   private static int shortenHash(int hash) {
-    return Math.max(1, hash & HASH_MASK);
+    return Math.max(1, hash & SHORT_HASH_MASK);
   }
 
-  private static long getCallHash(long fingerprint) {
-    return fingerprint >>> (Short.SIZE + HASH_BITS);
+  private long getShortCallHash() {
+    return shortHashes >>> (Short.SIZE + SHORT_HASH_BITS);
   }
 
-  private static long getSourceHash(long fingerprint) {
-    return (fingerprint >>> Short.SIZE) & HASH_MASK;
+  private long getShortSourceHash() {
+    return (shortHashes >>> Short.SIZE) & SHORT_HASH_MASK;
   }
 }

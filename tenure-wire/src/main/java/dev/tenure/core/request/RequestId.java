@@ -17,13 +17,14 @@ import java.util.UUID;
  * @param epoch the shard's outcome epoch, as the client learned it at most {@link
  *     #MAX_EPOCH_AGE_NS} before it first sent the request. It dates the request for expiry, and
  *     does not identify it. A keyed call that was not sent has a {@link SubmissionTime} here
- * @param fingerprint for an idempotency key, the {@linkplain KeyFingerprints hashes} of the call
- *     that the key is used with; else {@link #NO_FINGERPRINT}
+ * @param fingerprint for an idempotency key, the hashes of the call that the key is used with; else
+ *     {@link #NO_FINGERPRINT}
  */
-public record RequestId(int shard, UUID session, long sequence, long epoch, long fingerprint)
+public record RequestId(
+    int shard, UUID session, long sequence, long epoch, KeyFingerprints fingerprint)
     implements Message {
   /** Matches every call. Ids and outcomes of format 1 have no other fingerprint. */
-  public static final long NO_FINGERPRINT = 0;
+  public static final KeyFingerprints NO_FINGERPRINT = KeyFingerprints.NONE;
 
   public static final long MAX_EPOCH_AGE_NS = 60_000_000_000L;
 
@@ -50,7 +51,7 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
     UUID session = new UUID(reader.readLong(), reader.readLong());
     long sequence = reader.readVarLong();
     long epoch = reader.readVarLong();
-    long fingerprint = sequence == 0 && reader.hasRemaining() ? reader.readLong() : NO_FINGERPRINT;
+    KeyFingerprints fingerprint = sequence == 0 ? KeyFingerprints.readFrom(reader) : NO_FINGERPRINT;
     return new RequestId(shard, session, sequence, epoch, fingerprint);
   }
 
@@ -60,19 +61,13 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
   }
 
   /** Returns whether an outcome with {@code outcomeFingerprint} belongs to this id's call. */
-  public boolean matchesFingerprint(long outcomeFingerprint) {
-    return lacksFingerprint(outcomeFingerprint)
-        || KeyFingerprints.isSameCall(fingerprint, outcomeFingerprint);
+  public boolean matchesFingerprint(KeyFingerprints outcomeFingerprint) {
+    return fingerprint.matchesCall(outcomeFingerprint);
   }
 
   /** Returns whether this id's caller expects the type of result that such an outcome has. */
-  public boolean matchesResultType(long outcomeFingerprint) {
-    return lacksFingerprint(outcomeFingerprint)
-        || KeyFingerprints.haveSameResultType(fingerprint, outcomeFingerprint);
-  }
-
-  private boolean lacksFingerprint(long outcomeFingerprint) {
-    return fingerprint == NO_FINGERPRINT || outcomeFingerprint == NO_FINGERPRINT;
+  public boolean matchesResultType(KeyFingerprints outcomeFingerprint) {
+    return fingerprint.matchesResultType(outcomeFingerprint);
   }
 
   public RequestId withEpoch(long newEpoch) {
@@ -102,7 +97,7 @@ public record RequestId(int shard, UUID session, long sequence, long epoch, long
         .writeVarLong(sequence)
         .writeVarLong(epoch);
     if (isKeyed()) {
-      writer.writeLong(fingerprint);
+      fingerprint.writeTo(writer);
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.tenure.core.schema;
 
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.Digests;
 import dev.tenure.core.value.StoredNames;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -26,12 +29,18 @@ public final class Fingerprints {
     return (shapeHash << Integer.SIZE) | (resultHash & 0xFFFF_0000L) | (namesHash >>> Short.SIZE);
   }
 
-  /** Returns an id of a method that changes with its declared result type. */
-  static int computeResultId(int methodId, long fingerprint) {
-    return methodId ^ getResultTypeHash(fingerprint);
+  /** Returns the 64-bit hash of the declared result type, which an idempotency key compares. */
+  static long computeResultTypeHash(CallShape shape) {
+    byte[] types = shape.result().types().toString().getBytes(StandardCharsets.UTF_8);
+    return new ByteReader(Digests.digestValue(types)).readLong();
   }
 
-  static int getResultTypeHash(long fingerprint) {
+  /** Returns an id of a method that changes with its declared result type. */
+  static int computeResultId(int methodId, long fingerprint) {
+    return methodId ^ getShortResultTypeHash(fingerprint);
+  }
+
+  static int getShortResultTypeHash(long fingerprint) {
     return (int) fingerprint >>> Short.SIZE;
   }
 

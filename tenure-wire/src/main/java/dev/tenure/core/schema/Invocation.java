@@ -19,15 +19,26 @@ import org.jspecify.annotations.Nullable;
  * @param arguments encoded by the {@link MethodModel}, or by the system event
  * @param typesHash {@link MethodModel#hashParameterTypes} for the class that the caller took the
  *     target to have, if converting the arguments depended on it; else 0
+ * @param resultTypeHash of the result type that the caller expects, or 0. Only a call with an
+ *     idempotency key needs it
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Invocation(
-    Kind kind, ContextKey target, int methodId, long fingerprint, byte[] arguments, int typesHash) {
+    Kind kind,
+    ContextKey target,
+    int methodId,
+    long fingerprint,
+    byte[] arguments,
+    int typesHash,
+    long resultTypeHash) {
   /** Format 1 has no fingerprint. */
   private static final int FORMAT_VERSION = 2;
 
   /** Precedes a {@link #typesHash} other than 0, and is no format version. */
   private static final int TYPES_MARKER = 0x81;
+
+  /** Precedes a {@link #resultTypeHash} other than 0, and is no format version. */
+  private static final int RESULT_TYPE_MARKER = 0x82;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -51,7 +62,7 @@ public record Invocation(
   /** Returns a call whose arguments the caller has already encoded. */
   public static Invocation ofCall(ContextKey target, MethodModel method, byte[] encodedArguments) {
     return new Invocation(
-        Kind.CALL, target, method.getId(), method.getFingerprint(), encodedArguments, 0);
+        Kind.CALL, target, method.getId(), method.getFingerprint(), encodedArguments, 0, 0);
   }
 
   /** Returns a creation that is routed as if its first {@code String} argument were the new id. */
@@ -77,21 +88,19 @@ public record Invocation(
         constructor.getId(),
         constructor.getFingerprint(),
         encodedArguments,
+        0,
         0);
   }
 
   public static Invocation ofSystemEvent(ContextKey target, int eventNumber, byte[] arguments) {
-    return new Invocation(Kind.SYSTEM_EVENT, target, eventNumber, Fingerprints.NONE, arguments, 0);
+    return new Invocation(
+        Kind.SYSTEM_EVENT, target, eventNumber, Fingerprints.NONE, arguments, 0, 0);
   }
 
   public static Invocation decode(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
-    int typesHash = 0;
-    if (reader.hasRemaining()
-        && Byte.toUnsignedInt(payload[reader.getPosition()]) == TYPES_MARKER) {
-      reader.skipBytes(1);
-      typesHash = reader.readInt();
-    }
+    int typesHash = skipMarker(reader, payload, TYPES_MARKER) ? reader.readInt() : 0;
+    long resultTypeHash = skipMarker(reader, payload, RESULT_TYPE_MARKER) ? reader.readLong() : 0;
     int formatVersion = reader.readFormatVersion("invocation", FORMAT_VERSION);
     return new Invocation(
         reader.readEnum(KINDS),
@@ -99,17 +108,37 @@ public record Invocation(
         reader.readInt(),
         formatVersion == 1 ? Fingerprints.NONE : reader.readLong(),
         reader.readRaw(reader.getRemaining()),
-        typesHash);
+        typesHash,
+        resultTypeHash);
+  }
+
+  /** Skips the next byte of {@code reader} if it is {@code marker}, and returns whether it is. */
+  private static boolean skipMarker(ByteReader reader, byte[] payload, int marker) {
+    boolean isPresent =
+        reader.hasRemaining() && Byte.toUnsignedInt(payload[reader.getPosition()]) == marker;
+    if (isPresent) {
+      reader.skipBytes(1);
+    }
+    return isPresent;
   }
 
   public Invocation withTypesHash(int hash) {
-    return new Invocation(kind, target, methodId, fingerprint, arguments, hash);
+    return new Invocation(kind, target, methodId, fingerprint, arguments, hash, resultTypeHash);
+  }
+
+  /** Returns this invocation of {@code method} with the hash of that method's result type. */
+  public Invocation withResultTypeHash(MethodModel method) {
+    return new Invocation(
+        kind, target, methodId, fingerprint, arguments, typesHash, method.getResultTypeHash());
   }
 
   public byte[] encode() {
     ByteWriter writer = new ByteWriter(arguments.length + 40);
     if (typesHash != 0) {
       writer.writeByte(TYPES_MARKER).writeInt(typesHash);
+    }
+    if (resultTypeHash != 0) {
+      writer.writeByte(RESULT_TYPE_MARKER).writeLong(resultTypeHash);
     }
     target.writeTo(writer.writeByte(FORMAT_VERSION).writeEnum(kind));
     return writer.writeInt(methodId).writeLong(fingerprint).writeRaw(arguments).toByteArray();

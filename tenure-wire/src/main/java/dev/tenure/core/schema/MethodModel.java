@@ -32,6 +32,7 @@ public final class MethodModel {
   private final Executable executable;
   private final int id;
   private final long fingerprint;
+  private final long resultTypeHash;
   private final boolean isInternal;
   private final List<ValueType> parameterTypes;
   private final ArgumentsCodec argumentsCodec;
@@ -48,7 +49,9 @@ public final class MethodModel {
     this.id =
         StoredNames.computeId(
             StoredNames.getStoredName(executable.getDeclaringClass()) + "." + getStoredSignature());
-    this.fingerprint = Fingerprints.computeFingerprint(computeShape(), listParameterNames());
+    CallShape shape = computeShape();
+    this.fingerprint = Fingerprints.computeFingerprint(shape, listParameterNames());
+    this.resultTypeHash = Fingerprints.computeResultTypeHash(shape);
     this.isInternal = executable.isAnnotationPresent(Internal.class);
     this.parameterTypes =
         Arrays.stream(executable.getGenericParameterTypes()).map(ValueType::of).toList();
@@ -86,6 +89,11 @@ public final class MethodModel {
   /** See {@link Fingerprints}. */
   public long getFingerprint() {
     return fingerprint;
+  }
+
+  /** See {@link Fingerprints#computeResultTypeHash}. */
+  long getResultTypeHash() {
+    return resultTypeHash;
   }
 
   /**

@@ -20,7 +20,7 @@ public record VersionPin(long digestPrefix) {
   /** No invocation starts with this byte, since that is its format version. */
   private static final byte MARKER = (byte) 0x80;
 
-  private static final int LENGTH = 1 + Long.BYTES + Integer.BYTES;
+  private static final int LENGTH = 1 + 2 * Long.BYTES;
 
   /** Returns the pin of the application with the hexadecimal {@code digest}. */
   public static VersionPin ofDigest(String digest) {
@@ -47,11 +47,11 @@ public record VersionPin(long digestPrefix) {
         : new VersionPin(new ByteReader(payload, 1, Long.BYTES).readLong());
   }
 
-  /** Returns the hash that {@link #pinPayload(byte[], int)} was given, or 0 without a pin. */
-  static int readSourceHash(byte[] payload) {
+  /** Returns the hash that {@link #pinPayload(byte[], long)} was given, or 0 without a pin. */
+  static long readSourceHash(byte[] payload) {
     return getLength(payload) == 0
         ? 0
-        : new ByteReader(payload, 1 + Long.BYTES, Integer.BYTES).readInt();
+        : new ByteReader(payload, 1 + Long.BYTES, Long.BYTES).readLong();
   }
 
   /** Returns the pin of the current application if {@code refusal} is that of a stale pin. */
@@ -73,11 +73,11 @@ public record VersionPin(long digestPrefix) {
   }
 
   /** {@code sourceHash} identifies the text that was converted to {@code invocation}, or is 0. */
-  public byte[] pinPayload(byte[] invocation, int sourceHash) {
+  public byte[] pinPayload(byte[] invocation, long sourceHash) {
     return new ByteWriter(LENGTH + invocation.length)
         .writeByte(MARKER)
         .writeLong(digestPrefix)
-        .writeInt(sourceHash)
+        .writeLong(sourceHash)
         .writeRaw(invocation)
         .toByteArray();
   }

@@ -18,30 +18,48 @@ public final class CanonicalValues {
 
   private final byte[] input;
   private final ByteReader reader;
+  private final boolean keepsDeclaredOrder;
 
-  private CanonicalValues(byte[] input) {
+  private CanonicalValues(byte[] input, boolean keepsDeclaredOrder) {
     this.input = input;
     this.reader = new ByteReader(input);
+    this.keepsDeclaredOrder = keepsDeclaredOrder;
   }
 
   /** Returns the canonical form of a sequence of encoded {@code values}, which is not decodable. */
   public static byte[] canonicalizeValues(byte[] values) {
-    CanonicalValues source = new CanonicalValues(values);
-    ByteWriter output = new ByteWriter(values.length);
-    while (source.reader.hasRemaining()) {
-      source.copyValue(output, 0);
+    return new CanonicalValues(values, /* keepsDeclaredOrder= */ false).copyValues();
+  }
+
+  /**
+   * Like {@link #canonicalizeValues}, but keeps the order of each set or map whose {@linkplain
+   * ContainerCodec#hasDeclaredOrder declared type has one}.
+   */
+  public static byte[] canonicalizeArguments(byte[] arguments) {
+    return new CanonicalValues(arguments, /* keepsDeclaredOrder= */ true).copyValues();
+  }
+
+  private byte[] copyValues() {
+    ByteWriter output = new ByteWriter(input.length);
+    while (reader.hasRemaining()) {
+      copyValue(output, 0);
     }
     return output.toByteArray();
   }
 
   private void copyValue(ByteWriter output, int depth) {
+    copyValue(output, depth, /* isOrdered= */ false);
+  }
+
+  /** {@code isOrdered} is whether the value keeps its order, if it is a set or a map. */
+  private void copyValue(ByteWriter output, int depth, boolean isOrdered) {
     ValueReader.checkDepth(depth);
     int start = reader.getPosition();
     int tag = reader.readByte();
     switch (tag) {
       case Tag.SHAPE -> {
-        reader.skipBytes(reader.readVarInt());
-        copyValue(output, depth + 1);
+        boolean hasDeclaredOrder = ContainerShape.hasDeclaredOrder(reader.readBytes());
+        copyValue(output, depth + 1, keepsDeclaredOrder && hasDeclaredOrder);
       }
       case Tag.CONSTANT -> {
         reader.skipBytes(Integer.BYTES);
@@ -62,9 +80,11 @@ public final class CanonicalValues {
         }
       }
       case Tag.UNORDERED_SET, Tag.LINKED_SET, Tag.SORTED_SET ->
-          copyEntries(output.writeByte(Tag.UNORDERED_SET), /* valuesPerEntry= */ 1, depth);
+          copyEntries(
+              output.writeByte(Tag.UNORDERED_SET), /* valuesPerEntry= */ 1, depth, isOrdered);
       case Tag.UNORDERED_MAP, Tag.LINKED_MAP, Tag.SORTED_MAP ->
-          copyEntries(output.writeByte(Tag.UNORDERED_MAP), /* valuesPerEntry= */ 2, depth);
+          copyEntries(
+              output.writeByte(Tag.UNORDERED_MAP), /* valuesPerEntry= */ 2, depth, isOrdered);
       default -> {
         ByteReader scalar = new ByteReader(input, start, input.length - start);
         Members.skipValue(scalar);
@@ -92,7 +112,7 @@ public final class CanonicalValues {
     output.writeVarInt(copiedCount).writeRaw(members);
   }
 
-  private void copyEntries(ByteWriter output, int valuesPerEntry, int depth) {
+  private void copyEntries(ByteWriter output, int valuesPerEntry, int depth, boolean isOrdered) {
     int count = reader.readCount();
     int start = output.writeVarInt(count).getSize();
     List<byte[]> entries = new ArrayList<>();
@@ -103,7 +123,9 @@ public final class CanonicalValues {
       entries.add(Arrays.copyOfRange(output.getBuffer(), start, output.getSize()));
       output.truncate(start);
     }
-    entries.sort(Arrays::compareUnsigned);
+    if (!isOrdered) {
+      entries.sort(Arrays::compareUnsigned);
+    }
     entries.forEach(output::writeRaw);
   }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Queue;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -60,7 +62,9 @@ abstract class ContainerCodec extends ValueCodec {
     writer.registerContainer(value);
     ContainerShape shape = selectShape(value, writer);
     int tag = selectTag(shape, value);
-    if (writer.purpose == ValueWriter.Purpose.VALUE && !shape.equals(getImpliedShape(tag))) {
+    if (writer.isArgument && tag != Tag.LIST && hasDeclaredOrder()) {
+      shape.writeDeclaredOrderPrefix(writer);
+    } else if (writer.purpose == ValueWriter.Purpose.VALUE && !shape.equals(getImpliedShape(tag))) {
       shape.writePrefix(writer);
     }
     writer.output.writeByte(tag);
@@ -236,6 +240,15 @@ abstract class ContainerCodec extends ValueCodec {
   /** Returns whether {@code resolver} is that of a context's state or of a follow-up event. */
   private static boolean isStoredState(ContextResolver resolver) {
     return resolver instanceof ObjectIdentities.Provider;
+  }
+
+  /**
+   * Returns whether the declared type keeps its elements in the order that a caller chose. That
+   * order then distinguishes the calls with one idempotency key.
+   */
+  final boolean hasDeclaredOrder() {
+    return (isDeclaredAs(SequencedCollection.class) && !isDeclaredAs(SortedSet.class))
+        || (isDeclaredAs(SequencedMap.class) && !isDeclaredAs(SortedMap.class));
   }
 
   final boolean isDeclaredAs(Class<?> supertype) {

@@ -75,6 +75,12 @@ public record ContainerShape(
   private static final int KEY_SET_FLAG = 1;
   private static final int READ_ONLY_FLAG = 2;
 
+  /** Only in arguments. Decoding ignores it; see {@link ContainerCodec#hasDeclaredOrder}. */
+  private static final int DECLARED_ORDER_FLAG = 4;
+
+  /** The flags follow the implementation and the wrapper. */
+  private static final int FLAGS_INDEX = 2;
+
   static ContainerShape ofComparator(
       Implementation implementation, @Nullable Comparator<?> comparator) {
     return new ContainerShape(implementation, comparator, null, false, Wrapper.NONE, false);
@@ -101,8 +107,12 @@ public record ContainerShape(
   }
 
   public void writeTo(ByteWriter output) {
+    writeWithFlags(output, 0);
+  }
+
+  private void writeWithFlags(ByteWriter output, int flags) {
     output.writeEnum(implementation).writeEnum(wrapper);
-    output.writeByte((isKeySet ? KEY_SET_FLAG : 0) | (isReadOnly ? READ_ONLY_FLAG : 0));
+    output.writeByte(flags | (isKeySet ? KEY_SET_FLAG : 0) | (isReadOnly ? READ_ONLY_FLAG : 0));
     if (enumClass != null) {
       output.writeInt(StoredNames.getClassId(enumClass));
     } else if (comparator != null) {
@@ -112,8 +122,22 @@ public record ContainerShape(
 
   /** Writes the {@link Tag#SHAPE} that precedes a container. */
   void writePrefix(ValueWriter writer) {
+    writePrefixWithFlags(writer, 0);
+  }
+
+  /** Like {@link #writePrefix}, for an argument whose declared type has an order. */
+  void writeDeclaredOrderPrefix(ValueWriter writer) {
+    writePrefixWithFlags(writer, DECLARED_ORDER_FLAG);
+  }
+
+  /** Returns whether {@link #writeDeclaredOrderPrefix} wrote the shape {@code encoding}. */
+  static boolean hasDeclaredOrder(byte[] encoding) {
+    return encoding.length > FLAGS_INDEX && (encoding[FLAGS_INDEX] & DECLARED_ORDER_FLAG) != 0;
+  }
+
+  private void writePrefixWithFlags(ValueWriter writer, int flags) {
     ByteWriter encoding = new ByteWriter(8);
-    writeTo(encoding);
+    writeWithFlags(encoding, flags);
     if (enumClass != null && writer.purpose == ValueWriter.Purpose.RESULT) {
       encoding.writeString(StoredNames.getStoredName(enumClass));
     }

@@ -158,11 +158,21 @@ public final class TreeEncoder {
     if (!(tree instanceof List<?> elements)) {
       throw createMismatch("an array", tree);
     }
-    writer.output.writeByte(selectContainerTag(type.rawClass())).writeVarInt(elements.size());
+    writeContainerHeader(codec, type, elements.size());
     ValueCodec elementCodec = getArgumentCodec(codec, 0);
     for (int index = 0; index < elements.size(); index++) {
       writeChild(index, elementCodec, type.getArgument(0), elements.get(index));
     }
+  }
+
+  private void writeContainerHeader(ValueCodec codec, ValueType type, int count) {
+    int tag = selectContainerTag(type.rawClass());
+    if (tag != Tag.LIST
+        && codec instanceof ContainerCodec container
+        && container.hasDeclaredOrder()) {
+      container.getImpliedShape(tag).writeDeclaredOrderPrefix(writer);
+    }
+    writer.output.writeByte(tag).writeVarInt(count);
   }
 
   private static int selectContainerTag(Class<?> type) {
@@ -185,7 +195,7 @@ public final class TreeEncoder {
             : requireMap(tree).entrySet().stream()
                 .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
                 .toList();
-    writer.output.writeByte(selectContainerTag(type.rawClass())).writeVarInt(pairs.size());
+    writeContainerHeader(codec, type, pairs.size());
     ValueCodec keyCodec = getArgumentCodec(codec, 0);
     ValueCodec valueCodec = getArgumentCodec(codec, 1);
     Set<Object> keys = new HashSet<>();
