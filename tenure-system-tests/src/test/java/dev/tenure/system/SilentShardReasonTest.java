@@ -54,8 +54,8 @@ class SilentShardReasonTest {
             events.stream()
                 .map(event -> ((Outcome.Refused<?>) cluster.await(event)).reason())
                 .distinct())
-        .anyMatch(reason -> reason.contains("more prepares than it can answer"))
-        .noneMatch(reason -> reason.startsWith("no majority"));
+        .anyMatch(reason -> reason.contains("is silent"))
+        .noneMatch(reason -> reason.startsWith("no majority") || reason.contains("more prepares"));
     filter.stopCapture();
   }
 

@@ -19,7 +19,6 @@ record RestoreStatus(RestoreMarker marker, boolean hasData, boolean isCleared) i
     long runtimeByteCount =
         store.getByteCount(SystemContexts.APPLICATION)
             + store.getByteCount(SystemContexts.LATEST_TIME)
-            + store.getByteCount(SystemContexts.DELETIONS)
             + store.getByteCount(SystemContexts.COMMIT_HISTORY)
             + store.getByteCount(SystemContexts.OUTCOMES);
     return new RestoreStatus(

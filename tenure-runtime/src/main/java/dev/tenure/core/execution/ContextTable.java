@@ -161,7 +161,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
         Header.Resident.ofNewContext(
             contextClass.model.getId(),
             contextClass.initialLevel,
-            input.getCreationTimeUs(),
+            input.timeUs(),
             input.randomSeed());
     ContextInstance instance =
         new ContextInstance(this, contextClass, transaction.createContext(header), object);

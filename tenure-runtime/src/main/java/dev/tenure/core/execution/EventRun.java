@@ -52,7 +52,7 @@ final class EventRun implements RunHandler {
     this.scope = RunScope.open(this, input.stepBudget(), input.isShort());
     this.transaction = new Transaction(view, input.isOnEventLoop(), scope, counterProfiles);
     this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
-    this.outbox = new Outbox(catalog, transaction, input);
+    this.outbox = new Outbox(table, input);
     this.services = new EventServices(table, outbox, input);
   }
 
@@ -142,7 +142,7 @@ final class EventRun implements RunHandler {
     }
     // A miss during the check fetches for the whole invocation.
     invocation = followUp.invocation();
-    return new Recipients(catalog, table, input).checkRecipients(followUp) ? invocation : null;
+    return new Recipients(table).checkRecipients(followUp) ? invocation : null;
   }
 
   private byte[] runSystemEvent(Invocation event) {
@@ -174,7 +174,7 @@ final class EventRun implements RunHandler {
     }
     byte[] encoded = method.encodeResult(returned, table);
     table.flushFinalValues();
-    outbox.addressSentCalls(table);
+    outbox.addressSentCalls();
     if (table.hasGraphChanges()) {
       new GraphCompletion(catalog, table).completeChanges(outbox);
     }

@@ -24,31 +24,20 @@ public record FollowUp(Invocation invocation, boolean isTimer, List<Recipient> r
   /**
    * A context that the sender addressed.
    *
-   * @param incarnation null if the context's shard was silent, or the follow-up was sent in format
-   *     1
-   * @param sentMs if {@code incarnation} is null, the time of the sender, which a retry keeps. It
-   *     is 0 for format 1, which precedes every creation time and recorded deletion
+   * @param incarnation null if the follow-up was stored in format 1, or in formats 2 to 4 while the
+   *     context's shard was silent
    */
-  public record Recipient(ContextKey context, @Nullable Long incarnation, long sentMs) {
-    static Recipient ofIncarnation(ContextKey context, long incarnation) {
-      return new Recipient(context, incarnation, 0);
-    }
-
-    static Recipient ofTime(ContextKey context, long sentMs) {
-      return new Recipient(context, null, sentMs);
-    }
-
+  public record Recipient(ContextKey context, @Nullable Long incarnation) {
     private static Recipient readFrom(ByteReader reader) {
       ContextKey context = ContextKey.readFrom(reader);
-      return reader.readBoolean()
-          ? ofIncarnation(context, reader.readLong())
-          : ofTime(context, reader.readLong());
+      boolean hasIncarnation = reader.readBoolean();
+      long incarnation = reader.readLong();
+      return new Recipient(context, hasIncarnation ? incarnation : null);
     }
 
     private void writeTo(ByteWriter writer) {
       context.writeTo(writer);
-      writer.writeBoolean(incarnation != null);
-      writer.writeLong(incarnation != null ? incarnation : sentMs);
+      writer.writeBoolean(incarnation != null).writeLong(incarnation != null ? incarnation : 0);
     }
   }
 
@@ -68,7 +57,7 @@ public record FollowUp(Invocation invocation, boolean isTimer, List<Recipient> r
       Invocation invocation = Invocation.decode(value);
       List<Recipient> recipients =
           findAddressedContexts(invocation).stream()
-              .map(context -> Recipient.ofTime(context, 0))
+              .map(context -> new Recipient(context, null))
               .toList();
       return new FollowUp(invocation, false, recipients);
     }
@@ -76,6 +65,17 @@ public record FollowUp(Invocation invocation, boolean isTimer, List<Recipient> r
         Invocation.decode(reader.readBytes()),
         reader.readBoolean(),
         reader.readList(Recipient::readFrom));
+  }
+
+  /**
+   * Returns this follow-up as an operator retries it. A recipient without an incarnation becomes
+   * whichever context has its id.
+   */
+  FollowUp createRetry() {
+    return new FollowUp(
+        invocation,
+        false,
+        recipients.stream().filter(recipient -> recipient.incarnation() != null).toList());
   }
 
   byte[] encode() {

@@ -59,6 +59,7 @@ final class Outbox implements SharedRefreshes.FollowUps {
     /** The key of a scheduled call, which is stored at once so that the run can cancel it. */
     final byte @Nullable [] key;
 
+    List<ContextInstance> addressedInstances = List.of();
     List<FollowUp.Recipient> recipients = List.of();
 
     SentCall(Invocation invocation, int sequence, boolean isTimer, byte @Nullable [] key) {
@@ -86,6 +87,7 @@ final class Outbox implements SharedRefreshes.FollowUps {
 
   private final ApplicationCatalog catalog;
   private final Transaction transaction;
+  private final Recipients recipients;
   private final EventInput input;
   private int sentCount;
   private @Nullable Invocation sender;
@@ -93,9 +95,10 @@ final class Outbox implements SharedRefreshes.FollowUps {
   /** The calls of this run, by target. */
   private @Nullable Map<ContextKey, CallStream> streams;
 
-  Outbox(ApplicationCatalog catalog, Transaction transaction, EventInput input) {
-    this.catalog = catalog;
-    this.transaction = transaction;
+  Outbox(ContextTable table, EventInput input) {
+    this.catalog = table.getCatalog();
+    this.transaction = table.getTransaction();
+    this.recipients = new Recipients(table);
     this.input = input;
   }
 
@@ -151,11 +154,10 @@ final class Outbox implements SharedRefreshes.FollowUps {
   }
 
   /** Reads the recipients of this run's calls, before any deletion. One batch fetches for all. */
-  void addressSentCalls(ContextTable table) {
+  void addressSentCalls() {
     if (streams == null) {
       return;
     }
-    Recipients recipients = new Recipients(catalog, table, input);
     for (CallStream stream : streams.values()) {
       stream.calls.removeIf(
           call -> call.key != null && !openTimerOutbox(stream).isUnitPresent(call.key));
@@ -165,7 +167,9 @@ final class Outbox implements SharedRefreshes.FollowUps {
         stream ->
             transaction.forEachBatchingMisses(
                 stream.calls,
-                call -> call.recipients = recipients.readRecipients(call.invocation)));
+                call ->
+                    call.recipients =
+                        recipients.readRecipients(call.invocation, call.addressedInstances)));
   }
 
   /** Stores this run's addressed calls, once its new contexts have their shards. */
@@ -283,13 +287,12 @@ final class Outbox implements SharedRefreshes.FollowUps {
     letters.deleteUnit(key);
     if (letter != null && isRetried) {
       FollowUp failed = DeadLetter.decodeFollowUp(new Unit(key, letter));
-      addFollowUp(
-          OutboxKeys.DueTime.IMMEDIATE,
-          new FollowUp(failed.invocation(), false, failed.recipients()));
+      addFollowUp(OutboxKeys.DueTime.IMMEDIATE, failed.createRetry());
     }
   }
 
   private void addCall(SentCall call) {
+    call.addressedInstances = recipients.findAddressedInstances(call.invocation);
     openStream(call.invocation.target()).calls.add(call);
   }
 
@@ -331,15 +334,13 @@ final class Outbox implements SharedRefreshes.FollowUps {
     return stream.outbox;
   }
 
-  /** Returns null unless the run uses {@code context}, and its shard is not silent. */
+  /** Returns null unless the run uses {@code context}, and that exists. */
   private @Nullable ContextUnits findHomeUnits(ContextKey context) {
     if (!transaction.isOpen(context)) {
       return null;
     }
     ContextUnits units = transaction.openContext(context);
-    return units.isResident() && transaction.getView().requestOptionalRead(units.getShard())
-        ? units
-        : null;
+    return units.isResident() ? units : null;
   }
 
   /** Opens the outbox on the shard of {@code home}, or on the coordinator's if that is null. */

@@ -289,7 +289,7 @@ public final class FollowUpScheduler {
 
   /**
    * Refuses {@code run} if two consecutive checks find it waiting for a silent shard, and another
-   * follow-up can use its slot. Between the two, the event may drop an optional read of the shard.
+   * follow-up can use its slot. A shard that has recovered counts as silent until it answers again.
    */
   private void checkLongRunStall(Run run) {
     if (!runs.contains(run)) {
@@ -374,9 +374,11 @@ public final class FollowUpScheduler {
     replaceStall(stream, null);
     boolean isStaleOverrun = cause == RefusalCause.STALE_OVERRUN;
     stream.starvedTryCount += cause == RefusalCause.STARVATION ? 1 : 0;
-    if ((hasOverrun && run.isLong)
-        || (isStaleOverrun && ++stream.staleOverrunCount >= MAX_STALE_OVERRUNS)) {
+    if (hasOverrun && run.isLong) {
       storeDeadLetter(run, EventRefusals.OVERRUN.reason());
+    } else if (isStaleOverrun && ++stream.staleOverrunCount >= MAX_STALE_OVERRUNS) {
+      storeDeadLetter(
+          run, EventRefusals.STALE_OVERRUN.reason() + ", in " + stream.staleOverrunCount + " runs");
     } else if (hasOverrun) {
       stream.longRunKey = run.key;
       stream.staleOverrunCount = 0;

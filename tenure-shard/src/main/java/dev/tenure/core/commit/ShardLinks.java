@@ -86,9 +86,13 @@ public final class ShardLinks {
         : createOverloadRefusal(shard);
   }
 
-  private static Refusal createOverloadRefusal(int shard) {
+  private Refusal createOverloadRefusal(int shard) {
     return RefusalCause.PREPARE_BACKLOG.createRefusal(
-        "overloaded: shard " + shard + " receives more prepares than it can answer");
+        "overloaded: shard "
+            + shard
+            + (isSilent(shard)
+                ? " is silent: its leader answers no prepare or fetch"
+                : " receives more prepares than it can answer"));
   }
 
   /** Returns the refusal of an event with {@code stall} because too many events are stalled. */

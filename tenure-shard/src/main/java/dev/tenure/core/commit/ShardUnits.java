@@ -31,7 +31,6 @@ final class ShardUnits {
   private final ShardLog log;
   private final GuardValidator validator;
   private final WriteTimes writeTimes;
-  private final Tombstones tombstones;
   private final ClaimCursor claim = new ClaimCursor();
   private List<Correction> corrections = new ArrayList<>();
 
@@ -43,7 +42,6 @@ final class ShardUnits {
     this.log = log;
     this.validator = validator;
     this.writeTimes = new WriteTimes(log);
-    this.tombstones = new Tombstones(leader, log);
   }
 
   /**
@@ -163,9 +161,6 @@ final class ShardUnits {
   private void applyClaims(ContextClaims claims, int start, int end, EffectFilter filter) {
     if (claims.hasEffect()) {
       writeUnits(claims, start, end, filter);
-    }
-    if (start == claims.getStart() && Tombstones.deletesHeader(claims, claim)) {
-      tombstones.recordDeletion(claims.context());
     }
     if (end == claims.getEnd() && claims.context().equals(SystemContexts.OUTBOX)) {
       leader.getHooks().onOutboxChanged(claims.claims());

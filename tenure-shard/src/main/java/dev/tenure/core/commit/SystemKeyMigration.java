@@ -5,27 +5,29 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.function.UnaryOperator;
+import java.util.List;
 
-/** Moves the units that format 2 stored above {@link UnitKeys#MAX}, where no scan reaches them. */
+/** Brings the system tables of formats 2 to 4 to the current format. It is idempotent. */
 public final class SystemKeyMigration {
+  /** Format 2 stored units above {@link UnitKeys#MAX}, where no other scan reaches them. */
   private static final byte[] END_KEY = {-1, -1, -1, -1};
 
   private SystemKeyMigration() {}
 
   public static void migrateKeys(ShardLog log) {
-    moveUnits(log, SystemContexts.DELETIONS, SystemContexts::prefixDeletionKey);
-    moveUnits(
-        log,
-        SystemContexts.COMMIT_HISTORY,
-        key -> UnitKeys.concatenate(CommitHistory.ESCAPE_PREFIX, key));
+    for (Unit unit : scanFrom(log, SystemContexts.DELETIONS, UnitKeys.MIN)) {
+      log.writeUnit(SystemContexts.DELETIONS, unit.key(), null);
+      // The table may exceed the largest log entry.
+      log.endAtomicWrites();
+    }
+    for (Unit unit : scanFrom(log, SystemContexts.COMMIT_HISTORY, UnitKeys.MAX)) {
+      byte[] escapedKey = UnitKeys.concatenate(CommitHistory.ESCAPE_PREFIX, unit.key());
+      log.writeUnit(SystemContexts.COMMIT_HISTORY, escapedKey, unit.value());
+      log.writeUnit(SystemContexts.COMMIT_HISTORY, unit.key(), null);
+    }
   }
 
-  private static void moveUnits(ShardLog log, ContextKey context, UnaryOperator<byte[]> keyMapper) {
-    for (Unit unit :
-        log.getStore().scanUnits(context, UnitKeys.MAX, END_KEY, false, Integer.MAX_VALUE)) {
-      log.writeUnit(context, keyMapper.apply(unit.key()), unit.value());
-      log.writeUnit(context, unit.key(), null);
-    }
+  private static List<Unit> scanFrom(ShardLog log, ContextKey context, byte[] startKey) {
+    return log.getStore().scanUnits(context, startKey, END_KEY, false, Integer.MAX_VALUE);
   }
 }

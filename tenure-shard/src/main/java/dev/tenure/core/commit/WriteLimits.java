@@ -29,9 +29,6 @@ public final class WriteLimits {
 
   private static final int COUNTER_BYTES = 11;
 
-  /** The write of a tombstone, apart from the deleted context's key. */
-  private static final long TOMBSTONE_BYTES = 2 * FRAMING_BYTES + COUNTER_BYTES;
-
   private static final int SMALL_VALUE_BYTES = 16;
   private static final int SMALL_PART_BYTES = 8 << 10;
 
@@ -82,9 +79,6 @@ public final class WriteLimits {
       return 0;
     }
     long byteCount = (long) FRAMING_BYTES + claims.context().getByteCount();
-    if (Tombstones.deletesHeader(claims, claim)) {
-      byteCount += TOMBSTONE_BYTES + claims.context().getByteCount();
-    }
     for (claim.moveTo(claims); claim.advance(); ) {
       if (claim.hasEffect()) {
         byteCount += (long) FRAMING_BYTES + claim.getKeyLength() + getValueBytes(claim);

@@ -28,12 +28,9 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +52,6 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   private static final long SILENCE_CHECK_INTERVAL_NS = 20_000_000;
 
-  /** By then, the shards that have recovered have had time to answer, and are no longer silent. */
-  private static final int MAX_SINGLY_AVOIDED_SHARDS = 4;
-
   private final EventCoordinator events;
   private final LeaderTerm leader;
   private final EventSpec spec;
@@ -66,7 +60,6 @@ final class Event implements Attempt.Listener, RunningEvent {
   private final long startedNs;
   private long deadlineNs;
   private Planner planner;
-  private boolean isSilenceCheckScheduled;
   private boolean isExclusive;
   private boolean isLarge;
   private Attempt attempt;
@@ -110,7 +103,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     this.startedNs = leader.getNowNs();
     this.deadlineNs = spec.deadlineNs();
     this.onEnd = onEnd;
-    this.planner = new Planner(events, spec, Set.of(), this);
+    this.planner = new Planner(events, spec, this);
     this.isExclusive = spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION);
     this.attempt = startAttempt();
   }
@@ -347,14 +340,6 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
-  /** Starts watching for a silent shard that the event may not need. */
-  void onOptionalRead() {
-    if (!isSilenceCheckScheduled) {
-      isSilenceCheckScheduled = true;
-      leader.scheduleTask(0, this::avoidSilentShard);
-    }
-  }
-
   /**
    * Only progress depends on the turn, so the event does without it if a shard on the way is
    * silent.
@@ -366,44 +351,11 @@ final class Event implements Attempt.Listener, RunningEvent {
     if (planner.findSilentShard() >= 0 || turn.isShardSilent()) {
       leader.incrementCounter("event.skipped_admissions");
       turn.skipTurn();
-      replacePlanner(planner.getSilentShards());
+      planner.finishPlanning();
+      planner = new Planner(events, spec, this);
       planEvent();
     } else {
       leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, () -> skipTurnIfSilent(turn));
-    }
-  }
-
-  private void replacePlanner(Set<Integer> silentShards) {
-    planner.finishPlanning();
-    planner = new Planner(events, spec, silentShards, this);
-    // Its runs start on the event loop, so their creation times allow for only one timeout.
-    deadlineNs = Math.min(deadlineNs, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS);
-  }
-
-  /** Starts again without optional reads of a silent shard for which the event waits. */
-  private void avoidSilentShard() {
-    Stall stall = findStall();
-    if (stall != null
-        && stall.isShardSilent()
-        && !planner.getSilentShards().contains(stall.shard())) {
-      Set<Integer> silentShards = new HashSet<>(planner.getSilentShards());
-      silentShards.add(stall.shard());
-      if (silentShards.size() > MAX_SINGLY_AVOIDED_SHARDS) {
-        ShardLinks links = leader.getLinks();
-        IntStream.range(0, links.getShardCount())
-            .filter(links::isSilent)
-            .forEach(silentShards::add);
-      }
-      replacePlanner(silentShards);
-      if (admission != null && !admission.isAdmitted()) {
-        admission.skipTurn();
-      }
-      plan = null;
-      deferringShard = -1;
-      restartEvent();
-    }
-    if (!planner.isFinished()) {
-      leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, this::avoidSilentShard);
     }
   }
 

@@ -12,7 +12,7 @@ public final class EventRefusals {
   public static final Refusal OVERRUN =
       RefusalCause.RUN_LIMIT.createRefusal("the event's code ran until its deadline");
 
-  static final Refusal STALE_OVERRUN =
+  public static final Refusal STALE_OVERRUN =
       RefusalCause.STALE_OVERRUN.createRefusal(
           "deadline exceeded: " + OVERRUN.reason() + " on stale state");
 

@@ -80,7 +80,6 @@ final class Planner implements Fetcher.Listener {
   private final EventSpec spec;
   private final Event listener;
   private final UnitCache.Pins pins;
-  private final Set<Integer> silentShards;
   private long randomSeed;
   private long timeUs;
   private long stepBudget = EVENT_LOOP_STEPS;
@@ -107,12 +106,8 @@ final class Planner implements Fetcher.Listener {
   private int partialFetchCount;
   private boolean isFinished;
 
-  /**
-   * Creates a planner whose runs make no optional read of {@code silentShards}. {@code listener}
-   * learns of every other optional read, of a failed fetch, and of a remote home.
-   */
-  Planner(EventCoordinator events, EventSpec spec, Set<Integer> silentShards, Event listener) {
-    this.silentShards = silentShards;
+  /** Creates a planner that reports a failed fetch and a remote home to {@code listener}. */
+  Planner(EventCoordinator events, EventSpec spec, Event listener) {
     this.events = events;
     this.spec = spec;
     this.listener = listener;
@@ -261,10 +256,6 @@ final class Planner implements Fetcher.Listener {
     return hasWorkerTask && !isOnWorker;
   }
 
-  Set<Integer> getSilentShards() {
-    return silentShards;
-  }
-
   int getRoutingShard() {
     return view == null ? -1 : view.getRoutingShard();
   }
@@ -379,7 +370,7 @@ final class Planner implements Fetcher.Listener {
   }
 
   private PlanningView createView() {
-    view = new PlanningView(events.nodeState, events.leader.getShard(), silentShards);
+    view = new PlanningView(events.nodeState, events.leader.getShard());
     return view;
   }
 
@@ -408,9 +399,6 @@ final class Planner implements Fetcher.Listener {
     if (runView.isAbandoned()) {
       listener.validateOverrun(result);
       return;
-    }
-    if (runView.hasOptionalRead()) {
-      listener.onOptionalRead();
     }
     if (runView.hasMissedLargeValue()) {
       readsLargeValue = true;

@@ -30,14 +30,12 @@ public final class PlanningView implements StateView {
 
   private final NodeState state;
   private final int coordinatorShard;
-  private final Set<Integer> silentShards;
   private final List<Miss> misses = new ArrayList<>();
   private final List<ContextKey> prefetches = new ArrayList<>();
   private int routingShard = -1;
   private @Nullable ContextKey routingContext;
   private int scannedUnitCount;
   private boolean hasReadTime;
-  private boolean hasOptionalRead;
   private boolean missesLargeValues;
   private boolean hasMissedLargeValue;
   private boolean omitsLargeFields;
@@ -48,12 +46,6 @@ public final class PlanningView implements StateView {
   private volatile boolean isAbandoned;
 
   public PlanningView(NodeState state, int coordinatorShard) {
-    this(state, coordinatorShard, Set.of());
-  }
-
-  /** Creates a view that denies optional reads of {@code silentShards}. */
-  public PlanningView(NodeState state, int coordinatorShard, Set<Integer> silentShards) {
-    this.silentShards = silentShards;
     this.state = state;
     this.coordinatorShard = coordinatorShard;
   }
@@ -93,18 +85,6 @@ public final class PlanningView implements StateView {
   @Override
   public boolean hasReadTime() {
     return hasReadTime;
-  }
-
-  @Override
-  public boolean requestOptionalRead(int shard) {
-    boolean isAllowed = !silentShards.contains(shard);
-    hasOptionalRead |= isAllowed && shard != coordinatorShard;
-    return isAllowed;
-  }
-
-  /** Returns whether the run was allowed an optional read of another shard. */
-  public boolean hasOptionalRead() {
-    return hasOptionalRead;
   }
 
   /**

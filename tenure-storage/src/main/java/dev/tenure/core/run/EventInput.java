@@ -50,13 +50,6 @@ public record EventInput(
     return Instant.EPOCH.plus(timeUs, ChronoUnit.MICROS);
   }
 
-  /** Returns the creation time of new contexts, which precedes their commit by under 10 s. */
-  public long getCreationTimeUs() {
-    return origin == Origin.FOLLOW_UP && stepBudget == MAX_FOLLOW_UP_STEPS
-        ? timeUs + MAX_FOLLOW_UP_DURATION_NS / 1_000
-        : timeUs;
-  }
-
   /** Who asked for the event. */
   public enum Origin {
     /** A client, which may only call public methods and constructors of contexts. */

@@ -93,14 +93,6 @@ public interface StateView {
   }
 
   /**
-   * Returns whether the run should read from {@code shard} what it can do without. If it does and
-   * the shard is silent, the event starts again and the answer is false.
-   */
-  default boolean requestOptionalRead(int shard) {
-    return true;
-  }
-
-  /**
    * Returns whether the event has ended or the run has reached its time limit. A long run polls
    * this, and then aborts with the footprint so far.
    */

@@ -10,7 +10,6 @@ import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.UnitKeys;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -131,32 +130,6 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
     leader.applyEntry(new ByteReader(laterEntry));
 
     assertThat(listIntKeys(leader)).containsExactly(0);
-  }
-
-  /** A restore clears a shard by scanning, until no bytes remain. */
-  @Test
-  void snapshotsAndScansIncludeEveryDeletionTime() {
-    leader.onLeadershipAcquired(this, 1);
-    for (int index = 0; index < 50_000; index++) {
-      byte[] key =
-          SystemContexts.createDeletionKey(
-              new ContextKey(1000, "c" + index), TombstoneRetention.NONE);
-      log.writeUnit(SystemContexts.DELETIONS, key, CounterCodec.encode(1));
-    }
-    commitWrites();
-
-    ReplicatedStore restored = new ReplicatedStore(this, this);
-    SnapshotCursor cursor = leader.openSnapshot();
-    for (byte[] chunk = cursor.readChunk(100); chunk != null; chunk = cursor.readChunk(100)) {
-      restored.restoreChunk(chunk);
-    }
-    leader
-        .getStore()
-        .getAllUnits(SystemContexts.DELETIONS)
-        .forEach(unit -> log.writeUnit(SystemContexts.DELETIONS, unit.key(), null));
-
-    assertThat(restored.getStore().getByteCount()).isEqualTo(follower.getStore().getByteCount());
-    assertThat(leader.getStore().getByteCount()).isZero();
   }
 
   /** Each of two queues moves by twice as many bytes as the snapshot copies meanwhile. */

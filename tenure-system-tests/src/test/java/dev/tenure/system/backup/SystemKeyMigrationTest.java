@@ -12,8 +12,8 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.io.IOException;
@@ -24,22 +24,30 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Format 2 stored some system units at keys that no scan reaches. */
+/** The system tables of formats 2 to 4, of which format 2 has keys that no scan reaches. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SystemKeyMigrationTest {
-  private static final ContextKey CONTEXT = new ContextKey(1000, "deleted");
+  /** The tombstones exceed the largest log entry. */
+  @Test
+  void electionErasesTheTimesOfDeletions() {
+    SimulatedCluster cluster = startClusterWithDeletions(12_000);
+
+    electLeader(cluster);
+
+    assertNoDeletions(cluster);
+  }
 
   @Test
-  void timeOfFormat2SurvivesAnElectionAndReplacesThatOfTheRestoredCluster() throws IOException {
-    SimulatedCluster original = startClusterWithTimeOfFormat2(7);
-    electLeader(original);
-    checkTime(original, 7);
+  void restoreErasesTheTimesOfDeletionsOfTheBackupAndOfTheCluster() throws IOException {
+    SimulatedCluster original = startClusterWithDeletions(10);
     byte[] backup = takeBackup(original, new SimulatedConnection(original));
+    assertThat(listStores(original)).allMatch(store -> store.getByteCount(DELETIONS) > 0);
 
-    SimulatedCluster restored = startClusterWithTimeOfFormat2(8);
+    SimulatedCluster restored = startClusterWithDeletions(20);
+    electLeader(restored);
     restoreBackup(restored, new SimulatedConnection(restored), backup);
 
-    checkTime(restored, 7);
+    assertNoDeletions(restored);
   }
 
   @ParameterizedTest
@@ -70,23 +78,24 @@ class SystemKeyMigrationTest {
     cluster.runUntilSettled();
   }
 
-  private static SimulatedCluster startClusterWithTimeOfFormat2(long timeMs) {
-    SimulatedCluster cluster = startEmptyCluster(3, timeMs);
+  /** Stores a time of format 2, and {@code tombstoneCount} tombstones of format 4 of 3 KB each. */
+  private static SimulatedCluster startClusterWithDeletions(int tombstoneCount) {
+    SimulatedCluster cluster = startEmptyCluster(3, tombstoneCount);
     cluster.runUntilSettled();
-    byte[] key = CounterCodec.encode(CONTEXT.hashCode() % 4096 + 1);
-    listStores(cluster)
-        .forEach(store -> store.putValue(DELETIONS, key, CounterCodec.encode(timeMs)));
+    byte[] time = CounterCodec.encode(1);
+    for (UnitStore store : listStores(cluster)) {
+      store.putValue(DELETIONS, CounterCodec.encode(4096), time);
+      for (int index = 0; index < tombstoneCount; index++) {
+        byte[] id = new ContextKey(1000, index + "€".repeat(1_000)).encode();
+        store.putValue(DELETIONS, UnitKeys.concatenate(UnitKeys.createEntryPrefix(3), id), time);
+      }
+    }
     return cluster;
   }
 
-  private static void checkTime(SimulatedCluster cluster, long expectedMs) {
+  private static void assertNoDeletions(SimulatedCluster cluster) {
     cluster.runUntilSettled();
-    assertThat(listStores(cluster))
-        .map(store ->
-            store.getValue(
-                DELETIONS, SystemContexts.createDeletionKey(CONTEXT, TombstoneRetention.NONE)))
-        .map(CounterCodec::decode)
-        .containsOnly(expectedMs);
+    assertThat(listStores(cluster)).map(store -> store.getByteCount(DELETIONS)).containsOnly(0L);
   }
 
   private static List<UnitStore> listStores(SimulatedCluster cluster) {

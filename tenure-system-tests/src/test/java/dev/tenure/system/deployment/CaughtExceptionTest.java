@@ -3,7 +3,6 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Outcome;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,24 +17,24 @@ class CaughtExceptionTest {
 
   @Test
   void timerOfAConstructorThatThrewReachesNoLaterContext() {
-    CompiledVersion version =
-        compileVersion(
-            """
-            int balance;
-            Account(String id, int credit) {
-              this.id = id;
-              Tenure.scheduleEvent(Duration.ofSeconds(3), Tenure.getRef(this), Account::addAmount, credit);
-              throw new IllegalStateException();
-            }
-            public int addAmount(int amount) { return balance += amount; }
-            public void scheduleCredit() { try { new Account("b", 10); } catch (IllegalStateException expected) {} }
-            """);
-
-    assertThat(readBalanceOfLaterAccount(version)).isEqualTo(0);
+    assertThat(readBalanceOfLaterAccount(compileSchedulingConstructor(""))).isEqualTo(0);
   }
 
   @Test
-  @ExpectedFailure(message = "the later account's balance")
+  void replacementInTheSameEventGetsOnlyTheTimerThatFollowsTheConstructorsException() {
+    CompiledVersion version =
+        compileSchedulingConstructor(
+            """
+            Tenure.scheduleEvent(Duration.ofSeconds(3), Ref.of(Account.class, "b"), Account::addAmount, 1);
+            new Account("b");
+            """);
+    SimulatedCluster cluster = version.startCluster(1);
+    version.call(cluster, "scheduleCredit");
+
+    assertThat(readBalanceAfterTimers(version, cluster)).isEqualTo(1);
+  }
+
+  @Test
   void timerForAnIdWhoseConstructorThrewReachesALaterContext() {
     CompiledVersion version =
         compileVersion(
@@ -86,9 +85,29 @@ class CaughtExceptionTest {
     SimulatedCluster cluster = version.startCluster(1);
     version.call(cluster, "scheduleCredit");
     version.evaluate(cluster, "client.<Account, String>create(Account::new, \"b\")");
+    return readBalanceAfterTimers(version, cluster);
+  }
+
+  private static Object readBalanceAfterTimers(CompiledVersion version, SimulatedCluster cluster) {
     cluster.runFor(Duration.ofSeconds(5));
     return version.evaluate(
         cluster, "client.call(Ref.of(Account.class, \"b\"), Account::addAmount, 0)");
+  }
+
+  /** The constructor schedules a credit of 10 and throws, and {@code handler} runs next. */
+  private CompiledVersion compileSchedulingConstructor(String handler) {
+    return compileVersion(
+        """
+        int balance;
+        Account(String id, int credit) {
+          this.id = id;
+          Tenure.scheduleEvent(Duration.ofSeconds(3), Tenure.getRef(this), Account::addAmount, credit);
+          throw new IllegalStateException();
+        }
+        public int addAmount(int amount) { return balance += amount; }
+        public void scheduleCredit() { try { new Account("b", 10); } catch (IllegalStateException expected) { %s } }
+        """
+            .formatted(handler));
   }
 
   private CompiledVersion compileVersion(String members) {

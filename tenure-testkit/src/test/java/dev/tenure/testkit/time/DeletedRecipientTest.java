@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
-import dev.tenure.core.environment.Channel;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.execution.FollowUp;
 import dev.tenure.core.execution.SystemEvents;
@@ -13,19 +13,14 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.TombstoneRetention;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedNode;
-import dev.tenure.testkit.simulation.PacketFilter;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follow-ups and timers for a context that is deleted, and created again under its id. */
@@ -106,30 +101,10 @@ class DeletedRecipientTest extends RecorderScenario {
     assertThat(client.call(target, Recorder::getValues)).containsExactly(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timerThatIsScheduledWhileTheShardIsSilentReachesNoSuccessor(boolean isRecreated) {
-    scheduleWhileShardIsSilent();
-    if (isRecreated) {
-      recreateContext(remote);
-    }
-    cluster.advanceClock(DELAY);
-
-    assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
-    cluster.listDeadLetters().forEach(letter -> retryDeadLetter(0, letter));
-    assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timerForAnIdThatStaysUnusedBecomesADeadLetter(boolean isShardSilent) {
+  @Test
+  void timerForAnIdThatStaysUnusedBecomesADeadLetter() {
     Ref<Recorder> target = generateRef(findShardOnOtherNode(0));
-    PacketFilter filter = holdCommitMessages();
-    if (!isShardSilent) {
-      filter.stopCapture();
-    }
     client.call(sender, Recorder::scheduleValue, target, DELAY, 1);
-    filter.stopCapture();
     cluster.advanceClock(DELAY);
 
     assertThat(cluster.listDeadLetters()).hasSize(1);
@@ -138,127 +113,82 @@ class DeletedRecipientTest extends RecorderScenario {
     assertThat(client.call(target, Recorder::getValues)).containsExactly(1);
   }
 
-  @Test
-  void timerReachesNoSuccessorWhoseCreationStartedBeforeItWasScheduled() {
-    PacketFilter filter = holdCommitMessages();
-    var creation = client.submit(sender, Recorder::createIfAbsent, remote.getId());
-    cluster.runFor(Duration.ofSeconds(1));
-    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
-    client.call(remote, Recorder::delete);
-    filter.releasePackets();
-    assertThat(cluster.await(creation).getOrThrow()).isTrue();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void timerWithoutAnIncarnationReachesAContextOfFormat1(int timerFormat) {
+    storeHeaderOfFormat1();
+    storeTimerWithoutIncarnation(remote, timerFormat);
     cluster.advanceClock(DELAY);
 
-    assertThat(client.call(remote, Recorder::getValues)).isEmpty();
-    assertThat(cluster.listDeadLetters()).hasSize(1);
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
   }
 
-  @Test
-  void timerThatIsScheduledWhileTheShardIsSilentReachesAContextThatReusedItsIdEarlier() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void timerWithoutAnIncarnationReachesASuccessorOnlyIfRetried(int timerFormat) {
+    storeHeaderOfFormat1();
+    storeTimerWithoutIncarnation(remote, timerFormat);
     recreateContext(remote);
-    cluster.runFor(Duration.ofSeconds(4));
-    scheduleWhileShardIsSilent();
-    cluster.advanceClock(DELAY);
 
-    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
-  }
-
-  @Test
-  void timerThatIsScheduledWhileTheShardIsSilentReachesAnOldContextDespiteOtherDeletions() {
-    cluster.advanceClock(Duration.ofSeconds(20));
-    scheduleWhileShardIsSilent();
-    Ref<Recorder> other;
-    do {
-      other = generateRef(cluster.findHomeShard(remote));
-    } while (!Arrays.equals(createDeletionKey(other), createDeletionKey(remote)));
-    client.call(client.create(Recorder::new, other.getId()), Recorder::delete);
-    cluster.advanceClock(DELAY);
-
-    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
+    assertDeliveryOnlyByRetry(remote);
   }
 
   @ParameterizedTest
-  @CsvSource({"10, false", "10, true", "300, false", "300, true"})
-  void timerForASilentShardReachesNoSuccessorAfterTheClocksAreSetBack(
-      int stepSeconds, boolean isRecreated) {
-    cluster.runFor(Duration.ofSeconds(3));
-    scheduleWhileShardIsSilent();
-    cluster.getNodes().forEach(node -> node.setClockSkew(Duration.ofSeconds(-stepSeconds)));
-    cluster.runFor(Duration.ofSeconds(3));
-    if (isRecreated) {
-      recreateContext(remote);
-    }
-    cluster.advanceClock(DELAY.multipliedBy(2));
-
-    assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
-    assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
-  }
-
-  @Test
-  void timerThatWrongClocksScheduleWhileTheShardIsSilentIsDelivered() {
-    cluster.getNodes().forEach(node -> node.setClockSkew(Duration.ofMinutes(-10)));
-    cluster.runFor(Duration.ofSeconds(2));
-    scheduleWhileShardIsSilent();
-    cluster.advanceClock(DELAY.multipliedBy(2));
-
-    assertThat(client.call(remote, Recorder::getValues)).containsExactly(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timerOfFormat1ReachesNoSuccessorWhateverItsTimeOfSending(boolean isRecreated) {
-    // The released sender's clock was ahead, so the successor seems older than the timer.
-    long sentMs = cluster.getTime().plus(DELAY).toEpochMilli();
-    ContextKey target = StoredNames.getContextKey(remote);
-    cluster.runFor(Duration.ofSeconds(1));
-    storeUnit(cluster.findHomeShard(remote), target, UnitKeys.HEADER, createFormat1Header(target));
-    storeTimerOfFormat1(remote, sentMs);
-    if (isRecreated) {
-      recreateContext(remote);
-    }
-    cluster.advanceClock(DELAY.multipliedBy(2));
-
-    cluster.listDeadLetters().forEach(letter -> retryDeadLetter(0, letter));
-    assertThat(client.call(remote, Recorder::getValues)).hasSize(isRecreated ? 0 : 1);
-    assertThat(cluster.listDeadLetters()).hasSize(isRecreated ? 1 : 0);
-  }
-
-  @Test
-  void timerOfFormat1ForAnUnusedIdReachesTheContextThatTakesIt() {
+  @ValueSource(ints = {1, 4})
+  void timerWithoutAnIncarnationForAnUnusedIdIsDeliveredIfRetried(int timerFormat) {
     Ref<Recorder> target = generateRef(findShardOnOtherNode(0));
-    storeTimerOfFormat1(target, cluster.getTime().toEpochMilli());
+    storeTimerWithoutIncarnation(target, timerFormat);
     client.create(Recorder::new, target.getId());
-    cluster.advanceClock(DELAY);
 
+    assertDeliveryOnlyByRetry(target);
+  }
+
+  private void assertDeliveryOnlyByRetry(Ref<Recorder> target) {
+    cluster.advanceClock(DELAY);
+    assertThat(client.call(target, Recorder::getValues)).isEmpty();
+    assertThat(cluster.listDeadLetters())
+        .extracting(DeadLetter::reason)
+        .singleElement()
+        .asString()
+        .contains("a retry delivers it");
+
+    retryDeadLetter(0, cluster.listDeadLetters().getFirst());
+    assertThat(cluster.listDeadLetters()).isEmpty();
     assertThat(client.call(target, Recorder::getValues)).containsExactly(1);
   }
 
-  private void scheduleWhileShardIsSilent() {
-    PacketFilter filter = holdCommitMessages();
-    client.call(sender, Recorder::scheduleValue, remote, DELAY, 1);
-    filter.stopCapture();
+  private void storeHeaderOfFormat1() {
+    cluster.runFor(Duration.ofSeconds(1));
+    int shard = cluster.findHomeShard(remote);
+    ContextKey context = StoredNames.getContextKey(remote);
+    Header.Resident header =
+        (Header.Resident) Header.decode(getLeaderStore(shard).getValue(context, UnitKeys.HEADER));
+    storeUnit(
+        shard,
+        context,
+        UnitKeys.HEADER,
+        new Header.Resident(header.classId(), header.level(), 0x1234_5678_9abc_def0L).encode());
   }
 
-  private static byte[] createDeletionKey(Ref<Recorder> context) {
-    return SystemContexts.createDeletionKey(
-        StoredNames.getContextKey(context), TombstoneRetention.NONE);
-  }
-
-  private byte[] createFormat1Header(ContextKey context) {
-    byte[] stored =
-        getLeaderStore(cluster.findHomeShard(remote)).getValue(context, UnitKeys.HEADER);
-    Header.Resident header = (Header.Resident) Header.decode(stored);
-    return new Header.Resident(header.classId(), header.level(), 0x1234_5678_9abc_def0L).encode();
-  }
-
-  private void storeTimerOfFormat1(Ref<Recorder> target, long sentMs) {
+  /**
+   * Format 1 stored the invocation alone. Format 4 stored the time of sending for a silent shard,
+   * here from a clock that is ahead, so that a successor seems older than the timer.
+   */
+  private void storeTimerWithoutIncarnation(Ref<Recorder> target, int format) {
     client.call(sender, Recorder::scheduleValue, target, DELAY, 1);
     cluster.runFor(Duration.ofSeconds(1));
     Unit timer = getLeaderStore(0).getAllUnits(SystemContexts.OUTBOX).getFirst();
-    byte[] key = timer.key().clone();
-    ByteBuffer.wrap(key).putLong(Long.BYTES, sentMs);
-    storeUnit(0, SystemContexts.OUTBOX, timer.key(), null);
-    storeUnit(0, SystemContexts.OUTBOX, key, FollowUp.decode(timer.value()).invocation().encode());
+    byte[] invocation = FollowUp.decode(timer.value()).invocation().encode();
+    ByteWriter valueOfFormat4 =
+        new ByteWriter().writeByte(0x80).writeBytes(invocation).writeBoolean(true).writeVarInt(1);
+    StoredNames.getContextKey(target).writeTo(valueOfFormat4);
+    valueOfFormat4.writeBoolean(false).writeLong(cluster.getTime().plus(DELAY).toEpochMilli());
+    storeUnit(
+        0,
+        SystemContexts.OUTBOX,
+        timer.key(),
+        format == 1 ? invocation : valueOfFormat4.toByteArray());
   }
 
   private UnitStore getLeaderStore(int shard) {
@@ -279,14 +209,5 @@ class DeletedRecipientTest extends RecorderScenario {
     leader.execute(() -> leader.getShardHost().submitSystemEvent(shard, retry, reply::complete));
     assertThat(cluster.await(reply).status()).isEqualTo(Reply.Status.COMMITTED);
     cluster.runUntilSettled();
-  }
-
-  private PacketFilter holdCommitMessages() {
-    return cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
-  }
-
-  private void recreateContext(Ref<Recorder> context) {
-    client.call(context, Recorder::delete);
-    client.create(Recorder::new, context.getId());
   }
 }

@@ -3,7 +3,6 @@ package dev.tenure.testkit.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
-import dev.tenure.core.environment.Channel;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.nio.ByteBuffer;
@@ -67,10 +66,11 @@ class FollowUpTest extends RecorderScenario {
   @Test
   void followUpsThatAreSentWhileTheTargetIsSilentKeepTheirOrder() {
     client.call(sender, Recorder::sendIncrementsTo, remote, 2);
-    PacketFilter filter =
-        cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
-    client.call(sender, Recorder::sendValues, remote, 20);
+    PacketFilter filter = holdCommitMessages();
+    var sending = client.submit(sender, Recorder::sendValues, remote, 20);
+    cluster.runFor(Duration.ofSeconds(1));
     filter.stopCapture();
+    cluster.await(sending).getOrThrow();
     cluster.runUntilSettled();
 
     assertThat(client.call(remote, Recorder::getValues))
@@ -169,11 +169,13 @@ class FollowUpTest extends RecorderScenario {
   @Test
   void followUpsToAnUnavailableShardDelayNoOthersAndAreRetried() {
     List<Ref<Recorder>> targets = createRecorders(cluster.findHomeShard(remote), 100);
-    PacketFilter filter =
-        cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
     for (int round = 0; round < 50; round++) {
-      client.call(sender, Recorder::sendIncrements, new ArrayList<>(targets));
+      client.call(
+          sender, Recorder::scheduleIncrements, new ArrayList<>(targets), Duration.ofSeconds(10));
     }
+    PacketFilter filter = holdCommitMessages();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(client.call(targets.getFirst(), Recorder::getCount)).isZero();
 
     for (int value = 0; value < 10; value++) {
       client.call(sender, Recorder::sendValue, sender, value);

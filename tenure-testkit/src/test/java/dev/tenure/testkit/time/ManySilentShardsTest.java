@@ -10,6 +10,8 @@ import dev.tenure.client.Outcome;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.simulation.PacketFilter;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** A sender of follow-ups whose targets are on about 400 silent shards. */
@@ -30,19 +32,25 @@ class ManySilentShardsTest {
   }
 
   @Test
-  void senderDoesNotWaitForEachShardInTurn() {
+  void senderIsRefusedWithinItsDeadlineAndCommitsOnceTheShardsAnswer() {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Item.class))
             .configureNodes(config -> config.setShardCount(600))
             .start();
     Ref<Item> root = cluster.getClient().create(Item::new, "root");
-    var _ =
+    PacketFilter filter =
         cluster
             .getNetwork()
             .holdPackets(packet ->
                 packet.channel() == Channel.COMMIT
                     && !packet.sender().equals(packet.destination()));
 
+    var sending = cluster.getClient().submit(root, Item::notifyItems, 2_000);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(sending).isDone();
+    assertThat(sending.join()).isInstanceOf(Outcome.Refused.class).asString().contains("is silent");
+
+    filter.stopCapture();
     assertThat(cluster.await(cluster.getClient().submit(root, Item::notifyItems, 2_000)))
         .isInstanceOf(Outcome.Committed.class);
   }

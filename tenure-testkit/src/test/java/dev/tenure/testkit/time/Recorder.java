@@ -20,6 +20,7 @@ public class Recorder {
   private final Map<Instant, Boolean> orders = new HashMap<>();
   private Instant lastTime = Instant.EPOCH;
   private int count;
+  private Recorder member;
 
   /** An event's position in the serial order, and its time. */
   public record Stamp(int sequence, Instant time) {}
@@ -112,6 +113,13 @@ public class Recorder {
     Tenure.deleteContext(this);
   }
 
+  public void deleteOther(String otherId) {
+    member = Tenure.findContext(Recorder.class, otherId).orElseThrow();
+    Tenure.deleteContext(member);
+    member = null;
+    count++;
+  }
+
   /** Returns whether it has created a context with {@code otherId}. */
   public boolean createIfAbsent(String otherId) {
     return Tenure.findContext(Recorder.class, otherId).isEmpty()
@@ -134,6 +142,10 @@ public class Recorder {
 
   public void sendIncrements(List<Ref<Recorder>> targets) {
     targets.forEach(target -> Tenure.sendEvent(target, Recorder::increment));
+  }
+
+  public void scheduleIncrements(List<Ref<Recorder>> targets, Duration delay) {
+    targets.forEach(target -> Tenure.scheduleEvent(delay, target, Recorder::increment));
   }
 
   public void sendLoop() {

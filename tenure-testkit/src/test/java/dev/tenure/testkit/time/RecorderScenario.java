@@ -3,10 +3,12 @@ package dev.tenure.testkit.time;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.environment.Channel;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -40,6 +42,16 @@ abstract class RecorderScenario {
 
   List<Ref<Recorder>> createRecorders(int shard, int count) {
     return IntStream.range(0, count).mapToObj(_ -> createRecorder(shard)).toList();
+  }
+
+  void recreateContext(Ref<Recorder> context) {
+    client.call(context, Recorder::delete);
+    client.create(Recorder::new, context.getId());
+  }
+
+  /** Makes every shard silent for the leaders on other nodes. */
+  PacketFilter holdCommitMessages() {
+    return cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
   }
 
   /** Returns a shard that the leader of {@code shard} does not lead. */

@@ -108,7 +108,8 @@ class StaleTimeLimitTest {
     assertThat(cluster.getCounters()).containsEntry("outbox.refused_events", 15L);
     assertThat(cluster.listDeadLetters())
         .extracting(DeadLetter::reason)
-        .containsExactly("the event's code ran until its deadline");
+        .containsExactly(
+            "deadline exceeded: the event's code ran until its deadline on stale state, in 16 runs");
   }
 
   @Test

@@ -22,15 +22,6 @@ public final class ClusterClock {
 
   public static final long MAX_SKEW_US = 1_000_000;
 
-  /** Each of two clocks may differ from the reference, in opposite directions. */
-  public static final long MAX_DIFFERENCE_MS = 2 * MAX_SKEW_US / 1_000;
-
-  /**
-   * The largest backward step that {@link #getHighestTimeUs} compensates. A larger one may correct
-   * a time that the clocks do not reach again for years.
-   */
-  public static final long MAX_BACKWARD_STEP_MS = 600_000;
-
   /** A reading with a longer round trip is ignored, since its delay would pass for skew. */
   private static final long MAX_ROUND_TRIP_US = 500_000;
 
@@ -78,9 +69,6 @@ public final class ClusterClock {
   private long referenceOffsetUs;
   private long lastEventTimeUs;
 
-  /** The highest time that the reference has had before a backward step. */
-  private long highestReferenceUs;
-
   public ClusterClock(Scheduler scheduler, Address localAddress) {
     this.localProcess = localAddress.getProcess();
     this.scheduler = scheduler;
@@ -98,14 +86,6 @@ public final class ClusterClock {
     boolean isRepeated = timeUs <= lastEventTimeUs && lastEventTimeUs - timeUs < MAX_SKEW_US;
     lastEventTimeUs = isRepeated ? lastEventTimeUs + 1 : timeUs;
     return lastEventTimeUs;
-  }
-
-  /** Like {@link #getTimeUs}, but no lower than before most clocks were set back. */
-  public long getHighestTimeUs() {
-    long timeUs = getTimeUs();
-    return highestReferenceUs - timeUs > (MAX_BACKWARD_STEP_MS + MAX_DIFFERENCE_MS) * 1_000
-        ? timeUs
-        : Math.max(timeUs, highestReferenceUs);
   }
 
   /** Returns how far the wall clock is ahead of the reference, or 0 while it is in use. */
@@ -164,14 +144,7 @@ public final class ClusterClock {
     long upperUs = offsetsUs.get(offsetsUs.size() / 2);
     boolean isUpperCloser =
         Math.abs(upperUs - referenceOffsetUs) < Math.abs(lowerUs - referenceOffsetUs);
-    long newOffsetUs = hasReference && isUpperCloser ? upperUs : lowerUs;
-    long backwardStepMs = (referenceOffsetUs - newOffsetUs) / 1_000;
-    if (hasReference && backwardStepMs > 0 && backwardStepMs <= MAX_BACKWARD_STEP_MS) {
-      highestReferenceUs = Math.max(highestReferenceUs, nowUs + referenceOffsetUs);
-    } else if (backwardStepMs > MAX_BACKWARD_STEP_MS) {
-      highestReferenceUs = 0;
-    }
-    referenceOffsetUs = newOffsetUs;
+    referenceOffsetUs = hasReference && isUpperCloser ? upperUs : lowerUs;
     hasReference = true;
   }
 

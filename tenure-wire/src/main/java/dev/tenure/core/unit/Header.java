@@ -44,11 +44,6 @@ public sealed interface Header {
     public Resident addLayoutBits(int bits) {
       return new Resident(classId, level, incarnation, layoutMask | bits, hasCreationTime);
     }
-
-    /** Returns the time of the creating event, if {@link #hasCreationTime}. */
-    public long getCreationTimeUs() {
-      return incarnation >>> RANDOM_BITS;
-    }
   }
 
   /** The context lives on {@code homeShard}. Only its hash shard stores this. */

@@ -42,41 +42,15 @@ public final class SystemContexts {
   /** The latest time that an event has read and then written to this shard. */
   public static final ContextKey LATEST_TIME = new ContextKey(20, "");
 
-  /**
-   * When the ids of this hash shard were last deleted, as counters in ms. An id has a
-   * <i>tombstone</i> at its {@link #createTombstoneKey}. When that expires, it raises the time at
-   * the id's {@link #createDeletionKey}.
-   */
+  /** Formats 2 to 4 stored the times of deletions here. Each new leader erases them. */
   public static final ContextKey DELETIONS = new ContextKey(21, "");
 
   /** The latest events that wrote this shard and others, for the audit after a forced recovery. */
   public static final ContextKey COMMIT_HISTORY = new ContextKey(24, "");
 
-  private static final int DELETION_KEY_COUNT = 4096;
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 
   private SystemContexts() {}
-
-  /** Returns the key of {@code context} in {@link #DELETIONS}, which it shares with other ids. */
-  public static byte[] createDeletionKey(ContextKey context, TombstoneRetention retention) {
-    return UnitKeys.concatenate(
-        retention.createKeyPrefix(),
-        CounterCodec.encode(context.hashCode() % DELETION_KEY_COUNT + 1));
-  }
-
-  public static byte[] createTombstoneKey(ContextKey context) {
-    return UnitKeys.concatenate(createTombstonePrefix(), context.encode());
-  }
-
-  /** Returns a prefix that differs from that of every {@link TombstoneRetention}. */
-  public static byte[] createTombstonePrefix() {
-    return UnitKeys.createEntryPrefix(3);
-  }
-
-  /** Format 2 used {@code suffix} alone as the key, although it exceeds {@link UnitKeys#MAX}. */
-  public static byte[] prefixDeletionKey(byte[] suffix) {
-    return UnitKeys.concatenate(TombstoneRetention.NONE.createKeyPrefix(), suffix);
-  }
 
   /**
    * Returns the unstored context at which events queue for {@code dominator}; null is the implicit
