@@ -9,7 +9,6 @@ import dev.tenure.Tenure;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Channel;
-import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
@@ -67,6 +66,10 @@ class RenewedDeadlineTest {
     public void createJob(String otherId) {
       int total = computeTotal();
       new Job(otherId).setName("total" + total);
+    }
+
+    public String getName() {
+      return name;
     }
 
     public void scheduleRenaming(Ref<Job> other) {
@@ -158,18 +161,15 @@ class RenewedDeadlineTest {
 
     PacketFilter filter =
         cluster.getNetwork().holdPackets(packet -> packet.channel() == Channel.COMMIT);
-    cluster.await(client.submit(job, Job::scheduleRenaming, remote)).getOrThrow();
+    cluster.await(client.submit(remote, Job::scheduleRenaming, remote)).getOrThrow();
     cluster.await(client.submit(remote, Job::deleteJob)).getOrThrow();
     filter.stopCapture();
     node.setWorkerDuration(Duration.ZERO);
     cluster.runFor(Duration.ofSeconds(10));
     cluster.advanceClock(Duration.ofHours(1));
 
-    assertThat(cluster.listDeadLetters())
-        .extracting(DeadLetter::reason)
-        .singleElement()
-        .asString()
-        .contains("sent to an earlier context with its id");
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(client.call(remote, Job::getName)).startsWith("total");
   }
 
   private void slowDownWorkers() {

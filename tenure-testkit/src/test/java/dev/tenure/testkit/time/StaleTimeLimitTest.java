@@ -60,7 +60,7 @@ class StaleTimeLimitTest {
       Tenure.sendEvent(Tenure.getRef(this), Job::runSendingLoop, recipient);
     }
 
-    /** Makes an optional read of the shard of {@code recipient}. */
+    /** Reads the header of {@code recipient}. */
     public void runSendingLoop(Job recipient) {
       Tenure.scheduleEvent(
           Duration.ofSeconds(1), Tenure.getRef(recipient), Job::setName, "notified");
