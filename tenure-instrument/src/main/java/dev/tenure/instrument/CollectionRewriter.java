@@ -85,7 +85,7 @@ final class CollectionRewriter {
   private void addShortcutTypes(ClassNode owner, MethodNode method) {
     List<JumpInsnNode> comparisons =
         Arrays.stream(method.instructions.toArray())
-            .filter(identityAnalysis::mayCompareContainers)
+            .filter(identityAnalysis::mayCompareCopies)
             .map(JumpInsnNode.class::cast)
             .toList();
     if (comparisons.isEmpty() || !method.desc.endsWith(")Z")) {
@@ -138,7 +138,7 @@ final class CollectionRewriter {
           case MethodInsnNode call -> rewriteCall(method, call);
           case TypeInsnNode test -> rewriteClassTest(method, test);
           case InvokeDynamicInsnNode call -> checkTypePatterns(method, call);
-          case JumpInsnNode jump when identityAnalysis.mayCompareContainers(jump) ->
+          case JumpInsnNode jump when identityAnalysis.mayCompareCopies(jump) ->
               checkComparison(method, jump);
           default -> {}
         }

@@ -30,7 +30,7 @@ import org.objectweb.asm.tree.analysis.Value;
 final class IdentityAnalysis {
   private final ClassHierarchy hierarchy;
   private final Set<Comparison> comparisons = new HashSet<>();
-  private final Set<AbstractInsnNode> containerComparisons = new HashSet<>();
+  private final Set<AbstractInsnNode> copyComparisons = new HashSet<>();
   private final Set<AbstractInsnNode> aliasComparisons = new HashSet<>();
 
   /** The static types of the operands of a comparison, as internal names. */
@@ -96,14 +96,18 @@ final class IdentityAnalysis {
   }
 
   /**
-   * Returns whether {@code instruction} is a {@code ==} whose operands can be collections or maps.
+   * Returns whether {@code instruction} is a {@code ==} whose operands can be copies of one stored
+   * value, and that is no shortcut for {@code equals}.
    */
-  boolean mayCompareContainers(AbstractInsnNode instruction) {
-    return containerComparisons.contains(instruction);
+  boolean mayCompareCopies(AbstractInsnNode instruction) {
+    return copyComparisons.contains(instruction);
   }
 
-  private static boolean mayBeContainer(String type) {
-    return type.matches("java/(util/.*|lang/(Object|Iterable)|io/Serializable)");
+  private boolean mayBeLibraryValue(String type) {
+    return type.startsWith("[")
+        || (isLibraryType(type)
+            && !type.equals("java/lang/Class")
+            && !hierarchy.isSubtype(type, "java/lang/Enum"));
   }
 
   private static boolean isShortcut(JumpInsnNode comparison, ClassNode owner, MethodNode method) {
@@ -139,10 +143,11 @@ final class IdentityAnalysis {
               .anyMatch(node -> mayHaveAliases(node) && fitsOperands(node, comparison))) {
             aliasComparisons.add(instructions[index]);
           }
-          if (mayBeContainer(comparison.firstType())
-              && mayBeContainer(comparison.secondType())
+          if ((aliasComparisons.contains(instructions[index])
+                  || (mayBeLibraryValue(comparison.firstType())
+                      && mayBeLibraryValue(comparison.secondType())))
               && !isShortcut((JumpInsnNode) instructions[index], owner, method)) {
-            containerComparisons.add(instructions[index]);
+            copyComparisons.add(instructions[index]);
           }
         }
       }

@@ -42,13 +42,13 @@ public final class ApplicationKeys {
   }
 
   /**
-   * Returns the value of {@link #VERSION}: the version and then, unless the {@link VersionHistory}
-   * is empty, the digest of its encoding.
+   * Returns the value of {@link #VERSION}: the version, and then the digest of its {@link
+   * VersionHistory}, or one byte if that is empty. Earlier releases omitted that byte.
    */
   static byte[] encodeVersion(ApplicationVersion version, VersionHistory history) {
-    return history.equals(VersionHistory.EMPTY)
-        ? version.encode()
-        : UnitKeys.concatenate(version.encode(), Digests.digestValue(history.encode()));
+    return UnitKeys.concatenate(
+        version.encode(),
+        history.equals(VersionHistory.EMPTY) ? new byte[1] : Digests.digestValue(history.encode()));
   }
 
   /**
@@ -56,10 +56,20 @@ public final class ApplicationKeys {
    * any.
    */
   public static byte @Nullable [] findHistoryKey(byte[] version) {
-    int offset = ApplicationVersion.decode(version).encode().length;
-    return offset == version.length
-        ? null
-        : UnitKeys.concatenate(HISTORIES, Arrays.copyOfRange(version, offset, version.length));
+    byte[] suffix = getHistorySuffix(version);
+    return suffix.length <= 1 ? null : UnitKeys.concatenate(HISTORIES, suffix);
+  }
+
+  /** Returns the history of a {@code version} that has no {@linkplain #findHistoryKey key}. */
+  static VersionHistory getImplicitHistory(byte[] version) {
+    return getHistorySuffix(version).length == 0
+        ? VersionHistory.EMPTY.withLostIdentity(null)
+        : VersionHistory.EMPTY;
+  }
+
+  private static byte[] getHistorySuffix(byte[] version) {
+    return Arrays.copyOfRange(
+        version, ApplicationVersion.decode(version).encode().length, version.length);
   }
 
   /**

@@ -27,10 +27,7 @@ final class ApplicationUnits {
   private final int ownShard;
   private final ContextUnits own;
 
-  /**
-   * {@code running} is the current application if the event compares versions, or the stored
-   * descriptor is absent or has an earlier format.
-   */
+  /** {@code running} is the current application if the event reads the descriptor. */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
     this.transaction = transaction;
     this.running = running;
@@ -44,22 +41,24 @@ final class ApplicationUnits {
     }
     byte[] bundle = initial.bundle().getBytes();
     ApplicationVersion version = new ApplicationVersion(1, initial.bundle().getDigest());
+    byte[] encodedVersion = ApplicationKeys.encodeVersion(version, VersionHistory.EMPTY);
     if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
       own.writeUnit(ApplicationKeys.DESCRIPTOR, SchemaDescriptor.of(initial).encode());
     } else {
       // No deployment completes before every shard is installed, so the version has no history.
       ContextUnits primary = openShard(ApplicationKeys.PRIMARY_SHARD);
-      version = readVersion(primary);
+      encodedVersion = readInstalledUnit(primary, ApplicationKeys.VERSION);
+      version = ApplicationVersion.decode(encodedVersion);
       if (!version.digest().equals(initial.bundle().getDigest())) {
         bundle = readInstalledUnit(primary, ApplicationKeys.createBundleKey(version.digest()));
       }
     }
     own.writeUnit(ApplicationKeys.createBundleKey(version.digest()), bundle);
-    own.writeUnit(ApplicationKeys.VERSION, version.encode());
+    own.writeUnit(ApplicationKeys.VERSION, encodedVersion);
     return DeploymentStatus.of(version);
   }
 
-  DeploymentStatus stageBundle(Application application, List<String> droppedNames) {
+  DeploymentStatus stageBundle(Application application, Confirmations confirmations) {
     ApplicationVersion current = readVersion(own);
     DeploymentStatus status = DeploymentStatus.of(current);
     if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
@@ -67,7 +66,7 @@ final class ApplicationUnits {
       SchemaDescriptor stored = readDescriptor();
       stored.evolveTo(
           SchemaDescriptor.of(application),
-          droppedNames,
+          confirmations,
           ParameterOrderCheck.of(requireRunning(), application),
           requireRunning().isStub());
       status = DeploymentStatus.of(current, stored, /* generationSum= */ 0);
@@ -84,7 +83,7 @@ final class ApplicationUnits {
     return status;
   }
 
-  DeploymentStatus switchVersion(Application application, List<String> droppedNames) {
+  DeploymentStatus switchVersion(Application application, Confirmations confirmations) {
     ApplicationVersion current = readVersion(own);
     ApplicationVersion next =
         new ApplicationVersion(current.number() + 1, application.bundle().getDigest());
@@ -93,7 +92,7 @@ final class ApplicationUnits {
     SchemaDescriptor evolved =
         stored.evolveTo(
             declared,
-            droppedNames,
+            confirmations,
             ParameterOrderCheck.of(requireRunning(), application),
             requireRunning().isStub());
     boolean isSameCode = next.digest().equals(current.digest());
@@ -101,6 +100,10 @@ final class ApplicationUnits {
     RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();
     if (isSameCode
         && stored.getPendingDrops().containsAll(evolved.getPendingDrops())
+        && stored
+            .getIdentities()
+            .classesWithLostIdentity()
+            .equals(evolved.getIdentities().classesWithLostIdentity())
         && rules.equals(recordedRules)) {
       return createSwitchStatus(current, stored);
     }
@@ -120,6 +123,20 @@ final class ApplicationUnits {
     VersionHistory history = readHistory();
     if (history.rules().isEmpty()) {
       writeVersion(current, history.withRules(RegionalRules.getLocal()));
+    }
+    return DeploymentStatus.of(current);
+  }
+
+  /** Upgrades the descriptor, and gives every shard its classes with lost identity. */
+  DeploymentStatus recordLostIdentity() {
+    ApplicationVersion current = readVersion(own);
+    VersionHistory history = readHistory();
+    if (history.classesWithLostIdentity() == null) {
+      SchemaDescriptor stored = readDescriptor();
+      StoredIdentities declared = SchemaDescriptor.of(requireRunning()).getIdentities();
+      writeDescriptor(stored);
+      writeVersion(
+          current, history.withLostIdentity(stored.getIdentities().listLostClassesOf(declared)));
     }
     return DeploymentStatus.of(current);
   }
@@ -206,23 +223,17 @@ final class ApplicationUnits {
 
   private VersionHistory readHistory() {
     byte[] key = findHistoryKey();
-    return key == null ? VersionHistory.EMPTY : VersionHistory.decode(readInstalledUnit(own, key));
+    return key == null
+        ? ApplicationKeys.getImplicitHistory(readInstalledUnit(own, ApplicationKeys.VERSION))
+        : VersionHistory.decode(readInstalledUnit(own, key));
   }
 
   private SchemaDescriptor readDescriptor() {
-    byte[] bytes = own.readUnit(ApplicationKeys.DESCRIPTOR);
-    if (running == null && bytes != null && SchemaDescriptor.isCurrentFormat(bytes)) {
-      return SchemaDescriptor.decode(bytes);
-    }
-    SchemaDescriptor declared = SchemaDescriptor.of(requireRunning());
-    int versionNumber = readVersion(own).number();
-    if (bytes == null && versionNumber == 1) {
-      return declared;
-    } else if (bytes != null && !SchemaDescriptor.isFormatOne(bytes)) {
-      return SchemaDescriptor.decode(bytes).completeFormatTwo(declared);
-    }
-    return (bytes == null ? declared : SchemaDescriptor.decode(bytes))
-        .completeFrom(declared, versionNumber);
+    byte[] bytes = openShard(ApplicationKeys.PRIMARY_SHARD).readUnit(ApplicationKeys.DESCRIPTOR);
+    return bytes != null && SchemaDescriptor.isCurrentFormat(bytes)
+        ? SchemaDescriptor.decode(bytes)
+        : SchemaDescriptor.upgradeFormat(
+            bytes, SchemaDescriptor.of(requireRunning()), readVersion(own).number());
   }
 
   private Application requireRunning() {

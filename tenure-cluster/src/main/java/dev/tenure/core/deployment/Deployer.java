@@ -35,20 +35,23 @@ public final class Deployer {
    * Deploys {@code bundle} unless it and its regional rules are current, and returns the version
    * that the cluster then runs. The future fails with an {@link IOException} whose message says
    * whether the version can have changed.
-   *
-   * @param droppedNames the classes and members, such as {@code Course.title}, whose state is given
-   *     up
    */
   public CompletableFuture<ApplicationVersion> deployBundle(
-      CodeBundle bundle, List<String> droppedNames) {
-    byte[] stage = DeploymentEvents.encodeStage(bundle, droppedNames);
+      CodeBundle bundle, Confirmations confirmations) {
+    byte[] stage = DeploymentEvents.encodeStage(bundle, confirmations);
     return stageBundle(ApplicationKeys.PRIMARY_SHARD, stage)
         .thenCompose(current ->
-            current.version().digest().equals(bundle.getDigest()) && droppedNames.isEmpty()
+            current.version().digest().equals(bundle.getDigest()) && confirmations.isEmpty()
                 ? CompletableFuture.<Void>completedFuture(null)
                 : stageOnOtherShards(stage))
-        .thenCompose(_ -> switchVersion(DeploymentEvents.encodeSwitch(bundle, droppedNames)))
+        .thenCompose(_ -> switchVersion(DeploymentEvents.encodeSwitch(bundle, confirmations)))
         .thenCompose(this::purgeDroppedState);
+  }
+
+  /** Deploys {@code bundle} with only the names of {@code --drop}. */
+  public CompletableFuture<ApplicationVersion> deployBundle(
+      CodeBundle bundle, List<String> droppedNames) {
+    return deployBundle(bundle, Confirmations.ofDrops(droppedNames));
   }
 
   private CompletableFuture<Void> stageOnOtherShards(byte[] payload) {

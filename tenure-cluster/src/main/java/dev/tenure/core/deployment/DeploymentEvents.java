@@ -15,7 +15,6 @@ import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.value.ExceptionCodec;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><em>Finish purge</em> records on the primary shard that dropped state is erased.
  *   <li><em>Record rules</em> fixes the cluster's regional rules when an event first needs them.
  *       From then on, each switch replaces them with those of the node that runs it.
+ *   <li><em>Record lost identity</em> completes the history of a version that an earlier release
+ *       stored, when an event first needs it.
  * </ul>
  */
 final class DeploymentEvents {
@@ -40,6 +41,7 @@ final class DeploymentEvents {
   private static final int SWITCH = 3;
   private static final int FINISH_PURGE = 4;
   private static final int RECORD_RULES = 5;
+  private static final int RECORD_LOST_IDENTITY = 6;
 
   private final ApplicationCache applications;
   private final Application initial;
@@ -57,12 +59,17 @@ final class DeploymentEvents {
     return Invocation.ofSystemEvent(SystemContexts.APPLICATION, RECORD_RULES, new byte[0]).encode();
   }
 
-  static byte[] encodeStage(CodeBundle bundle, List<String> droppedNames) {
-    return encodeEvent(STAGE, bundle, droppedNames);
+  static byte[] encodeRecordLostIdentity() {
+    return Invocation.ofSystemEvent(SystemContexts.APPLICATION, RECORD_LOST_IDENTITY, new byte[0])
+        .encode();
   }
 
-  static byte[] encodeSwitch(CodeBundle bundle, List<String> droppedNames) {
-    return encodeEvent(SWITCH, bundle, droppedNames);
+  static byte[] encodeStage(CodeBundle bundle, Confirmations confirmations) {
+    return encodeEvent(STAGE, bundle, confirmations);
+  }
+
+  static byte[] encodeSwitch(CodeBundle bundle, Confirmations confirmations) {
+    return encodeEvent(SWITCH, bundle, confirmations);
   }
 
   static byte[] encodeFinishPurge(int versionNumber, long generationSum) {
@@ -73,11 +80,10 @@ final class DeploymentEvents {
         .encode();
   }
 
-  private static byte[] encodeEvent(int eventNumber, CodeBundle bundle, List<String> droppedNames) {
-    ByteWriter arguments =
-        new ByteWriter()
-            .writeBytes(bundle.getBytes())
-            .writeList(droppedNames, (name, writer) -> writer.writeString(name));
+  private static byte[] encodeEvent(
+      int eventNumber, CodeBundle bundle, Confirmations confirmations) {
+    ByteWriter arguments = new ByteWriter().writeBytes(bundle.getBytes());
+    confirmations.writeTo(arguments);
     return Invocation.ofSystemEvent(
             SystemContexts.APPLICATION, eventNumber, arguments.toByteArray())
         .encode();
@@ -102,9 +108,7 @@ final class DeploymentEvents {
     try {
       Invocation invocation = Invocation.decode(input.payload());
       event = decodeEvent(invocation);
-      running =
-          loadRunningApplication(
-              view, invocation.methodId() == STAGE || invocation.methodId() == SWITCH);
+      running = loadRunningApplication(view, invocation.methodId());
     } catch (IllegalArgumentException | MalformedDataException e) {
       return createRejection(new Footprint(new ArrayList<>()), e);
     }
@@ -128,6 +132,8 @@ final class DeploymentEvents {
       return units -> units.installVersion(initial);
     } else if (invocation.methodId() == RECORD_RULES) {
       return ApplicationUnits::recordRules;
+    } else if (invocation.methodId() == RECORD_LOST_IDENTITY) {
+      return ApplicationUnits::recordLostIdentity;
     }
     ByteReader arguments = new ByteReader(invocation.arguments());
     if (invocation.methodId() == FINISH_PURGE) {
@@ -136,30 +142,26 @@ final class DeploymentEvents {
       return units -> units.finishPurge(versionNumber, generationSum);
     }
     Application application = applications.loadApplication(new CodeBundle(arguments.readBytes()));
-    List<String> droppedNames = arguments.readList(ByteReader::readString);
+    Confirmations confirmations = Confirmations.readFrom(arguments);
     return switch (invocation.methodId()) {
-      case STAGE -> units -> units.stageBundle(application, droppedNames);
-      case SWITCH -> units -> units.switchVersion(application, droppedNames);
+      case STAGE -> units -> units.stageBundle(application, confirmations);
+      case SWITCH -> units -> units.switchVersion(application, confirmations);
       default ->
           throw new MalformedDataException(
               "there is no deployment event with number " + invocation.methodId());
     };
   }
 
-  /**
-   * Returns the current application if the event {@code comparesVersions}, or the descriptor is
-   * absent, or has an earlier format.
-   */
-  private @Nullable Application loadRunningApplication(StateView view, boolean comparesVersions) {
+  /** Returns the current application if the event with {@code eventNumber} can need it. */
+  private @Nullable Application loadRunningApplication(StateView view, int eventNumber) {
     Function<byte[], byte @Nullable []> readUnit =
         key -> view.readUnit(view.getCoordinatorShard(), SystemContexts.APPLICATION, key);
-    byte[] descriptor = readUnit.apply(ApplicationKeys.DESCRIPTOR);
     byte[] version = readUnit.apply(ApplicationKeys.VERSION);
-    if (view.getCoordinatorShard() != ApplicationKeys.PRIMARY_SHARD
-        || version == null
-        || (!comparesVersions
-            && descriptor != null
-            && SchemaDescriptor.isCurrentFormat(descriptor))) {
+    boolean readsDescriptor =
+        eventNumber == RECORD_LOST_IDENTITY
+            || (view.getCoordinatorShard() == ApplicationKeys.PRIMARY_SHARD
+                && (eventNumber == STAGE || eventNumber == SWITCH || eventNumber == FINISH_PURGE));
+    if (version == null || !readsDescriptor) {
       return null;
     }
     VersionCode code = VersionCode.read(version, readUnit);

@@ -47,7 +47,7 @@ public final class DeploymentService {
   private final VersionedRunner runner;
   private final BitSet installingShards = new BitSet();
   private boolean isLoading;
-  private boolean isRecordingRules;
+  private boolean isRecording;
 
   /** Why the node is not ready. Once null, it stays null. */
   private @Nullable String startupProblem =
@@ -100,7 +100,9 @@ public final class DeploymentService {
         isInstalled = false;
         installApplication(replica.getKey());
       } else if (runner.getApplication().rulesCheck().needsRecording()) {
-        recordRules(replica.getKey());
+        submitRecording(replica.getKey(), DeploymentEvents.encodeRecordRules());
+      } else if (runner.getApplication().runner().getIdentityCheck().needsRecording()) {
+        submitRecording(replica.getKey(), DeploymentEvents.encodeRecordLostIdentity());
       }
     }
     if (!isLoading && node.getShardHost() != null && (isInstalled || startupProblem == null)) {
@@ -125,15 +127,11 @@ public final class DeploymentService {
     }
   }
 
-  private void recordRules(int shard) {
+  private void submitRecording(int shard, byte[] payload) {
     ShardHost host = Objects.requireNonNull(node.getShardHost());
-    if (host.getLeader(shard) != null && !isRecordingRules) {
-      isRecordingRules = true;
-      host.submitSystemEvent(
-          shard,
-          DeploymentEvents.encodeRecordRules(),
-          /* isExclusive= */ true,
-          _ -> isRecordingRules = false);
+    if (host.getLeader(shard) != null && !isRecording) {
+      isRecording = true;
+      host.submitSystemEvent(shard, payload, /* isExclusive= */ true, _ -> isRecording = false);
     }
   }
 

@@ -40,6 +40,8 @@ import java.util.stream.Stream;
 /** Describes a schema's context classes, their methods, and the value classes that those use. */
 final class DescriptorBuilder {
   private static final Set<Class<?>> OPEN_KEY_CLASSES = Set.of(Object.class, Comparable.class);
+  private static final Set<String> CACHED_BOX_NAMES =
+      Set.of(Byte.class.getName(), Boolean.class.getName());
 
   private final Schema schema;
   private final Collection<Class<?>> applicationClasses;
@@ -85,8 +87,7 @@ final class DescriptorBuilder {
             .toList(),
         calls,
         code.usesPriorityQueue(),
-        listConstants(),
-        sharingByClass);
+        StoredIdentities.of(listConstants(), sharingByClass));
   }
 
   private List<StoredConstant> listConstants() {
@@ -97,6 +98,11 @@ final class DescriptorBuilder {
                 .filter(type -> valueClasses.get(type) != StoredClass.Use.RESULT)
                 .toList(),
             sharingByClass);
+    // These classes have no instance to share but their constants.
+    compared.stream()
+        .map(StoredConstant::className)
+        .filter(name -> name.endsWith("[]") || CACHED_BOX_NAMES.contains(name))
+        .forEach(name -> sharingByClass.put(name, Sharing.OBJECT_ID));
     return Stream.concat(
             compared.stream(),
             StoredConstant.listClientConstants(schema.getCodecs(), resultClasses).stream())
@@ -289,10 +295,7 @@ final class DescriptorBuilder {
   }
 
   private static boolean isComparedByContent(Class<?> type) {
-    return Comparable.class.isAssignableFrom(type)
-        || Arrays.stream(type.getMethods())
-            .anyMatch(method ->
-                method.getName().equals("equals") && !ConstantAliases.isIdentityMethod(method));
+    return Comparable.class.isAssignableFrom(type) || !ConstantAliases.inheritsEquals(type);
   }
 
   private static StoredMember describeMember(

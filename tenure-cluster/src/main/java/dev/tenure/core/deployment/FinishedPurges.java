@@ -6,7 +6,6 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.execution.VersionHistory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public final class FinishedPurges {
     this.history = history == null ? VersionHistory.EMPTY : VersionHistory.decode(history);
     this.descriptor =
         descriptor == null
-            ? new SchemaDescriptor(List.of(), List.of(), false, List.of(), Map.of())
+            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY)
             : SchemaDescriptor.decode(descriptor);
   }
 

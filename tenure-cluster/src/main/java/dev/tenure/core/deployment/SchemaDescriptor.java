@@ -7,11 +7,11 @@ import dev.tenure.core.execution.FormerCall;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.value.Sharing;
-import dev.tenure.core.value.StoredConstant;
 import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class SchemaDescriptor {
   /**
    * Format 1 has no calls, no drops, and only the classes in fields. Format 3 adds the former
-   * constants, those of results, and the {@link Sharing} of each class.
+   * constants, those of results, and the {@link Sharing} of each class. Format 4 adds the classes
+   * with lost identity.
    */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private final Map<String, StoredClass> classes = new TreeMap<>();
   private final Map<StoredCall.Key, StoredCall> calls = new LinkedHashMap<>();
@@ -48,16 +49,7 @@ final class SchemaDescriptor {
    */
   private final boolean usesPriorityQueue;
 
-  /** Those of the running version. */
-  private final List<StoredConstant> constants;
-
-  /**
-   * Those of earlier versions whose content no current constant has. Values may still be stored.
-   */
-  private final List<StoredConstant> formerConstants = new ArrayList<>();
-
-  /** By stored name, from the last version whose fields or follow-ups could hold each class. */
-  private final Map<String, Sharing> sharingByClass;
+  private StoredIdentities identities;
 
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
@@ -69,10 +61,8 @@ final class SchemaDescriptor {
       Collection<StoredClass> classes,
       Collection<StoredCall> calls,
       boolean usesPriorityQueue,
-      List<StoredConstant> constants,
-      Map<String, Sharing> sharingByClass) {
-    this.sharingByClass = new TreeMap<>(sharingByClass);
-    this.constants = new ArrayList<>(constants);
+      StoredIdentities identities) {
+    this.identities = identities;
     this.usesPriorityQueue = usesPriorityQueue;
     classes.forEach(type -> this.classes.put(type.storedName(), type));
     calls.forEach(call -> this.calls.put(call.getKey(), call));
@@ -89,10 +79,6 @@ final class SchemaDescriptor {
     return new DescriptorBuilder(application.code().getSchema(), classes, code).buildDescriptor();
   }
 
-  static boolean isFormatOne(byte[] bytes) {
-    return bytes[0] == 1;
-  }
-
   static boolean isCurrentFormat(byte[] bytes) {
     return bytes[0] >= FORMAT_VERSION;
   }
@@ -103,63 +89,62 @@ final class SchemaDescriptor {
     List<StoredClass> classes =
         reader.readList(input -> StoredClass.readFrom(input, formatVersion));
     if (formatVersion == 1) {
-      return new SchemaDescriptor(classes, List.of(), false, List.of(), Map.of());
+      return new SchemaDescriptor(classes, List.of(), false, StoredIdentities.EMPTY);
     }
     List<StoredCall> calls = reader.readList(StoredCall::readFrom);
     boolean usesPriorityQueue = reader.readBoolean();
     List<Drop> pendingDrops = reader.readList(Drop::readFrom);
     List<Drop> erasedFields = reader.readList(Drop::readFrom);
-    List<StoredConstant> constants =
-        reader.hasRemaining() ? reader.readList(StoredConstant::readFrom) : List.of();
     SchemaDescriptor descriptor =
-        new SchemaDescriptor(classes, calls, usesPriorityQueue, constants, Map.of());
+        new SchemaDescriptor(
+            classes, calls, usesPriorityQueue, StoredIdentities.readFrom(reader, formatVersion));
     descriptor.pendingDrops.addAll(pendingDrops);
     descriptor.erasedFields.addAll(erasedFields);
-    if (formatVersion >= 3) {
-      descriptor.formerConstants.addAll(reader.readList(StoredConstant::readFrom));
-      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-        descriptor.sharingByClass.put(reader.readString(), reader.readEnum(Sharing.values()));
-      }
-    }
     return descriptor;
   }
 
   byte[] encode() {
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
-        .writeList(classes.values(), StoredClass::writeTo)
-        .writeList(calls.values(), StoredCall::writeTo)
-        .writeBoolean(usesPriorityQueue)
-        .writeList(pendingDrops, Drop::writeTo)
-        .writeList(erasedFields, Drop::writeTo)
-        .writeList(constants, StoredConstant::writeTo)
-        .writeList(formerConstants, StoredConstant::writeTo)
-        .writeList(
-            sharingByClass.entrySet(),
-            (entry, output) -> output.writeString(entry.getKey()).writeEnum(entry.getValue()))
-        .toByteArray();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeList(classes.values(), StoredClass::writeTo)
+            .writeList(calls.values(), StoredCall::writeTo)
+            .writeBoolean(usesPriorityQueue)
+            .writeList(pendingDrops, Drop::writeTo)
+            .writeList(erasedFields, Drop::writeTo);
+    identities.writeTo(writer);
+    return writer.toByteArray();
   }
 
   /**
-   * Adds what format 2 or an earlier survey lacks from the descriptor of the {@code running}
-   * application.
+   * Returns the descriptor that an earlier release stored as {@code bytes}, or not at all,
+   * completed by that of the {@code running} application, which is version {@code versionNumber}.
    */
-  SchemaDescriptor completeFormatTwo(SchemaDescriptor running) {
-    Set<String> paths = constants.stream().map(StoredConstant::path).collect(Collectors.toSet());
-    running.constants.stream()
-        .filter(constant -> !paths.contains(constant.path()))
-        .forEach(constants::add);
-    sharingByClass.putAll(running.sharingByClass);
+  static SchemaDescriptor upgradeFormat(
+      byte @Nullable [] bytes, SchemaDescriptor running, int versionNumber) {
+    SchemaDescriptor stored =
+        bytes == null
+            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY)
+            : decode(bytes);
+    SchemaDescriptor upgraded =
+        bytes == null || bytes[0] == 1 ? stored.completeFormatOne(running, versionNumber) : stored;
     running.classes.forEach((name, declared) ->
-        classes.computeIfPresent(name, (_, stored) -> stored.withKeyUse(declared.keyUse())));
-    return this;
+        upgraded.classes.computeIfPresent(name, (_, type) -> type.withKeyUse(declared.keyUse())));
+    // No earlier format records whether a deployment has made a class lose its identity.
+    Set<String> unknownClasses = new HashSet<>();
+    if (versionNumber > 1) {
+      unknownClasses.addAll(running.identities.sharingByClass().keySet());
+      unknownClasses.addAll(stored.identities.sharingByClass().keySet());
+      stored.classes.values().stream()
+          .filter(
+              type -> type.kind() == StoredClass.Kind.STRUCT && type.use() == StoredClass.Use.STATE)
+          .forEach(type -> unknownClasses.add(type.storedName()));
+    }
+    upgraded.identities = stored.identities.completeFrom(running.identities, unknownClasses);
+    return upgraded;
   }
 
-  /**
-   * Returns this descriptor of format 1, completed by that of the {@code running} application,
-   * which is version {@code versionNumber}.
-   */
-  SchemaDescriptor completeFrom(SchemaDescriptor running, int versionNumber) {
+  private SchemaDescriptor completeFormatOne(SchemaDescriptor running, int versionNumber) {
     // A version before the running one may have scheduled a timer for any method.
     Stream<StoredCall> followUps =
         running.calls.values().stream().map(call -> call.withoutFingerprint(versionNumber > 1));
@@ -168,8 +153,7 @@ final class SchemaDescriptor {
             running.classes.values(),
             Stream.concat(running.calls.values().stream(), followUps).toList(),
             running.usesPriorityQueue,
-            running.constants,
-            running.sharingByClass);
+            identities);
     completed.mergeClasses(this, new DroppedNames(List.of(), this));
     return completed;
   }
@@ -178,23 +162,25 @@ final class SchemaDescriptor {
    * Returns the descriptor to store once the application that {@code next} describes replaces this
    * one.
    *
-   * @param droppedNames the classes, members and methods whose state the operator gives up
    * @param mayLackConstants whether {@link DeclarationStubs} completed this descriptor
    * @throws SchemaException if stored state or a pending follow-up event would change its meaning
    */
   SchemaDescriptor evolveTo(
       SchemaDescriptor next,
-      Collection<String> droppedNames,
+      Confirmations confirmations,
       ParameterOrderCheck orderCheck,
       boolean mayLackConstants) {
-    DroppedNames drops = new DroppedNames(droppedNames, this);
+    DroppedNames drops = new DroppedNames(confirmations.droppedNames(), this);
     Problems problems = new Problems(drops);
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
-    ConstantCheck.checkConstants(this, next, problems);
-    if (mayLackConstants) {
-      ConstantCheck.reportUnverifiedConstants(this, next, problems);
-    }
-    SharingCheck.checkSharing(this, next, problems);
+    StoredIdentities previous =
+        confirmations.reusedNames().contains(SharingCheck.IDENTITY_NAME)
+            ? identities.withoutLostIdentity()
+            : identities;
+    Set<String> lostClasses =
+        new HashSet<>(
+            ConstantCheck.checkConstants(previous, next.identities, mayLackConstants, problems));
+    lostClasses.addAll(SharingCheck.checkSharing(previous, next, problems));
     orderCheck.reportUnverifiedMethods(problems);
     CallCheck callCheck = new CallCheck(this, next, orderCheck, problems);
     SchemaDescriptor evolved =
@@ -202,16 +188,13 @@ final class SchemaDescriptor {
             next.classes.values(),
             next.calls.values(),
             usesPriorityQueue || next.usesPriorityQueue,
-            next.constants,
-            next.sharingByClass);
-    sharingByClass.forEach(evolved.sharingByClass::putIfAbsent);
+            previous.evolveTo(next.identities, lostClasses));
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
     drops.describeAmbiguities().forEach(problems::report);
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
-    evolved.formerConstants.addAll(ConstantCheck.listFormerConstants(this, next));
     Set<Drop> purged =
         listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
     evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
@@ -219,8 +202,12 @@ final class SchemaDescriptor {
   }
 
   /** Compares only the descriptors, and not the code of the two versions. */
-  SchemaDescriptor evolveTo(SchemaDescriptor next, Collection<String> droppedNames) {
-    return evolveTo(next, droppedNames, ParameterOrderCheck.EMPTY, /* mayLackConstants= */ false);
+  SchemaDescriptor evolveTo(SchemaDescriptor next, List<String> droppedNames) {
+    return evolveTo(
+        next,
+        Confirmations.ofDrops(droppedNames),
+        ParameterOrderCheck.EMPTY,
+        /* mayLackConstants= */ false);
   }
 
   private void mergeClasses(SchemaDescriptor previous, DroppedNames droppedNames) {
@@ -258,9 +245,8 @@ final class SchemaDescriptor {
             .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
             .toList();
     SchemaDescriptor purged =
-        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, constants, sharingByClass);
+        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, identities);
     purged.erasedFields.addAll(erasedFields);
-    purged.formerConstants.addAll(formerConstants);
     pendingDrops.stream()
         .filter(drop -> drop.kind() == Drop.Kind.FIELD)
         .map(drop -> new Drop(Drop.Kind.ERASED_FIELD, drop.classId(), drop.memberId()))
@@ -301,7 +287,12 @@ final class SchemaDescriptor {
                 classes.values().stream().flatMap(StoredClass::listUnassignedCollections))
             .flatMap(Function.identity())
             .toList();
-    return new VersionHistory(formerCalls, drops, RegionalRules.NONE, List.of());
+    return new VersionHistory(
+        formerCalls,
+        drops,
+        RegionalRules.NONE,
+        List.of(),
+        identities.listLostClassesOf(running.identities));
   }
 
   /** Returns the fields of contexts that could hold contexts only before {@code running}. */
@@ -326,16 +317,8 @@ final class SchemaDescriptor {
     return usesPriorityQueue;
   }
 
-  List<StoredConstant> getConstants() {
-    return constants;
-  }
-
-  List<StoredConstant> getFormerConstants() {
-    return formerConstants;
-  }
-
-  Map<String, Sharing> getSharingByClass() {
-    return sharingByClass;
+  StoredIdentities getIdentities() {
+    return identities;
   }
 
   List<Drop> getPendingDrops() {
@@ -361,31 +344,6 @@ final class SchemaDescriptor {
 
   @Nullable StoredClass findClass(String storedName) {
     return classes.get(storedName);
-  }
-
-  /**
-   * Returns {@code storedName} and the records and plain classes that its instances can contain.
-   */
-  Set<String> listPartClasses(String storedName) {
-    Set<String> names = new LinkedHashSet<>();
-    addPartClasses(storedName, names);
-    return names;
-  }
-
-  private void addPartClasses(String storedName, Set<String> names) {
-    StoredClass holder = classes.get(storedName);
-    if (!names.add(storedName) || holder == null) {
-      return;
-    }
-    for (StoredMember member : holder.listCurrentMembers()) {
-      for (StoredClass part : classes.values()) {
-        if (part.kind() == StoredClass.Kind.STRUCT
-            && (!member.typeVariables().isEmpty()
-                || part.declaredTypes().stream().anyMatch(member.type()::mentionsClass))) {
-          addPartClasses(part.storedName(), names);
-        }
-      }
-    }
   }
 
   boolean isConcreteContext(String storedName) {

@@ -18,7 +18,9 @@ record VersionCode(byte[] version, byte[] bundle, VersionHistory history) {
             ApplicationKeys.createBundleKey(ApplicationVersion.decode(version).digest()));
     byte[] historyKey = ApplicationKeys.findHistoryKey(version);
     byte[] history =
-        historyKey == null ? VersionHistory.EMPTY.encode() : readUnit.apply(historyKey);
+        historyKey == null
+            ? ApplicationKeys.getImplicitHistory(version).encode()
+            : readUnit.apply(historyKey);
     return bundle == null || history == null
         ? null
         : new VersionCode(version, bundle, VersionHistory.decode(history));

@@ -56,7 +56,8 @@ final class VersionRepair {
         versions.add(new StoredVersion(shard, value, history == null ? 0 : history.length));
       }
     }
-    // Only the recording of regional rules changes a version's history, and that lengthens it.
+    // Only the recording of regional rules or lost identity changes a version's history, and that
+    // lengthens it.
     StoredVersion newest =
         versions.stream()
             .max(

@@ -289,7 +289,7 @@ class SchemaDescriptorTest {
   @Test
   void timerOfAVersionBeforeTheUpgradeIsChecked() {
     SchemaDescriptor running = describe(Reminder.class);
-    SchemaDescriptor upgraded = running.completeFrom(running, 2);
+    SchemaDescriptor upgraded = SchemaDescriptor.upgradeFormat(null, running, 2);
 
     assertThatThrownBy(() -> evolve(evolve(upgraded, Reminder.class), RetypedReminder.class))
         .hasMessageContaining("--drop Reminder.remind")
@@ -297,7 +297,8 @@ class SchemaDescriptorTest {
     assertThatCode(
             () -> upgraded.evolveTo(describe(RetypedReminder.class), List.of("Reminder.remind")))
         .doesNotThrowAnyException();
-    assertThatCode(() -> evolve(running.completeFrom(running, 1), RetypedReminder.class))
+    assertThatCode(
+            () -> evolve(SchemaDescriptor.upgradeFormat(null, running, 1), RetypedReminder.class))
         .doesNotThrowAnyException();
   }
 
@@ -310,9 +311,9 @@ class SchemaDescriptorTest {
   void formatTwoTakesTheSharingOfTheRunningVersion() {
     SchemaDescriptor running = describe(Table.class, Price.class);
     byte[] bytes = running.encode();
-    // Format 2 is a prefix of format 3.
+    // Without constants, format 2 is a prefix of the current format.
     bytes[0] = 2;
-    SchemaDescriptor upgraded = SchemaDescriptor.decode(bytes).completeFormatTwo(running);
+    SchemaDescriptor upgraded = SchemaDescriptor.upgradeFormat(bytes, running, 1);
 
     assertThatThrownBy(() -> evolve(upgraded, Table.class, MutablePrice.class))
         .hasMessageContaining("Price became mutable");

@@ -35,12 +35,15 @@ final class ApplicationCatalog implements ContextCatalog {
   private final IdTable<ContextClass> classesById;
   private final RegionalRulesListener rulesListener;
   private final String[] initializerRuleIds;
+  private final LostIdentityCheck identityCheck;
 
   ApplicationCatalog(
       ApplicationCode code, VersionHistory history, RegionalRulesListener rulesListener) {
     this.rulesListener = rulesListener;
     this.initializerRuleIds = code.getInitializerRuleIds().toArray(String[]::new);
     this.schema = code.getSchema();
+    this.identityCheck =
+        new LostIdentityCheck(schema.getCodecs(), history.classesWithLostIdentity());
     this.methods = new MethodLookup(this, history.formerCalls());
     this.drops = history.drops();
     this.dropsOfAllVersions = history.purges().stream().map(VersionHistory.Purge::drop).toList();
@@ -63,6 +66,10 @@ final class ApplicationCatalog implements ContextCatalog {
 
   RegionalRulesListener getRulesListener() {
     return rulesListener;
+  }
+
+  LostIdentityCheck getIdentityCheck() {
+    return identityCheck;
   }
 
   /** Reports the regional rules behind static constants, which any event can read. */

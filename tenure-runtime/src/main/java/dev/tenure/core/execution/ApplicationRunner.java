@@ -74,6 +74,10 @@ public final class ApplicationRunner implements EventRunner {
     }
   }
 
+  public LostIdentityCheck getIdentityCheck() {
+    return catalog.getIdentityCheck();
+  }
+
   /** Returns a name such as {@code Course/CS101}. */
   public String describeContext(ContextKey context) {
     return catalog.describeContext(context);

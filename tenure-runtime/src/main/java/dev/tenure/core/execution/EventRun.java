@@ -108,6 +108,11 @@ final class EventRun implements RunHandler {
     return catalog.getRulesListener();
   }
 
+  @Override
+  public void checkIdentityComparison(Object first, Object second) {
+    catalog.getIdentityCheck().checkComparison(first, second, table);
+  }
+
   private void runCode() {
     try {
       Invocation event = isFollowUp() ? takeFollowUp() : Invocation.decode(input.payload());

@@ -3,7 +3,10 @@ package dev.tenure.core.execution;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the runs of one version of the application need to know about the earlier versions, and the
@@ -11,13 +14,21 @@ import java.util.stream.Stream;
  *
  * @param purges every drop so far, for a shard that a forced recovery takes back to an earlier
  *     version
+ * @param classesWithLostIdentity the stored names of the compared classes of which one object can
+ *     be stored as copies; null if an earlier release stored this version, and no event has needed
+ *     them yet
  */
 public record VersionHistory(
-    List<FormerCall> formerCalls, List<Drop> drops, RegionalRules rules, List<Purge> purges) {
+    List<FormerCall> formerCalls,
+    List<Drop> drops,
+    RegionalRules rules,
+    List<Purge> purges,
+    @Nullable Set<String> classesWithLostIdentity) {
   public static final VersionHistory EMPTY =
-      new VersionHistory(List.of(), List.of(), RegionalRules.NONE, List.of());
+      new VersionHistory(List.of(), List.of(), RegionalRules.NONE, List.of(), Set.of());
 
-  private static final int FORMAT_VERSION = 2;
+  /** Format 3 adds {@code classesWithLostIdentity}. */
+  private static final int FORMAT_VERSION = 3;
 
   /**
    * A shard at a version up to {@code lastVersionNumber} can still store the state of {@code drop}.
@@ -35,16 +46,23 @@ public record VersionHistory(
 
   public static VersionHistory decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    reader.requireFormatVersion("version history", FORMAT_VERSION);
+    int formatVersion = reader.readFormatVersion("version history", FORMAT_VERSION);
     return new VersionHistory(
         reader.readList(FormerCall::readFrom),
         reader.readList(Drop::readFrom),
         RegionalRules.readFrom(reader),
-        reader.hasRemaining() ? reader.readList(Purge::readFrom) : List.of());
+        reader.hasRemaining() ? reader.readList(Purge::readFrom) : List.of(),
+        formatVersion >= 3 && reader.readBoolean()
+            ? Set.copyOf(reader.readList(ByteReader::readString))
+            : null);
   }
 
   public VersionHistory withRules(RegionalRules newRules) {
-    return new VersionHistory(formerCalls, drops, newRules, purges);
+    return new VersionHistory(formerCalls, drops, newRules, purges, classesWithLostIdentity);
+  }
+
+  public VersionHistory withLostIdentity(@Nullable Set<String> classNames) {
+    return new VersionHistory(formerCalls, drops, rules, purges, classNames);
   }
 
   /**
@@ -58,7 +76,7 @@ public record VersionHistory(
                 previous.purges.stream().filter(purge -> !pendingDrops.contains(purge.drop())),
                 pendingDrops.stream().map(drop -> new Purge(drop, versionNumber)))
             .toList();
-    return new VersionHistory(formerCalls, drops, rules, mergedPurges);
+    return new VersionHistory(formerCalls, drops, rules, mergedPurges, classesWithLostIdentity);
   }
 
   public byte[] encode() {
@@ -68,8 +86,10 @@ public record VersionHistory(
             .writeList(formerCalls, FormerCall::writeTo)
             .writeList(drops, Drop::writeTo);
     rules.writeTo(writer);
-    if (!purges.isEmpty()) {
-      writer.writeList(purges, Purge::writeTo);
+    writer.writeList(purges, Purge::writeTo).writeBoolean(classesWithLostIdentity != null);
+    if (classesWithLostIdentity != null) {
+      writer.writeList(
+          new TreeSet<>(classesWithLostIdentity), (name, output) -> output.writeString(name));
     }
     return writer.toByteArray();
   }

@@ -63,8 +63,9 @@ public final class CollectionHooks {
   }
 
   /**
-   * Precedes {@code first == second}, and rejects the event if they may be copies of one container.
-   * Only an unmodifiable one can be stored in several locations, and each decodes its own copy.
+   * Precedes {@code first == second}, and rejects the event if they may be copies of one object.
+   * Only an unmodifiable container can be stored in several locations, and each decodes its own
+   * copy.
    */
   @SuppressWarnings("ReferenceEquality")
   public static void checkComparison(@Nullable Object first, @Nullable Object second) {
@@ -80,6 +81,7 @@ public final class CollectionHooks {
           "two unmodifiable collections with equal content are compared with ==, but a stored"
               + " collection does not keep its identity; compare them with equals");
     }
+    RunScope.getCurrent().getHandler().checkIdentityComparison(first, second);
   }
 
   /** Like {@link #checkComparison}, where {@code equals} decides for instances of {@code type}. */

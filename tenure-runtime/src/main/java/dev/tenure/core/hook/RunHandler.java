@@ -21,6 +21,9 @@ public interface RunHandler {
     return false;
   }
 
+  /** Rejects the event if the distinct operands of a {@code ==} may be copies of one object. */
+  default void checkIdentityComparison(Object first, Object second) {}
+
   default RegionalRulesListener getRulesListener() {
     return RegionalRulesListener.NONE;
   }

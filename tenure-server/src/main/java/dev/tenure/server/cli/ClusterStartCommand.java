@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
@@ -148,7 +149,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       return;
     }
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      DeployCommand.deployBundle(session, bundle, List.of());
+      DeployCommand.deployBundle(session, bundle, Confirmations.ofDrops(List.of()));
     }
     jars.recordSuccess(bundle.getDigest());
   }

@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
@@ -36,21 +37,29 @@ final class DeployCommand implements Callable<Integer> {
           "Confirms a change that the check reports, such as the removal of Course.title. The state of a removed class or field is erased for good.")
   List<String> droppedNames = new ArrayList<>();
 
+  @Option(
+      names = "--reuse-stored",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Confirms that a field which is added again, such as Course.title, gets its stored values back. The name 'identity' states that no object is stored as copies.")
+  List<String> reusedNames = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     CodeBundle bundle = Deployments.readBundle(applicationJar);
     try (AdminSession session = cluster.openAdminSession()) {
-      deployBundle(session, bundle, droppedNames);
+      deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames));
     }
     new StartedJars(cluster.descriptorFile.resolveSibling("."))
         .recordDeployCommand(bundle.getDigest());
     return ExitCode.OK;
   }
 
-  static void deployBundle(AdminSession session, CodeBundle bundle, List<String> droppedNames)
+  static void deployBundle(AdminSession session, CodeBundle bundle, Confirmations confirmations)
       throws IOException {
     System.out.printf(
         "The cluster runs application %s.%n",
-        Deployments.deployBundle(session, bundle, droppedNames));
+        Deployments.deployBundle(session, bundle, confirmations));
   }
 }

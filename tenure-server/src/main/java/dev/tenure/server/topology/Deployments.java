@@ -4,6 +4,7 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
@@ -37,16 +38,22 @@ public final class Deployments {
     return CodeBundle.of(classFiles);
   }
 
-  /** Runs {@link Deployer#deployBundle} to its end. */
+  /** Deploys {@code bundle} with only the names of {@code --drop}. */
   public static ApplicationVersion deployBundle(
       AdminSession session, CodeBundle bundle, List<String> droppedNames) throws IOException {
+    return deployBundle(session, bundle, Confirmations.ofDrops(droppedNames));
+  }
+
+  /** Runs {@link Deployer#deployBundle} to its end. */
+  public static ApplicationVersion deployBundle(
+      AdminSession session, CodeBundle bundle, Confirmations confirmations) throws IOException {
     ClusterMap map = session.awaitMap();
     Deployer deployer =
         new Deployer(
             (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
             map.getShardCount());
     try {
-      ApplicationVersion version = deployer.deployBundle(bundle, droppedNames).join();
+      ApplicationVersion version = deployer.deployBundle(bundle, confirmations).join();
       loadStoredVersion(session);
       return version;
     } catch (CompletionException e) {

@@ -1,8 +1,8 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -50,30 +50,19 @@ class ChangedComparisonsTest {
         .contains("--drop identity");
   }
 
-  @Test
-  @ExpectedFailure(message = "a stored constant is identical to the constant")
-  void constantKeepsItsIdentityBeforeTheFirstComparison() {
-    CompiledVersion first = compileVersion(STATE);
-    CompiledVersion second = compileVersion(STATE + COMPARISON);
-    SimulatedCluster cluster = first.startCluster(1);
-    first.call(cluster, "copyStatus");
-    second.deploy(cluster, "identity");
-
-    assertThat(second.call(cluster, "isFrozen"))
-        .as("a stored constant is identical to the constant")
-        .isEqualTo(true);
-  }
-
-  @Test
-  void instanceThatEqualsAConstantStaysDistinctAfterTheFirstComparison() {
-    String state = STATE.replace("status = Status.FROZEN", "status = new Status(\"frozen\")");
+  /** Without a comparison, both initializers store the same bytes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Status.FROZEN", "new Status(\"frozen\")"})
+  void firstComparisonOfAnEqualStoredInstanceIsRejected(String initializer) {
+    String state = STATE.replace("status = Status.FROZEN", "status = " + initializer);
     CompiledVersion first = compileVersion(state);
     CompiledVersion second = compileVersion(state + COMPARISON);
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, "copyStatus");
     second.deploy(cluster, "identity");
 
-    assertThat(second.call(cluster, "isFrozen")).isEqualTo(false);
+    assertThatThrownBy(() -> second.call(cluster, "isFrozen"))
+        .hasMessageContaining("two instances of Status with equal content");
   }
 
   @Test
@@ -85,15 +74,28 @@ class ChangedComparisonsTest {
         .contains("java.lang.String", "--drop identity");
   }
 
-  @Test
-  @ExpectedFailure(message = "--drop Account.CODE")
-  void changedByteConstantNeedsConfirmation() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Byte CODE = 3                   | Byte CODE = 4
+          Boolean CODE = true             | Boolean CODE = false
+          Integer OTHER = 1, CODE = 2     | Integer OTHER = 1, CODE = 1
+          Integer OTHER = 1, CODE = 1     | Integer OTHER = 1, CODE = 2
+          String CODE = "-".repeat(2)     | String CODE = "--"
+          String CODE = "--"              | String CODE = "-".repeat(2)
+          String CODE = "a"               | String CODE = "b"
+          List<Integer> CODE = List.of(1) | List<Integer> CODE = List.of(2)
+          """)
+  void changedLiteralOrCachedBoxNeedsConfirmation(String oldFields, String newFields) {
     String members =
-        "static final Byte CODE = %d; Byte code = CODE; public boolean hasCode() { return code == CODE; }";
-    SimulatedCluster cluster = compileVersion(members.formatted(3)).startCluster(1);
+        "static final %s; Object code = CODE; public boolean hasCode(Object other) { return code == other; }";
+    SimulatedCluster cluster = compileVersion(members.formatted(oldFields)).startCluster(1);
+    CompiledVersion second = compileVersion(members.formatted(newFields));
 
-    assertThat(compileVersion(members.formatted(4)).tryDeploy(cluster))
-        .contains("--drop Account.CODE");
+    assertThat(second.tryDeploy(cluster)).contains("--drop Account.CODE");
+    second.deploy(cluster, "Account.CODE");
   }
 
   @Test
@@ -133,18 +135,17 @@ class ChangedComparisonsTest {
     SimulatedCluster cluster =
         compileVersion(members.formatted(value, "UNLIMITED")).startCluster(1);
     CompiledVersion second = compileVersion(members.formatted(value, "NO_LIMIT"));
-    second.deploy(cluster);
+    assertThat(second.tryDeploy(cluster)).contains("--drop Account.UNLIMITED");
+    second.deploy(cluster, "Account.UNLIMITED");
 
     assertThat(second.call(cluster, "isUnlimited")).isEqualTo(true);
   }
 
   @Test
-  void changedPrimitivesAndLiteralsNeedNoConfirmation() {
+  void changedPrimitiveNeedsNoConfirmation() {
     String members =
         """
         static final long MAX_CENTS = %d000;
-        static final String LABEL = "version %<d";
-        static final List<Integer> SIZES = List.of(%<d);
         Object limit;
         public boolean hasLimit(Object other) { return limit == other; }
         """;

@@ -1,6 +1,7 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
@@ -39,8 +40,9 @@ class ChangedConstantsTest {
         .deploy(cluster);
     assertThat(first.call(cluster, "getState")).isEqualTo("closed");
 
-    compileVersion(renamed).deploy(cluster, "Account.CLOSED");
-    assertThat(first.call(cluster, "getState")).isEqualTo("other");
+    compileVersion(renamed).deploy(cluster, "Account.CLOSED", "Account.ENDED");
+    assertThatThrownBy(() -> first.call(cluster, "getState"))
+        .hasMessageContaining("with equal content are compared with ==");
   }
 
   @Test
@@ -59,22 +61,24 @@ class ChangedConstantsTest {
         unlabeled.replace("final int code;", "final int code; final String label = \"a\";");
     String renamed = members.replace("CLOSED", "ENDED");
     SimulatedCluster cluster = compileVersion(members).startCluster(1);
-    compileVersion(renamed).deploy(cluster);
+    compileVersion(renamed).deploy(cluster, "Account.CLOSED");
 
     assertThat(compileVersion(unlabeled.replace("CLOSED", "ENDED")).tryDeploy(cluster))
         .contains("--drop Account.ENDED");
     assertThat(
             compileVersion(renamed + "static final Object FROZEN = new State(1);")
                 .tryDeploy(cluster))
-        .contains("--drop Account.ENDED");
+        .contains("--drop Account.FROZEN");
   }
 
   @Test
-  void constantWithUniqueContentSurvivesARename() {
+  void constantWithUniqueContentSurvivesAConfirmedRename() {
     String members = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = new State(1)");
     CompiledVersion first = compileVersion(members);
     SimulatedCluster cluster = first.startCluster(1);
-    compileVersion(members.replace("CLOSED", "ENDED")).deploy(cluster);
+    CompiledVersion renamed = compileVersion(members.replace("CLOSED", "ENDED"));
+    assertThat(renamed.tryDeploy(cluster)).contains("@StoredAs", "--drop Account.CLOSED");
+    renamed.deploy(cluster, "Account.CLOSED");
 
     assertThat(first.call(cluster, "getState")).isEqualTo("closed");
   }
@@ -111,12 +115,10 @@ class ChangedConstantsTest {
     String changed = ACCOUNT.replace("CLOSED = new State(0)", "CLOSED = " + initializer);
     String reused = changed + "static final Object FROZEN = new State(1);";
     SimulatedCluster cluster = first.startCluster(1);
-    String[] droppedNames =
-        initializer.equals("null") ? new String[0] : new String[] {"Account.CLOSED"};
-    compileVersion(changed).deploy(cluster, droppedNames);
-    first.deploy(cluster, droppedNames);
+    compileVersion(changed).deploy(cluster, "Account.CLOSED");
+    first.deploy(cluster, "Account.CLOSED");
     assertThat(first.call(cluster, "getState")).isEqualTo("closed");
-    compileVersion(changed + "int count;").deploy(cluster, droppedNames);
+    compileVersion(changed + "int count;").deploy(cluster, "Account.CLOSED");
     compileVersion(changed).deploy(cluster, "Account.count");
 
     assertThat(compileVersion(reused).tryDeploy(cluster)).contains("--drop Account.CLOSED");
@@ -147,16 +149,16 @@ class ChangedConstantsTest {
           ALL = List.of(#1, #2) | LEVELS = List.of(#1, #2)
           ALL = List.of(#1, #2) | LOW = #1, ALL = List.of(LOW, #2)
           """)
-  void partsCanBeRenamedExtractedAndInlined(String previous, String next) {
-    CompiledVersion first = compileConstants(previous);
-    SimulatedCluster cluster = first.startCluster(1);
+  void renamedOrExtractedPartNeedsConfirmation(String previous, String next) {
+    SimulatedCluster cluster = compileConstants(previous).startCluster(1);
+    CompiledVersion second = compileConstants(next);
 
-    compileConstants(next).deploy(cluster);
-    first.deploy(cluster);
+    assertThat(second.tryDeploy(cluster)).contains("--drop Account.ALL");
+    second.deploy(cluster, "Account.ALL");
   }
 
   @Test
-  void elementOfAConstantListSurvivesAnInsertion() {
+  void elementOfAConstantListSurvivesAConfirmedInsertion() {
     String members =
         """
         static final class State { final int code; State(int code) { this.code = code; } }
@@ -166,7 +168,9 @@ class ChangedConstantsTest {
         """;
     CompiledVersion first = compileVersion(members);
     SimulatedCluster cluster = first.startCluster(1);
-    compileVersion(members.replace("List.of(", "List.of(new State(0), ")).deploy(cluster);
+    CompiledVersion second = compileVersion(members.replace("List.of(", "List.of(new State(0), "));
+    assertThat(second.tryDeploy(cluster)).contains("--drop Account.STATES");
+    second.deploy(cluster, "Account.STATES");
 
     assertThat(first.call(cluster, "getState")).isEqualTo("last");
   }

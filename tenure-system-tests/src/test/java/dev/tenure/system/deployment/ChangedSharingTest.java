@@ -121,7 +121,8 @@ class ChangedSharingTest {
     assertThat(comparing.tryDeploy(cluster)).contains("--drop identity");
 
     comparing.deploy(cluster, "identity");
-    assertThat(comparing.call(cluster, "isSame")).isEqualTo(false);
+    assertThatThrownBy(() -> comparing.call(cluster, "isSame"))
+        .hasMessageContaining("with equal content are compared with ==");
     comparing.call(cluster, "shareValue");
     comparing.deploy(cluster);
     assertThat(comparing.call(cluster, "isSame")).isEqualTo(true);
@@ -130,12 +131,35 @@ class ChangedSharingTest {
   }
 
   @Test
-  void recordThatBecomesAClassWithInheritedEqualsNeedsConfirmation() {
+  void recordThatBecomesAClassWithInheritedEqualsIsRefused() {
     SimulatedCluster cluster =
         compileVersion("record Price(int cents) {}" + FIELDS).startCluster(1);
 
-    assertThat(compileVersion(IMMUTABLE + FIELDS).tryDeploy(cluster))
-        .contains("app.Account$Price", "--drop identity");
+    assertThat(compileVersion(IMMUTABLE + FIELDS).tryDeploy(cluster, "identity", "Price"))
+        .contains("Price would inherit equals");
+  }
+
+  @Test
+  void classWithLostIdentityCannotInheritEquals() {
+    String compared = FIELDS + "public boolean isSame() { return first == second; }";
+    SimulatedCluster cluster =
+        compileVersion("record Price(int cents) {}" + FIELDS).startCluster(1);
+    compileVersion("record Price(int cents) {}" + compared).deploy(cluster, "identity");
+
+    assertThat(compileVersion(IMMUTABLE + compared).tryDeploy(cluster, "identity", "Price"))
+        .contains("Price would inherit equals");
+  }
+
+  @Test
+  void recordThatWasAlwaysComparedCanInheritEquals() {
+    String compared = FIELDS + "public boolean isSame() { return first == second; }";
+    SimulatedCluster cluster =
+        compileVersion("record Price(int cents) {}" + compared).startCluster(1);
+    CompiledVersion second =
+        compileVersion(IMMUTABLE + compared.replace(" == second", ".equals(second)"));
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "isSame")).isEqualTo(true);
   }
 
   private CompiledVersion compileVersion(String members) {

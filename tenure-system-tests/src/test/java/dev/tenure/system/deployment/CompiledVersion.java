@@ -6,6 +6,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.testkit.SimulatedCluster;
@@ -134,14 +135,27 @@ final class CompiledVersion {
 
   String tryDeploy(
       SimulatedCluster cluster, Deployer.CommandSender sender, String... droppedNames) {
+    return tryDeploy(cluster, sender, Confirmations.ofDrops(List.of(droppedNames)));
+  }
+
+  private String tryDeploy(
+      SimulatedCluster cluster, Deployer.CommandSender sender, Confirmations confirmations) {
     return cluster.await(
         new Deployer(sender, cluster.getShardCount())
-            .deployBundle(bundle, List.of(droppedNames))
+            .deployBundle(bundle, confirmations)
             .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
   }
 
   void deploy(SimulatedCluster cluster, String... droppedNames) {
     assertThat(tryDeploy(cluster, droppedNames)).isEmpty();
+  }
+
+  /** Deploys this version with {@code --reuse-stored reusedNames}, which commas separate. */
+  void deployReusing(SimulatedCluster cluster, String reusedNames, String... droppedNames) {
+    Confirmations confirmations =
+        new Confirmations(List.of(droppedNames), List.of(reusedNames.split(",", -1)));
+    assertThat(tryDeploy(cluster, ApplicationJars.createCommandSender(cluster), confirmations))
+        .isEmpty();
   }
 
   /** Calls {@code Account/a} from a client of this version, as in {@code pay, new Payment(1)}. */

@@ -42,7 +42,7 @@ class ConstantPartsTest {
     SimulatedCluster cluster = first.startCluster(1);
 
     assertThat(compileVersion(extended.replace("\"a\"", "\"a\", \"en\"")).tryDeploy(cluster))
-        .contains("--drop Account.CLOSED", "gained a field");
+        .contains("--drop Account.CLOSED");
 
     CompiledVersion second = compileVersion(extended.replace("\"a\"", "\"a\", null"));
     if (type.equals("Object")) {
@@ -64,8 +64,7 @@ class ConstantPartsTest {
     assertThat(
             compileVersion(members.replace("\"a\"", "\"b\"") + "int count;")
                 .tryDeploy(compileVersion(members).startCluster(1)))
-        .contains("changed its content")
-        .doesNotContain("gained a field");
+        .contains("--drop Account.CLOSED");
     compileVersion(members + "int count;").deploy(compileVersion(members).startCluster(1));
   }
 

@@ -28,6 +28,9 @@ class DroppedKeyComponentTest {
         compileVersion(
             "record Label(int number) { public boolean equals(Object other) { return this == other; } }");
     recovery.deploy(cluster, "identity");
+    assertThat(recovery.submit(cluster, "listCards").toString())
+        .contains("with equal content are compared with ==");
+    recovery.deployReusing(cluster, "identity");
 
     assertThat(recovery.call(cluster, "listCards")).hasToString("[a, b]");
     cluster.runUntilSettled();

@@ -55,7 +55,8 @@ class StoredConstantContentTest {
     SimulatedCluster cluster =
         compileVersion(members.formatted("PRIVATE") + COMPARISON).startCluster(1);
     CompiledVersion second = compileVersion(members.formatted("PUBLIC") + COMPARISON);
-    second.deploy(cluster);
+    assertThat(second.tryDeploy(cluster)).contains("--drop Settings.DEFAULT");
+    second.deploy(cluster, "Settings.DEFAULT");
 
     assertThat(second.call(cluster, "isPrivate")).isEqualTo(true);
   }

@@ -104,12 +104,15 @@ class DeclarationStubsTest {
     Function<List<String>, SchemaDescriptor> evolveDescriptor =
         droppedNames ->
             stored.evolveTo(
-                next, droppedNames, ParameterOrderCheck.EMPTY, /* mayLackConstants= */ true);
+                next,
+                Confirmations.ofDrops(droppedNames),
+                ParameterOrderCheck.EMPTY,
+                /* mayLackConstants= */ true);
 
     assertThatThrownBy(() -> evolveDescriptor.apply(List.of("identity")))
         .hasMessageContaining("--drop Level.TOP");
-    assertThat(evolveDescriptor.apply(List.of("identity", "Level.TOP")).getConstants())
-        .isEqualTo(next.getConstants());
+    assertThat(evolveDescriptor.apply(List.of("identity", "Level.TOP")).getIdentities().constants())
+        .isEqualTo(next.getIdentities().constants());
   }
 
   private CodeBundle compileConstant(int rank) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tenure.core.value;
 
 import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,14 @@ public final class ConstantAliases {
     Class<?> owner = method.getDeclaringClass();
     return owner == Object.class
         || (method.isSynthetic() && !method.isBridge() && !StoredNames.isContextClass(owner));
+  }
+
+  /** Returns whether the {@code equals} of {@code type} is an {@link #isIdentityMethod}. */
+  public static boolean inheritsEquals(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .filter(method -> method.getName().equals("equals"))
+        .filter(method -> Arrays.equals(method.getParameterTypes(), new Class<?>[] {Object.class}))
+        .allMatch(ConstantAliases::isIdentityMethod);
   }
 
   /** Forgets the aliases that this thread has registered. */

@@ -15,16 +15,20 @@ public enum Sharing {
   /** As copies, since the version cannot compare instances by identity. */
   COPIES,
   /** With an id from {@link ObjectIdentities}. */
-  OBJECT_ID;
+  OBJECT_ID,
+  /** Like {@link #OBJECT_ID}, for a class whose inherited {@code equals} compares by identity. */
+  INHERITED_EQUALS;
+
+  public boolean hasObjectId() {
+    return this == OBJECT_ID || this == INHERITED_EQUALS;
+  }
 
   /** Classifies each class that the values of {@code survey} can contain, by its stored name. */
   public static Map<String, Sharing> classifyClasses(ValueCodecs codecs, TypeSurvey survey) {
     Map<String, Sharing> sharingByClass = new HashMap<>();
     for (Class<?> type : survey.listValueClasses()) {
       if (codecs.getExactCodec(ValueType.of(type)) instanceof StructCodec struct) {
-        sharingByClass.put(
-            StoredNames.getStoredName(type),
-            struct.hasMutableField() ? REJECTED : struct.hasIdentity() ? OBJECT_ID : COPIES);
+        sharingByClass.put(StoredNames.getStoredName(type), classifyStruct(type, struct));
       }
     }
     for (ValueType declared : survey.listTypes()) {
@@ -39,5 +43,14 @@ public enum Sharing {
                   type.getName(), codecs.isComparedByIdentity(type) ? OBJECT_ID : COPIES));
     }
     return sharingByClass;
+  }
+
+  private static Sharing classifyStruct(Class<?> type, StructCodec codec) {
+    if (codec.hasMutableField()) {
+      return REJECTED;
+    } else if (ConstantAliases.inheritsEquals(type)) {
+      return INHERITED_EQUALS;
+    }
+    return codec.hasIdentity() ? OBJECT_ID : COPIES;
   }
 }

@@ -69,18 +69,27 @@ final class StaticConstants {
   /** Returns a path to each object that the static fields of {@code classes} lead to. */
   static IdentityHashMap<Object, String> findPaths(Collection<Class<?>> classes) {
     IdentityHashMap<Object, String> paths = new IdentityHashMap<>();
-    for (Class<?> type : classes) {
-      listFields(type, true)
-          .forEach(field -> addPaths(readReference(field, null), getPath(field), paths));
-    }
+    Map<String, Object> fieldValues = readStaticFields(classes);
+    fieldValues.forEach((path, value) -> addPaths(value, path, paths));
     // The name of a field is more stable than an index in a collection.
     IdentityHashMap<Object, String> fieldPaths = new IdentityHashMap<>();
-    for (Class<?> type : classes) {
-      listFields(type, true)
-          .forEach(field -> fieldPaths.putIfAbsent(readReference(field, null), getPath(field)));
-    }
+    fieldValues.forEach((path, value) -> fieldPaths.putIfAbsent(value, path));
     paths.replaceAll(fieldPaths::getOrDefault);
     return paths;
+  }
+
+  /** Returns the objects in the static final fields of {@code classes}, by path. */
+  static Map<String, Object> readStaticFields(Collection<Class<?>> classes) {
+    Map<String, Object> valuesByPath = new LinkedHashMap<>();
+    for (Class<?> type : classes) {
+      for (Field field : listFields(type, true)) {
+        Object value = readReference(field, null);
+        if (value != null) {
+          valuesByPath.put(getPath(field), value);
+        }
+      }
+    }
+    return valuesByPath;
   }
 
   long getId(Object object) {

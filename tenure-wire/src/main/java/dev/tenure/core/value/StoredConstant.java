@@ -2,6 +2,7 @@ package dev.tenure.core.value;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Digests;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,8 +20,37 @@ import org.jspecify.annotations.Nullable;
  * @param className the stored name of its class
  * @param path the stored names of a class and its static field, and the indexes of any parts
  * @param contentHash the hash of its canonical encoding
+ * @param encodingHash the hash of its stored encoding, which also has the ids of its parts, and
+ *     tells a string literal from a computed string; 0 in a descriptor before format 4
  */
-public record StoredConstant(String className, String path, long contentHash) {
+public record StoredConstant(String className, String path, long contentHash, long encodingHash) {
+  /** Encodes a constant, which holds no context, as the field of a context stores it. */
+  private record FieldResolver(ObjectIdentities identities)
+      implements ContextResolver, ObjectIdentities.Provider {
+    @Override
+    public Object resolveContext(ContextKey key, Class<?> declaredType) {
+      return Trees.NO_CONTEXTS.resolveContext(key, declaredType);
+    }
+
+    @Override
+    public ContextKey getContextKey(Object context) {
+      return Trees.NO_CONTEXTS.getContextKey(context);
+    }
+
+    @Override
+    public ObjectIdentities getIdentities() {
+      return identities;
+    }
+
+    @Override
+    public void retainUnknownMembers(Object struct, List<UnknownMember> members) {}
+
+    @Override
+    public List<UnknownMember> getUnknownMembers(Object struct) {
+      return List.of();
+    }
+  }
+
   /**
    * Returns the constants of {@code valueClasses} and of library classes whose identity the
    * application can observe.
@@ -29,13 +59,7 @@ public record StoredConstant(String className, String path, long contentHash) {
    */
   public static List<StoredConstant> listConstants(
       ValueCodecs codecs, Collection<Class<?>> valueClasses, Map<String, Sharing> sharingByClass) {
-    IdentityHashMap<Object, String> paths = new IdentityHashMap<>(codecs.getConstantPaths());
-    // Literals and cached boxes are compared by value. Only a box with its own field is checked.
-    paths
-        .entrySet()
-        .removeIf(entry ->
-            LibraryCodec.isCachedStringOrBox(entry.getKey())
-                && (entry.getKey() instanceof String || isIndexedPath(entry.getValue())));
+    IdentityHashMap<Object, String> paths = codecs.getConstantPaths();
     Set<Class<?>> types = new TreeSet<>(Comparator.comparing(Class::getName));
     valueClasses.stream()
         .filter(type ->
@@ -46,12 +70,33 @@ public record StoredConstant(String className, String path, long contentHash) {
         .map(BuiltInClasses::getStoredClass)
         .distinct()
         .filter(type ->
-            LibraryConstants.supportsClass(type)
+            (LibraryConstants.supportsClass(type) || isAlwaysCachedBox(type))
                 ? codecs.isComparedByIdentity(type)
                 : ClassCatalog.isJdkClass(type)
                     && sharingByClass.get(type.getName()) == Sharing.OBJECT_ID)
         .forEach(types::add);
-    return describeConstants(codecs, types, paths);
+    return Stream.concat(
+            describeConstants(codecs, types, paths).stream(), describeCachedValues(codecs, types))
+        .distinct()
+        .toList();
+  }
+
+  /** Unrelated fields can hold one literal or cached box, which has the path of only the first. */
+  private static Stream<StoredConstant> describeCachedValues(
+      ValueCodecs codecs, Set<Class<?>> types) {
+    return StaticConstants.readStaticFields(codecs.getCatalog().listClasses()).entrySet().stream()
+        .flatMap(field -> {
+          Object value = field.getValue();
+          Class<?> type = value.getClass();
+          boolean isCached = isAlwaysCachedBox(type) || LibraryCodec.isCachedStringOrBox(value);
+          return (isCached && types.contains(type))
+              ? Stream.ofNullable(describeConstant(codecs, type, field.getKey(), value))
+              : Stream.empty();
+        });
+  }
+
+  private static boolean isAlwaysCachedBox(Class<?> type) {
+    return type == Byte.class || type == Boolean.class;
   }
 
   /**
@@ -85,34 +130,35 @@ public record StoredConstant(String className, String path, long contentHash) {
   private static @Nullable StoredConstant describeConstant(
       ValueCodecs codecs, Class<?> type, String path, Object value) {
     try {
-      byte[] encoded = codecs.getExactCodec(ValueType.of(type)).encode(value, Trees.NO_CONTEXTS);
-      byte[] digest = Digests.digestValue(CanonicalValues.canonicalizeValues(encoded));
+      ValueCodec codec = codecs.getExactCodec(ValueType.of(type));
       return new StoredConstant(
-          StoredNames.getStoredName(type), path, new ByteReader(digest).readLong());
+          StoredNames.getStoredName(type),
+          path,
+          computeHash(CanonicalValues.canonicalizeValues(codec.encode(value, Trees.NO_CONTEXTS))),
+          computeHash(codec.encode(value, new FieldResolver(new ObjectIdentities(0)))));
     } catch (InvalidValueException _) {
       return null;
     }
   }
 
-  public static StoredConstant readFrom(ByteReader reader) {
-    return new StoredConstant(reader.readString(), reader.readString(), reader.readLong());
+  private static long computeHash(byte[] bytes) {
+    return new ByteReader(Digests.digestValue(bytes)).readLong();
+  }
+
+  public static StoredConstant readFrom(ByteReader reader, boolean hasEncodingHash) {
+    return new StoredConstant(
+        reader.readString(),
+        reader.readString(),
+        reader.readLong(),
+        hasEncodingHash ? reader.readLong() : 0);
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeString(className).writeString(path).writeLong(contentHash);
-  }
-
-  /** Returns whether {@code path} ends in an index, which an insertion can shift. */
-  public boolean hasIndexedPath() {
-    return isIndexedPath(path);
-  }
-
-  private static boolean isIndexedPath(String path) {
-    return path.matches(".*[.][0-9]+");
+    writer.writeString(className).writeString(path).writeLong(contentHash).writeLong(encodingHash);
   }
 
   /** Returns {@code path} without its indexes. */
-  public String getFieldPath() {
+  private String getFieldPath() {
     return path.replaceFirst("([.][0-9]+)+$", "");
   }
 
