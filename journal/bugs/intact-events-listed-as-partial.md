@@ -1,5 +1,7 @@
 # `recover` lists intact events as partial
 
+The limit of an interrupted `recover` is superseded by [the stored report](../stored-recovery-report.md).
+
 **Found by** an independent tester: of 210 events listed as partial, 62 had all their writes. An operator who corrected them would apply half of a transfer twice.
 
 **Cause.** A coordinator also records an event that writes only other shards, and `PartialEventAudit` took each lost record for a lost part. It also listed an event once for each participant.

@@ -83,8 +83,11 @@ public final class RecoveryTarget {
    */
   public static final String READ_RING = "recovery-read-ring";
 
-  /** Takes the generation that was reconciled, and ends the fence. */
+  /** Takes the generation that was reconciled, ends the fence, and deletes the stored report. */
   public static final String FINISH = "recovery-finish";
+
+  /** No ring of the {@link CommitHistory} has this id, since no integer has this encoding. */
+  private static final byte[] REPORT_PREFIX = {(byte) 0x80, (byte) 0x80, 0};
 
   private static final int MAX_DELETED_UNITS = 1_024;
   private static final int MAX_DELETED_BYTES = 1 << 20;
@@ -171,6 +174,13 @@ public final class RecoveryTarget {
     this.shardCount = shardCount;
     this.term = term;
     this.isTermFenced = RecoveryMarker.isFenced(store, term);
+  }
+
+  /** Returns where a fenced shard stores the unit {@code index} of its report of partial events. */
+  public static Location createReportLocation(int index) {
+    return new Location(
+        SystemContexts.COMMIT_HISTORY,
+        new ByteWriter().writeRaw(REPORT_PREFIX).writeInt(index).toByteArray());
   }
 
   boolean isFenced() {
@@ -308,6 +318,15 @@ public final class RecoveryTarget {
       throw new IllegalArgumentException("the shard was recovered again");
     }
     if (RecoveryMarker.isFenced(store, term)) {
+      for (Unit unit :
+          store.scanUnits(
+              SystemContexts.COMMIT_HISTORY,
+              REPORT_PREFIX,
+              UnitKeys.getPrefixEnd(REPORT_PREFIX),
+              false,
+              Integer.MAX_VALUE)) {
+        log.writeUnit(SystemContexts.COMMIT_HISTORY, unit.key(), null);
+      }
       RecoveryMarker.recordReconciliation(log, term);
     }
     return _ -> {};

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 
-/** What a reconciliation has found about contexts. */
+/** What a reconciliation has found about contexts. A stored report depends on the order. */
 public enum Damage {
   LOST("%s is lost: only the lost part of the log of shard %d had it."),
   OUTDATED("%s was deleted or has moved, so its outdated instance on shard %d is discarded."),

@@ -7,6 +7,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.WriteSummary;
+import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import java.io.IOException;
@@ -21,8 +22,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Reports the events of which a recovered shard has lost its part, by comparing the two instances
- * of each {@link CommitHistory} ring.
+ * Finds the events of which a recovered shard has lost its part, by comparing the two instances of
+ * each {@link CommitHistory} ring.
  *
  * <p>The events of one instance are a subset of the other's, even if both shards were recovered,
  * because a participant's grant precedes the decision, which precedes its effects. So the
@@ -62,16 +63,17 @@ final class PartialEventAudit {
   private record RingPair(Ring longer, Ring shorter) {}
 
   private final RecoverySession session;
-  private final Damage.Listener listener;
+  private final PartialEventReport report;
   private final Map<Event, Set<Integer>> lackingShardsByEvent = new LinkedHashMap<>();
   private final Map<ShardPair, AppliedEvents> appliedEventsByPair = new HashMap<>();
 
-  PartialEventAudit(RecoverySession session, Damage.Listener listener) {
+  PartialEventAudit(RecoverySession session) throws IOException {
     this.session = session;
-    this.listener = listener;
+    this.report = PartialEventReport.readReport(session);
   }
 
-  void reportPartialEvents() throws IOException {
+  /** Returns the report, which is the same when an interrupted reconciliation is repeated. */
+  List<Finding> findPartialEvents() throws IOException {
     Map<ShardPair, Long> differences = new LinkedHashMap<>();
     for (int shard : session.listShards()) {
       ByteReader counts = session.runOnShard(RecoveryTarget.COUNT_COMMITS, shard, _ -> {});
@@ -80,15 +82,20 @@ final class PartialEventAudit {
         addCount(differences, new ShardPair(otherShard, shard), -counts.readVarLong());
       }
     }
-    for (ShardPair pair : differences.keySet()) {
-      collectMissingEvents(readRings(pair));
+    // After an interrupted attempt, the rings that still differ show only part of an event's loss.
+    if (!report.isComplete()) {
+      for (ShardPair pair : differences.keySet()) {
+        collectMissingEvents(pair);
+      }
+      for (Map.Entry<Event, Set<Integer>> entry : lackingShardsByEvent.entrySet()) {
+        reportLostParts(entry.getKey(), entry.getValue());
+      }
     }
-    for (Map.Entry<Event, Set<Integer>> entry : lackingShardsByEvent.entrySet()) {
-      reportLostParts(entry.getKey(), entry.getValue());
-    }
+    report.storeReport();
     for (ShardPair pair : differences.keySet()) {
       equalizeRings(readRings(pair));
     }
+    return report.listFindings();
   }
 
   /** Ignores a pair of serving shards, whose counts differ by the attempts in flight. */
@@ -122,7 +129,8 @@ final class PartialEventAudit {
     }
   }
 
-  private void collectMissingEvents(RingPair rings) throws IOException {
+  private void collectMissingEvents(ShardPair pair) throws IOException {
+    RingPair rings = readRings(pair);
     Ring longer = rings.longer();
     Ring shorter = rings.shorter();
     long missingCount = longer.countEvents() - shorter.countEvents();
@@ -134,11 +142,13 @@ final class PartialEventAudit {
             .limit(missingCount)
             .toList();
     if (missingCount > missingEvents.size()) {
-      listener.reportDamage(
-          Damage.EARLIER_PARTIAL_EVENTS,
-          List.of(),
-          shorter.shard(),
-          missingCount - missingEvents.size());
+      report.addFinding(
+          new Finding(
+              Damage.EARLIER_PARTIAL_EVENTS,
+              List.of(),
+              shorter.shard(),
+              missingCount - missingEvents.size(),
+              pair.coordinator() + "/" + pair.participant()));
     }
     for (Event event : missingEvents.reversed()) {
       lackingShardsByEvent.computeIfAbsent(event, _ -> new TreeSet<>()).add(shorter.shard());
@@ -188,9 +198,11 @@ final class PartialEventAudit {
     return applied;
   }
 
-  private void reportEvent(Damage damage, Event event, int shard) throws IOException {
+  private void reportEvent(Damage damage, Event event, int shard) {
     WriteSummary summary = event.summary();
-    listener.reportDamage(damage, summary.contexts(), shard, summary.omittedCount());
+    report.addFinding(
+        new Finding(
+            damage, summary.contexts(), shard, summary.omittedCount(), event.attempt().toString()));
   }
 
   private void copyRing(Ring source, Ring destination) throws IOException {

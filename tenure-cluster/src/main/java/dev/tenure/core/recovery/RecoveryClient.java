@@ -5,6 +5,7 @@ import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.node.ClusterCommands;
+import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class RecoveryClient {
   private final long runId;
   private final Damage.Listener listener;
   private final Set<ContextKey> lostContexts = new HashSet<>();
+  private final Set<Finding> reportedFindings = new HashSet<>();
 
   /** {@code runId} is a random number that distinguishes this run from others. */
   public RecoveryClient(
@@ -57,25 +59,36 @@ public final class RecoveryClient {
   }
 
   private void runAttempt() throws IOException {
-    SortedMap<Integer, Inspection> fenced = inspectShards();
-    fenced.values().removeIf(inspection -> !inspection.isFenced());
-    if (fenced.isEmpty()) {
+    SortedMap<Integer, Long> generationsByFencedShard = new TreeMap<>();
+    inspectShards()
+        .forEach((shard, inspection) -> {
+          if (inspection.isFenced()) {
+            generationsByFencedShard.put(shard, inspection.generation());
+          }
+        });
+    if (generationsByFencedShard.isEmpty()) {
       return;
     }
     awaitResolution();
-    RecoverySession session =
-        new RecoverySession(connection, shardCount, List.copyOf(fenced.keySet()));
+    RecoverySession session = new RecoverySession(connection, shardCount, generationsByFencedShard);
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     new VersionRepair(session).repairVersions();
-    new PartialEventAudit(session, listener).reportPartialEvents();
+    for (Finding finding : new PartialEventAudit(session).findPartialEvents()) {
+      if (!reportedFindings.contains(finding)) {
+        listener.reportDamage(
+            finding.damage(), finding.contexts(), finding.shard(), finding.omittedCount());
+        reportedFindings.add(finding);
+      }
+    }
     new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
     new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
     RecoverySession.runCommand(
         connection,
         RecoveryTarget.FINISH,
-        fenced.keySet(),
+        generationsByFencedShard.keySet(),
         shard ->
-            writer -> writer.writeVarLong(Objects.requireNonNull(fenced.get(shard)).generation()));
+            writer ->
+                writer.writeVarLong(Objects.requireNonNull(generationsByFencedShard.get(shard))));
   }
 
   private void recordDamage(Damage damage, List<ContextKey> contexts, int shard, long omittedCount)

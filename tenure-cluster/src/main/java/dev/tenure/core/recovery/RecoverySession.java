@@ -27,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class RecoverySession {
   private final ClusterConnection connection;
   private final int shardCount;
-  private final List<Integer> fencedShards;
+  private final SortedMap<Integer, Long> generationsByFencedShard;
 
-  RecoverySession(ClusterConnection connection, int shardCount, List<Integer> fencedShards) {
+  RecoverySession(
+      ClusterConnection connection,
+      int shardCount,
+      SortedMap<Integer, Long> generationsByFencedShard) {
     this.connection = connection;
     this.shardCount = shardCount;
-    this.fencedShards = fencedShards;
+    this.generationsByFencedShard = generationsByFencedShard;
   }
 
   /** Runs the command {@code name} on several shards concurrently, and returns their results. */
@@ -74,7 +77,11 @@ final class RecoverySession {
   }
 
   boolean isFenced(int shard) {
-    return fencedShards.contains(shard);
+    return generationsByFencedShard.containsKey(shard);
+  }
+
+  SortedMap<Integer, Long> getGenerationsByFencedShard() {
+    return generationsByFencedShard;
   }
 
   /** Returns the values at {@code locations} of {@code shard}, in the same order. */
@@ -135,6 +142,7 @@ final class RecoverySession {
         _ ->
             writer ->
                 arguments.writeTo(
-                    writer.writeList(fencedShards, (shard, _) -> writer.writeInt(shard))));
+                    writer.writeList(
+                        generationsByFencedShard.keySet(), (shard, _) -> writer.writeInt(shard))));
   }
 }

@@ -1,12 +1,16 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.recovery.Damage;
 import dev.tenure.core.replication.ReplicationHost;
@@ -24,8 +28,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +228,61 @@ class PartialEventTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void exactlyThePartialOnesOfConcurrentEventsAreReported(boolean isTargetWritten) {
+    checkReportsOfConcurrentEvents(isTargetWritten, (_, _) -> {});
+  }
+
+  /** The seeds interrupt the first run before each of its first 20 writes. */
+  @Test
+  void repetitionOfAnInterruptedRecoveryReportsExactlyThePartialEvents() {
+    checkReportsOfConcurrentEvents(
+        /* isTargetWritten= */ false, (cluster, seed) -> interruptRecovery(cluster, seed % 20));
+  }
+
+  @Test
+  void attemptThatFailsAfterItsReportDoesNotRepeatIt() {
+    SimulatedCluster cluster = createBuilder(2).start();
+    TenureClient client = cluster.getClient();
+    Ref<Purse> owner = createPurses(client, findId("owner", 0), findId("member", 1));
+    ForcedRecoveries.rollBackShard(
+        cluster, 1, false, () -> client.call(owner, Purse::transferToMember));
+    AtomicInteger finishCount = new AtomicInteger();
+    List<Damage> damages = new ArrayList<>();
+
+    new AdminConnection(cluster) {
+      @Override
+      public SortedMap<Integer, AdminResult> runCommand(
+          String name, SortedMap<Integer, Message> commands) {
+        return name.equals(RecoveryTarget.FINISH) && finishCount.incrementAndGet() == 1
+            ? new TreeMap<>(Map.of(1, AdminResult.ofFailure("the leader has changed")))
+            : super.runCommand(name, commands);
+      }
+    }.reconcileShards((damage, _, _, _) -> damages.add(damage));
+
+    assertThat(finishCount).hasValue(2);
+    assertThat(damages).containsExactly(Damage.PARTIAL_EVENT);
+  }
+
+  /** Runs a reconciliation for {@code writeCount} writes, or until it would end the fences. */
+  private static void interruptRecovery(SimulatedCluster cluster, int writeCount) {
+    AtomicInteger remainingCount = new AtomicInteger(writeCount);
+    AdminConnection connection =
+        new AdminConnection(cluster) {
+          @Override
+          public SortedMap<Integer, AdminResult> runCommand(
+              String name, SortedMap<Integer, Message> commands) {
+            if (name.equals(RecoveryTarget.FINISH)
+                || (name.equals(RecoveryTarget.WRITE) && remainingCount.getAndDecrement() == 0)) {
+              throw new CancellationException();
+            }
+            return super.runCommand(name, commands);
+          }
+        };
+    assertThatThrownBy(connection::reconcileShards).isInstanceOf(CancellationException.class);
+  }
+
+  /** {@code beforeRecovery} takes the cluster, whose shards are fenced, and its seed. */
+  private static void checkReportsOfConcurrentEvents(
+      boolean isTargetWritten, ObjIntConsumer<SimulatedCluster> beforeRecovery) {
     int partialCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedCluster cluster = createBuilder(4).setSeed(seed).start();
@@ -235,6 +298,7 @@ class PartialEventTest {
       cluster.runUntilSettled();
       rollBackToDifferentInstants(
           cluster, List.copyOf(owners.values()), isTargetWritten, new SplittableRandom(seed));
+      beforeRecovery.accept(cluster, seed);
 
       Map<ContextKey, Integer> reportCounts = new HashMap<>();
       new AdminConnection(cluster)
