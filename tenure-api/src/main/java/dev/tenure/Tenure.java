@@ -36,7 +36,8 @@ public final class Tenure {
 
   /**
    * Deletes {@code context} and its state, and ends the timers addressed to it. Its members lose an
-   * owner and continue to exist.
+   * owner and continue to exist. {@link #findContext} is empty for it at once, but its id is free
+   * only for later events.
    */
   public static void deleteContext(Object context) {
     CurrentEvent.getRuntime().deleteContext(context);

@@ -177,7 +177,8 @@ final class EventRun implements RunHandler {
     if (method.isConstructor()) {
       returned = Tenure.getRef(Objects.requireNonNull(returned));
     }
-    byte[] encoded = method.encodeResult(returned, table);
+    // Nobody receives the result of a follow-up.
+    byte[] encoded = isFollowUp() ? new byte[0] : method.encodeResult(returned, table);
     table.flushFinalValues();
     outbox.addressSentCalls();
     if (table.hasGraphChanges()) {

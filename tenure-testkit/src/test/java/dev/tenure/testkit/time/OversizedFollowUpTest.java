@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A follow-up whose run completes, and whose writes its coordinator refuses as too large. */
+/** Follow-ups whose runs complete, with writes or a result beyond a size limit. */
 class OversizedFollowUpTest {
   /** A node with this heap writes at most 3.2 MiB in one event. */
   private static final long HEAP_BYTES = 64 << 20;
@@ -45,20 +45,38 @@ class OversizedFollowUpTest {
       }
     }
 
+    public void sendExport() {
+      Tenure.sendEvent(Tenure.getRef(this), Archive::addBlockAndExport);
+    }
+
+    public byte[] addBlockAndExport() {
+      addBlocks(1);
+      return new byte[5_000_000];
+    }
+
     public int getBlockCount() {
       return blocks.size();
     }
   }
 
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder(ApplicationLoader.loadClasses(Archive.class))
+          .configureNodes(config ->
+              config.setProtocolOptions(ProtocolOptions.DEFAULT.withHeapBytes(HEAP_BYTES)))
+          .start();
+  private final TenureClient client = cluster.getClient();
+  private final Ref<Archive> archive = client.create(Archive::new, "archive");
+
+  @Test
+  void resultOfAFollowUpHasNoLimit() {
+    client.call(archive, Archive::sendExport);
+
+    assertThat(cluster.listDeadLetters()).extracting(DeadLetter::reason).isEmpty();
+    assertThat(client.call(archive, Archive::getBlockCount)).isEqualTo(1);
+  }
+
   @Test
   void followUpThatIsTooLargeBecomesADeadLetterAndTheNextOneRuns() {
-    SimulatedCluster cluster =
-        SimulatedCluster.builder(ApplicationLoader.loadClasses(Archive.class))
-            .configureNodes(config ->
-                config.setProtocolOptions(ProtocolOptions.DEFAULT.withHeapBytes(HEAP_BYTES)))
-            .start();
-    TenureClient client = cluster.getClient();
-    Ref<Archive> archive = client.create(Archive::new, "archive");
     client.call(archive, Archive::sendBlocks);
 
     assertThat(cluster.listDeadLetters())
