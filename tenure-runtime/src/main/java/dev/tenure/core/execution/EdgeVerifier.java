@@ -56,20 +56,19 @@ final class EdgeVerifier {
     if (members.isEmpty()) {
       return;
     }
-    Unit disowned = Members.disownMembersInKeyAndValue(unit, members);
     Unit purged = Members.disownContexts(unit, this::isSubtypeDropped);
     for (FieldModel field : fieldsWithDroppedMembers) {
-      if (UnitKeys.hasPrefix(unit.key(), FieldReencoder.getValuePrefix(field))) {
-        FieldReencoder reencoder = new FieldReencoder(field, table.getInstance(owner.getKey()));
-        if (reencoder.isDecodable(disowned)) {
-          purged = reencoder.removeDroppedMembers(purged);
-        }
+      if (UnitKeys.hasPrefix(unit.key(), DroppedMembers.getValuePrefix(field))) {
+        purged =
+            new DroppedMembers(table, catalog.getDropsOfAllVersions())
+                .eraseMembers(owner.getKey(), field, purged);
       }
     }
     SequencedSet<ContextKey> heldMembers = findDeletedMembers(purged);
     if (!heldMembers.isEmpty()) {
       throw catalog.createStillOwnedException(heldMembers.getFirst(), owner.getKey());
     }
+    Unit disowned = Members.disownMembersInKeyAndValue(unit, members);
     if (UnitKeys.compare(disowned.key(), unit.key()) != 0) {
       owner.deleteUnit(unit.key());
     }

@@ -151,18 +151,12 @@ public final class StatePurge {
   /** Returns false if it has released only some of the members that {@code unit} must give up. */
   private boolean purgeUnit(ContextUnits context, Unit unit, @Nullable FieldModel field) {
     Unit purged = field == null ? null : Members.disownContexts(unit, droppedSubtypeIds::contains);
-    Unit partial = disownFirstBatch(unit, purged);
-    if (partial == null
-        && field != null
-        && purged != null
-        && Drop.hasDroppedMembers(field, catalog.getDrops())) {
-      FieldReencoder reencoder = new FieldReencoder(field, table.getInstance(context.getKey()));
-      purged = reencoder.removeDroppedMembers(purged);
-      partial = disownFirstBatch(unit, purged);
-      if (partial != null && !reencoder.isDecodable(partial)) {
-        partial = null;
-      }
+    if (field != null && purged != null && Drop.hasDroppedMembers(field, catalog.getDrops())) {
+      purged =
+          new DroppedMembers(table, catalog.getDrops())
+              .eraseMembers(context.getKey(), field, purged);
     }
+    Unit partial = disownFirstBatch(unit, purged);
     replaceUnit(context, unit, partial == null ? purged : partial);
     return partial == null;
   }
@@ -206,14 +200,9 @@ public final class StatePurge {
         .getTransaction()
         .forEachBatchingMisses(
             releasedCounts.entrySet(),
-            entry -> updateEdge(context, entry.getKey(), entry.getValue()));
-  }
-
-  /** {@code releasedCount} is negative if a record's constructor has added references. */
-  private void updateEdge(ContextUnits owner, ContextKey member, int releasedCount) {
-    IntStream.range(0, releasedCount).forEach(_ -> graph.removeReference(owner, member));
-    IntStream.range(releasedCount, 0)
-        .forEach(_ -> graph.addReference(owner, table.getTransaction().openContext(member)));
+            entry ->
+                IntStream.range(0, entry.getValue())
+                    .forEach(_ -> graph.removeReference(context, entry.getKey())));
   }
 
   private boolean isClassDropped(int classId) {
@@ -241,7 +230,7 @@ public final class StatePurge {
         model == null ? new FieldModel[0] : catalog.getContextClass(classId).fields) {
       if (Drop.hasDroppedMembers(field, catalog.getDrops())
           || (field.mayHoldContexts() && !droppedSubtypeIds.isEmpty())) {
-        ranges.add(createRange(FieldReencoder.getValuePrefix(field), field));
+        ranges.add(createRange(DroppedMembers.getValuePrefix(field), field));
       }
     }
     ranges.sort(Comparator.comparing(range -> range.keys().from(), UnitKeys.ORDER));

@@ -3,7 +3,6 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Outcome;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -116,7 +115,6 @@ class DroppedSubtypeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "Card/c cannot be deleted")
   void droppedComponentReleasesItsContextBesideARemovedEnumConstant() {
     CompiledVersion first =
         compile(
@@ -130,6 +128,49 @@ class DroppedSubtypeTest {
     second.deploy(cluster, "Line.card", "Status.HELD");
 
     deleteCard(cluster, second);
+  }
+
+  /** The value has the removed constant and subtype again once a third version declares them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Line held                                   | held = line                                   | held
+          Object held                                 | held = List.of(Optional.of(line))             | ((Optional<?>) ((List<?>) held).getFirst()).get()
+          Object[] held                               | held = new Line[] {null, line}                | held[1]
+          Box<Line> held                              | held = new Box<>(line)                        | held.content
+          final List<Line> held = new ArrayList<>()   | held.add(line)                                | held.getFirst()
+          Map<Integer, Line> held                     | held = new LinkedHashMap<>(Map.of(1, line))   | held.get(1)
+          final Map<java.math.BigDecimal, Line> held = new TreeMap<>() | held.put(new java.math.BigDecimal("1.50"), line) | held.values().iterator().next()
+          """)
+  void purgeKeepsTheRemovedConstantsAndSubtypesBesideADroppedComponent(
+      String field, String fill, String line) {
+    String box = "class Box<T> { T content; Box(T content) { this.content = content; } }";
+    String removed =
+        box + "enum Status { OPEN, HELD } record Gift(int cents) implements Payment {}";
+    String keptLine = "record Line(Status status, Payment payment) {}";
+    CompiledVersion first =
+        compile(
+            "%s; Line spare; public void fill() { Line line = new Line(Status.HELD, new Gift(5), new Card(\"c\")); %s; }"
+                .formatted(field, fill),
+            removed + "record Line(Status status, Payment payment, Card card) {}");
+    CompiledVersion second =
+        compile(field + "; Line spare;", box + "enum Status { OPEN }" + keptLine);
+    CompiledVersion third =
+        compile(
+            "%s; Line spare; public String describe() { return \"\" + %s; }".formatted(field, line),
+            removed + keptLine);
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+
+    second.deploy(cluster, "Line.card", "Status.HELD", "Gift");
+    deleteCard(cluster, second);
+    third.deploy(cluster);
+
+    assertThat(third.call(cluster, "describe"))
+        .isEqualTo("Line[status=HELD, payment=Gift[cents=5]]");
+    checkInvariants(cluster);
   }
 
   private static String createFill(String statements) {

@@ -3,7 +3,6 @@ package dev.tenure.core.value;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.CounterCodec;
-import dev.tenure.core.unit.UnitKeys;
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -125,16 +124,6 @@ public abstract class ValueCodec {
       return false;
     }
     return Arrays.equals(encode(decode(stored, resolver), resolver), encoded);
-  }
-
-  /**
-   * Returns {@code bytes} with their first value decoded and encoded again, which omits the unknown
-   * members that {@code resolver} does not retain.
-   */
-  public final byte[] reencodeFirstValue(byte[] bytes, ContextResolver resolver) {
-    ValueReader reader = new ValueReader(bytes, 0, resolver);
-    byte[] first = encode(decode(reader.readEncodedValue(), resolver), resolver);
-    return UnitKeys.concatenate(first, reader.input.readRaw(reader.input.getRemaining()));
   }
 
   /** Writes the tag and the content of {@code value}, an instance of this codec's type. */
