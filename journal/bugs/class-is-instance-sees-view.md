@@ -1,4 +1,6 @@
-# `Class.isInstance` disagreed with `instanceof` (open)
+# `Class.isInstance` disagreed with `instanceof`
+
+Fixed, and superseded by [the comparison with the JDK](../collections-against-the-jdk.md).
 
 **Found by** an independent tester. `Iterable.class.isInstance` was true for an unassigned field, and `ArrayList.class.isInstance` false for a tracked list.
 

@@ -1,4 +1,6 @@
-# A dropped component keeps its edges beside a removed enum constant (open)
+# A dropped component keeps its edges beside a removed enum constant
+
+Fixed, and superseded by [a purge that edits bytes](../purge-edits-bytes.md).
 
 **Open.** **Found by** an independent tester. After `deploy --drop Line.item,Status.HELD`, the items of an order with one `HELD` line could not be deleted, even once `HELD` was added again.
 

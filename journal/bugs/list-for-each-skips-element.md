@@ -1,4 +1,6 @@
-# `forEach` skipped the last element of a list after a removal (open)
+# `forEach` skipped the last element of a list after a removal
+
+Fixed, and superseded by [the comparison with the JDK](../collections-against-the-jdk.md).
 
 **Found by** an independent tester. An action that removed 2 from 1, 2, 3 never saw 3, and the event committed. `ArrayList` throws `ConcurrentModificationException`.
 

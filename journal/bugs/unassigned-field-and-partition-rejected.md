@@ -1,4 +1,6 @@
-# Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected (open)
+# Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected
+
+Fixed, and superseded by [the comparison with the JDK](../collections-against-the-jdk.md).
 
 **Found by** an independent tester. Both work in plain Java. The rejection changes nothing.
 

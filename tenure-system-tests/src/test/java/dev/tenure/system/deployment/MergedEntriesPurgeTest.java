@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A purge re-encodes a map whose keys are equal in the deployed version, and whose values are more
+ * A purge rewrites a map whose keys are equal in the deployed version, and whose values are more
  * contexts than one event may release.
  */
 class MergedEntriesPurgeTest {
