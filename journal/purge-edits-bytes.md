@@ -19,6 +19,6 @@ It erases only a member that the running class lacks. `EdgeVerifier` passes the 
 ## Cost
 - The elements of a hash set keep their old order until the next write, which may not be the canonical one. `isUnchanged` already allows that for values of an earlier version.
 - A dropped member inside a subtype that the running version lacks stays stored. It owns nothing, since removing an owning subtype needs its own drop.
-- 178 lines added and 94 removed: `FieldReencoder`, `reencodeFirstValue`, `isDecodable` and the added references. The plan expected a net deletion, but the traversal is longer than the two calls that it replaces. No time was measured.
+- 184 lines added and 94 removed: `FieldReencoder`, `reencodeFirstValue`, `isDecodable` and the added references. The plan expected a net deletion, but the traversal is longer than the two calls that it replaces. No time was measured.
 
 `DroppedSubtypeTest` covers seven kinds of location, and reads the removed constant and subtype again in a third version.

@@ -41,6 +41,10 @@ public final class MemberEraser {
 
   /** {@code codec} is null if the running version has no type for the value. */
   private void copyValue(@Nullable ValueCodec codec, ByteWriter output) {
+    if (codec == null) {
+      copyUnchanged(output);
+      return;
+    }
     int tag = input.getBuffer()[input.getPosition()];
     boolean isStruct = tag == Tag.STRUCT || tag == Tag.COMPUTED_RECORD;
     switch (codec) {
@@ -62,12 +66,14 @@ public final class MemberEraser {
           copyElements(output, getArgumentCodec(codec, 0));
       case MapCodec _ when tag >= Tag.UNORDERED_MAP && tag <= Tag.SORTED_MAP ->
           copyElements(output, getArgumentCodec(codec, 0), getArgumentCodec(codec, 1));
-      case null, default -> {
-        int start = input.getPosition();
-        Members.skipValue(input);
-        output.writeRaw(input.getBuffer(), start, input.getPosition() - start);
-      }
+      default -> copyUnchanged(output);
     }
+  }
+
+  private void copyUnchanged(ByteWriter output) {
+    int start = input.getPosition();
+    Members.skipValue(input);
+    output.writeRaw(input.getBuffer(), start, input.getPosition() - start);
   }
 
   /** Copies a container whose elements or entries have one value for each of {@code parts}. */
