@@ -2,6 +2,7 @@ package dev.tenure.core.node;
 
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.placement.LocalShards;
+import dev.tenure.core.placement.StorageUsage;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
@@ -49,8 +50,8 @@ final class HostedShards implements LocalShards {
   }
 
   @Override
-  public long getFreeBytes() {
-    return host.getStorage().getLimitBytes() - host.getStorage().getUsedBytes();
+  public StorageUsage getStorageUsage() {
+    return new StorageUsage(host.getStorage().getUsedBytes(), host.getStorage().getLimitBytes());
   }
 
   @Override

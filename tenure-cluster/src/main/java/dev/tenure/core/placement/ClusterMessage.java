@@ -30,7 +30,7 @@ sealed interface ClusterMessage extends Message {
               readLoopCount(reader),
               reader.readVarLong(),
               reader.readList(ReplicaReport::readFrom),
-              reader.readLong());
+              StorageUsage.readFrom(reader));
       case Split.TAG -> new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
       case RetainLeadership.TAG -> new RetainLeadership(reader.readVarInt(), reader.readVarLong());
       case DominantShard.TAG -> new DominantShard(reader.readVarInt(), reader.readVarLong());
@@ -128,7 +128,11 @@ sealed interface ClusterMessage extends Message {
 
   /** The state of a node. A node whose disk has failed sends none, and so counts as silent. */
   record Report(
-      Member member, int loopCount, long mapVersion, List<ReplicaReport> replicas, long freeBytes)
+      Member member,
+      int loopCount,
+      long mapVersion,
+      List<ReplicaReport> replicas,
+      StorageUsage storage)
       implements ClusterMessage {
     static final int TAG = 6;
 
@@ -138,8 +142,8 @@ sealed interface ClusterMessage extends Message {
       writer
           .writeVarInt(loopCount)
           .writeVarLong(mapVersion)
-          .writeList(replicas, ReplicaReport::writeTo)
-          .writeLong(freeBytes);
+          .writeList(replicas, ReplicaReport::writeTo);
+      storage.writeTo(writer);
     }
   }
 

@@ -70,7 +70,7 @@ final class ClusterMonitor {
       Report report = history.lastReport;
       if (report != null && history.unansweredPollCount == 0) {
         view.responsiveMembers().put(node, report.member());
-        view.freeBytesByNode().put(node, report.freeBytes());
+        view.storageByNode().put(node, report.storage());
         for (ReplicaReport replica : report.replicas()) {
           view.replicasByShard()
               .computeIfAbsent(replica.shard(), _ -> new ArrayList<>())

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param timedOutNodes the members that have been silent for the failure timeout
  * @param replicasByShard the reports of the responsive members
  * @param eventRates the sustained events per second of each shard that was observed for long enough
- * @param freeBytesByNode each responsive member's storage limit less its replicas' memory
+ * @param storageByNode the storage of each responsive member's process
  */
 record ClusterView(
     Map<Address, Member> responsiveMembers,
     Set<Address> timedOutNodes,
     Map<Integer, List<ReplicaReport>> replicasByShard,
     Map<Integer, Double> eventRates,
-    Map<Address, Long> freeBytesByNode) {
+    Map<Address, StorageUsage> storageByNode) {
   boolean isResponsive(Address node) {
     return responsiveMembers.containsKey(node);
   }

@@ -10,8 +10,7 @@ public interface LocalShards {
   /** Returns the memory of {@code shard} that counts against the node's storage limit. */
   long getHeapBytes(int shard);
 
-  /** Returns the node's storage limit less the replicas' memory, which can be negative. */
-  long getFreeBytes();
+  StorageUsage getStorageUsage();
 
   /** Returns a count that increases with each event that this node serves as the shard's leader. */
   long getEventCount(int shard);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -117,17 +118,16 @@ final class MapDraft {
    */
   boolean hasStorageFor(int shard, Address node) {
     return shard == ClusterMap.METADATA_SHARD
-        || view.getMissingBytes(shard, node) <= computeSpareBytes(node);
+        || view.getMissingBytes(shard, node) <= computePeakStorage(node).getFreeBytes();
   }
 
   /**
-   * Returns whether the shards that are assigned to the process of {@code node} exceed its storage
-   * limit.
+   * Returns the fraction of its storage limit that the process of {@code node} uses once its moves
+   * have ended, with {@code addedBytes} more.
    */
-  boolean isOverStorageLimit(Address node) {
-    long excessBytes = -computeSpareBytes(node);
-    return excessBytes > 0
-        && excessBytes > getLoops(node).stream().mapToLong(this::sumLeavingBytes).sum();
+  double computeUsedFraction(Address node, long addedBytes) {
+    long leavingBytes = getLoops(node).stream().mapToLong(this::sumLeavingBytes).sum();
+    return computePeakStorage(node).addBytes(addedBytes - leavingBytes).getUsedFraction();
   }
 
   boolean hasMoveCapacity(Address node) {
@@ -140,11 +140,21 @@ final class MapDraft {
    * least and, among those, has the fewest shards.
    */
   @Nullable Member findDestination(int shard, @Nullable Address source, List<Member> keptReplicas) {
+    return findDestination(shard, source, keptReplicas, _ -> true);
+  }
+
+  /** Returns the best loop among those that satisfy {@code condition}. */
+  @Nullable Member findDestination(
+      int shard,
+      @Nullable Address source,
+      List<Member> keptReplicas,
+      Predicate<Address> condition) {
     return map.getActiveMembers().stream()
         .filter(member ->
             view.isResponsive(member.address())
                 && permitsReplica(shard, source, member.address())
-                && hasStorageFor(shard, member.address()))
+                && hasStorageFor(shard, member.address())
+                && condition.test(member.address()))
         .min(
             Comparator.<Member>comparingInt(
                     member -> FailureDomains.getAddedOverlap(keptReplicas, member))
@@ -192,17 +202,17 @@ final class MapDraft {
   }
 
   /**
-   * Returns the storage that the process of {@code node} has left once it has received all its
-   * replicas.
+   * Returns the storage of the process of {@code node} once it has received all its replicas, and
+   * before it has dropped any.
    */
-  private long computeSpareBytes(Address node) {
-    long spareBytes = view.freeBytesByNode().getOrDefault(node, Long.MAX_VALUE);
+  private StorageUsage computePeakStorage(Address node) {
+    long missingBytes = 0;
     for (Address loop : getLoops(node)) {
       for (int assigned : getAssignedShards(loop)) {
-        spareBytes -= view.getMissingBytes(assigned, loop);
+        missingBytes += view.getMissingBytes(assigned, loop);
       }
     }
-    return spareBytes;
+    return view.storageByNode().getOrDefault(node, StorageUsage.UNLIMITED).addBytes(missingBytes);
   }
 
   private long sumLeavingBytes(Address loop) {

@@ -173,7 +173,7 @@ final class Reconciler {
         environment.process().getLoopCount(),
         map.version(),
         createReports(),
-        shards.getFreeBytes());
+        shards.getStorageUsage());
   }
 
   /**

@@ -13,14 +13,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas in a healthy cluster: first to separate those that share a machine or a zone, and
- * then, without undoing that, to bring each node within its storage limit and to even out the
+ * then, without undoing that, to relieve each node that nears its storage limit and to even out the
  * number and size of the replicas on each node.
+ *
+ * <p>A shard is as full as its fullest node. So a replica leaves before that node refuses writes,
+ * and a small node takes no capacity from larger ones.
  */
 final class ReplicaBalancer {
   private static final double MIN_MEAN_SIZE_BYTES = 64 << 20;
 
   /** Bounds the time that planning takes on the event loop. */
   private static final int MAX_MOVES_PER_SWEEP = 20;
+
+  /** A node that uses this fraction of its storage limit gives replicas to emptier ones. */
+  private static final double RELEASE_FRACTION = 0.8;
+
+  /** Balancing fills a node up to this fraction, so that some growth does not reverse the move. */
+  private static final double MAX_BALANCED_FRACTION = 0.75;
+
+  /** How much emptier than the source was a destination must stay, for a move to gain storage. */
+  private static final double MIN_FRACTION_GAIN = 0.05;
 
   private ReplicaBalancer() {}
 
@@ -35,7 +47,7 @@ final class ReplicaBalancer {
       }
     }
     for (Member member : map.getActiveMembers()) {
-      if (draft.isOverStorageLimit(member.address())) {
+      if (draft.computeUsedFraction(member.address(), 0) > RELEASE_FRACTION) {
         releaseStorage(draft, member.address());
       }
     }
@@ -75,13 +87,18 @@ final class ReplicaBalancer {
     }
   }
 
-  /** Moves the largest replica of {@code source} that fits on another node, if there is one. */
+  /** Moves the largest replica of {@code source} that an emptier node can take, if there is one. */
   private static void releaseStorage(MapDraft draft, Address source) {
+    boolean isOverLimit = draft.computeUsedFraction(source, 0) > 1;
     List<Integer> shards = new ArrayList<>(draft.getAssignedShards(source));
     shards.sort(Comparator.comparingLong(draft.getView()::getSizeBytes));
     for (int shard : shards.reversed()) {
       Member destination =
-          draft.findDestination(shard, source, getKeptReplicas(draft, shard, source));
+          draft.findDestination(
+              shard,
+              source,
+              getKeptReplicas(draft, shard, source),
+              node -> isOverLimit || gainsStorage(draft, new Shift(shard, source, node)));
       Shift shift = destination == null ? null : new Shift(shard, source, destination.address());
       if (shift != null && getOverlapChange(draft, shift) <= 0 && isPermitted(draft, shift)) {
         startMove(draft, shift, "placement.replicas_moved_for_storage");
@@ -110,7 +127,8 @@ final class ReplicaBalancer {
                 .filter(shift ->
                     getOverlapChange(draft, shift) <= 0
                         && isPermitted(draft, shift)
-                        && table.isWorthwhile(List.of(shift)))
+                        && table.isWorthwhile(List.of(shift))
+                        && preservesStorage(draft, shift))
                 .findFirst();
         if (found.isPresent()) {
           return found.get();
@@ -118,6 +136,22 @@ final class ReplicaBalancer {
       }
     }
     return null;
+  }
+
+  private static boolean preservesStorage(MapDraft draft, Shift shift) {
+    return shift.source().sharesProcessWith(shift.destination())
+        || computeDestinationFraction(draft, shift) <= MAX_BALANCED_FRACTION
+        || gainsStorage(draft, shift);
+  }
+
+  private static boolean gainsStorage(MapDraft draft, Shift shift) {
+    return computeDestinationFraction(draft, shift) + MIN_FRACTION_GAIN
+        <= draft.computeUsedFraction(shift.source(), 0);
+  }
+
+  private static double computeDestinationFraction(MapDraft draft, Shift shift) {
+    return draft.computeUsedFraction(
+        shift.destination(), draft.getView().getMissingBytes(shift.shard(), shift.destination()));
   }
 
   private static boolean isPermitted(MapDraft draft, Shift shift) {

@@ -38,6 +38,34 @@ class BalancerTest {
     assertThat(model.countPerNode(model::getLedShards)).containsOnly(1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 176, 300})
+  void smallerNodeNeverFillsBeforeTheOthers(int limitMib) {
+    ClusterModel model = ClusterModel.createSettled(3);
+    IntStream.range(0, 3)
+        .forEach(index -> model.storageLimitsBytes.put(ClusterModel.getAddress(index), 500 * MIB));
+    Address smallerNode = ClusterModel.getAddress(3);
+    model.storageLimitsBytes.put(smallerNode, limitMib * MIB);
+    model.addMembers(ClusterModel.createMembers(3, 4));
+    model.sweepUntilStable();
+    int initialShardCount = model.getHostedShards(smallerNode).size();
+    assertThat(initialShardCount).isGreaterThanOrEqualTo(4);
+
+    // The first three nodes alone would hold six shards of 83 MiB.
+    for (long sizeMib = 1; sizeMib <= 83; sizeMib++) {
+      for (int shard = 0; shard < 6; shard++) {
+        model.sizesBytes.put(shard, sizeMib * MIB);
+      }
+      for (Address node : model.storageLimitsBytes.keySet()) {
+        assertThat(model.getStorageUsage(node).getFreeBytes())
+            .as("%s with shards of %d MiB", node, sizeMib)
+            .isPositive();
+      }
+      model.sweepUntilStable();
+    }
+    assertThat(model.getCount("replicas_moved_for_storage")).isLessThanOrEqualTo(initialShardCount);
+  }
+
   @Test
   void keepsTheLeaderOfAHotShardWhileGrowing() {
     for (int hotShard = 0; hotShard < 40; hotShard++) {

@@ -36,6 +36,10 @@ final class ClusterModel {
   final Set<Address> timedOutNodes = new HashSet<>();
   final Map<Integer, Double> eventRates = new HashMap<>();
   final Map<Integer, Long> sizesBytes = new HashMap<>();
+
+  /** The replicas occupy memory only if this has an entry. An absent node has no limit. */
+  final Map<Address, Long> storageLimitsBytes = new HashMap<>();
+
   final List<Split> splits = new ArrayList<>();
   ClusterMap map;
   long minGoalVersion;
@@ -133,6 +137,16 @@ final class ClusterModel {
         .toList();
   }
 
+  /** A retiring replica has already released its memory. */
+  StorageUsage getStorageUsage(Address node) {
+    return new StorageUsage(
+        getHostedShards(node).stream()
+            .filter(shard -> map.getAssignment(shard).replicas().contains(node))
+            .mapToLong(shard -> sizesBytes.getOrDefault(shard, 0L))
+            .sum(),
+        storageLimitsBytes.getOrDefault(node, Long.MAX_VALUE));
+  }
+
   private ClusterView createView() {
     Map<Address, Member> responsiveMembers = new HashMap<>();
     map.members()
@@ -141,7 +155,9 @@ final class ClusterModel {
     responsiveMembers.keySet().removeAll(silentNodes);
     Map<Integer, List<ReplicaReport>> reports = new HashMap<>();
     map.getShardIds().forEach(shard -> reports.put(shard, createReports(shard)));
-    return new ClusterView(responsiveMembers, timedOutNodes, reports, eventRates, Map.of());
+    Map<Address, StorageUsage> storage = new HashMap<>();
+    storageLimitsBytes.keySet().forEach(node -> storage.put(node, getStorageUsage(node)));
+    return new ClusterView(responsiveMembers, timedOutNodes, reports, eventRates, storage);
   }
 
   private List<ReplicaReport> createReports(int shard) {
@@ -152,20 +168,25 @@ final class ClusterModel {
       return List.of();
     }
     boolean isSettled = liveNodes.equals(assignment.replicas()) || assignment.retiring().isEmpty();
-    return List.of(
-        new ReplicaReport(
-            liveNodes.getFirst(),
-            shard,
-            Role.LEADER,
-            1,
-            1,
-            1,
-            1,
-            Math.clamp(assignment.version(), minGoalVersion, maxGoalVersion),
-            isSettled,
-            sizesBytes.getOrDefault(shard, 0L),
-            0,
-            0,
-            new TreeMap<>()));
+    long sizeBytes = sizesBytes.getOrDefault(shard, 0L);
+    boolean hasMemory = !storageLimitsBytes.isEmpty();
+    return liveNodes.stream()
+        .limit(hasMemory ? liveNodes.size() : 1)
+        .map(node ->
+            new ReplicaReport(
+                node,
+                shard,
+                node.equals(liveNodes.getFirst()) ? Role.LEADER : Role.FOLLOWER,
+                1,
+                1,
+                1,
+                1,
+                Math.clamp(assignment.version(), minGoalVersion, maxGoalVersion),
+                isSettled,
+                sizeBytes,
+                hasMemory ? sizeBytes : 0,
+                0,
+                new TreeMap<>()))
+        .toList();
   }
 }
