@@ -50,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
 
   /** A request that takes longer to arrive has timed out, and only keeps memory from others. */
-  private static final long LARGE_FRAME_TIMEOUT_NS = 8_000_000_000L;
+  static final long LARGE_FRAME_TIMEOUT_NS = 8_000_000_000L;
 
   private static final long PROGRESS_INTERVAL_NS = 100_000_000;
   private static final Channel[] CHANNELS = Channel.values();

@@ -13,6 +13,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.time.Duration;
 
 /** Creates and configures sockets: epoll on Linux, and the JDK's selector on other systems. */
 final class Sockets {
@@ -24,6 +25,15 @@ final class Sockets {
    * keep it silent for up to two minutes after a partition has healed.
    */
   private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
+
+  /**
+   * The same for a client's end. The timeout also expires while the other end's window is zero, and
+   * a node may leave a large request unread until it has memory for it. {@link SilenceDetector}
+   * closes a dead connection sooner.
+   */
+  private static final int CLIENT_UNACKNOWLEDGED_TIMEOUT_MS =
+      (int) Duration.ofNanos(Connection.LARGE_FRAME_TIMEOUT_NS).toMillis()
+          + UNACKNOWLEDGED_TIMEOUT_MS;
 
   private static final int KEEPALIVE_IDLE_SECONDS = 300;
   private static final int READ_BYTES = 32 << 10;
@@ -61,10 +71,16 @@ final class Sockets {
     }
   }
 
-  /** Bounds the requests that wait in the kernel at one end of a client's connection. */
+  /**
+   * Bounds the size and the wait of the requests in the kernel, at one end of a client's
+   * connection.
+   */
   static void limitRequestBuffer(SocketChannel socket, boolean isClientEnd) {
     if (isClientEnd) {
       socket.config().setSendBufferSize(REQUEST_BUFFER_BYTES);
+      if (socket instanceof EpollSocketChannel epollSocket) {
+        epollSocket.config().setTcpUserTimeout(CLIENT_UNACKNOWLEDGED_TIMEOUT_MS);
+      }
     } else {
       socket.config().setReceiveBufferSize(REQUEST_BUFFER_BYTES);
     }

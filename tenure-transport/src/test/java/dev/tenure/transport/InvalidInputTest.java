@@ -11,6 +11,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.request.Request;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,6 +215,37 @@ class InvalidInputTest {
 
       assertThat(Duration.ofNanos(System.nanoTime() - startNs).toSeconds()).isGreaterThan(6);
     }
+  }
+
+  @Test
+  void keepsTheConnectionOfAnUploadThatWaitsBehindStalledOnes() throws Exception {
+    byte[] header =
+        new ByteWriter()
+            .writeInt(Request.MAX_PAYLOAD_BYTES)
+            .writeByte(Channel.CLIENT.ordinal())
+            .toByteArray();
+    long reservationCount = Runtime.getRuntime().maxMemory() / 32 / Request.MAX_PAYLOAD_BYTES + 1;
+    String text = "x".repeat(Request.MAX_PAYLOAD_BYTES - 16);
+    List<RawConnection> stalledConnections = new ArrayList<>();
+    try {
+      while (stalledConnections.size() < reservationCount) {
+        stalledConnections.add(new RawConnection(Role.CLIENT).completeHandshake());
+      }
+      for (RawConnection connection : stalledConnections) {
+        connection.writeBytes(header);
+      }
+      for (RawConnection connection : stalledConnections) {
+        connection.readFrame(Connection.ACKNOWLEDGMENT_FRAME);
+      }
+      validClient.sendText(node.getAddress(), Channel.CLIENT, text);
+      assertThat(node.deliveries.poll(4_500, TimeUnit.MILLISECONDS)).isNull();
+    } finally {
+      for (RawConnection connection : stalledConnections) {
+        connection.close();
+      }
+    }
+
+    assertThat(takeNext(node.deliveries).text().length()).isEqualTo(text.length());
   }
 
   @Test
