@@ -1,5 +1,7 @@
 package dev.tenure.server.storage;
 
+import dev.tenure.core.log.SnapshotFile;
+import dev.tenure.core.placement.DirectoryIdentity;
 import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +17,8 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data directory, locked against other processes.
@@ -22,6 +27,7 @@ import java.util.stream.Stream;
  * its name so that no torn write or corrupt block can make a directory unusable.
  */
 public final class DataDirectory implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final Pattern FORMAT_FILE_PATTERN = Pattern.compile("format-[0-9]+");
   private static final String FORMAT_FILE = "format-5";
   private static final List<String> PREVIOUS_FORMAT_FILES =
@@ -61,6 +67,9 @@ public final class DataDirectory implements Closeable {
 
   /** Closes the directory to earlier versions. It must precede the first write. */
   public void upgradeFormat() throws IOException {
+    if (!PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
+      restrictFileModes();
+    }
     for (String name : PREVIOUS_FORMAT_FILES) {
       Path previousFile = resolveFile(name);
       if (PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
@@ -115,6 +124,23 @@ public final class DataDirectory implements Closeable {
     monitor.stop();
     for (FileChannel lock : locks) {
       lock.close();
+    }
+  }
+
+  /** Format 1 created its files with the default mode, and segments are reused for ever. */
+  private void restrictFileModes() throws IOException {
+    for (String name : listFiles()) {
+      if (DirectoryMonitor.SEGMENT_PATTERN.matcher(name).matches()
+          || SnapshotFile.isSnapshotName(name)
+          || DirectoryIdentity.FILE_NAMES.contains(name)) {
+        try {
+          Files.setPosixFilePermissions(
+              resolveFile(name), PosixFilePermissions.fromString("rw-------"));
+        } catch (IOException failure) {
+          // A volume may belong to another user, and be writable through its group.
+          LOG.warn("Cannot set the mode of {} to 0600: {}", resolveFile(name), failure.toString());
+        }
+      }
     }
   }
 

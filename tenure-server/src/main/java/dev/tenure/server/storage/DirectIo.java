@@ -31,17 +31,19 @@ final class DirectIo {
     return isSupported;
   }
 
-  /** Some file systems, such as ZFS, have no direct I/O or only in larger blocks. */
+  /**
+   * Some file systems, such as ZFS, have no direct I/O or only in larger blocks. In a chroot, the
+   * block size can be unavailable.
+   */
   FileChannel openFile(Path file, OpenOption... options) throws IOException {
-    if (!isBlockSizeChecked) {
-      isSupported = BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0;
-      isBlockSizeChecked = true;
-    }
     if (isSupported) {
       Set<OpenOption> directOptions = new HashSet<>(List.of(options));
       directOptions.add(DIRECT);
       try {
-        return FileChannel.open(file, directOptions);
+        if (isBlockSizeChecked || BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+          isBlockSizeChecked = true;
+          return FileChannel.open(file, directOptions);
+        }
       } catch (IOException | UnsupportedOperationException _) {
         // Any other cause recurs below.
       }

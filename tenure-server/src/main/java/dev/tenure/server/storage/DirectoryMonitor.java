@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryMonitor {
   static final String HEARTBEAT_FILE = "tenure-heartbeat";
+  static final Pattern SEGMENT_PATTERN = Pattern.compile("log-[0-9]+");
 
-  private static final Pattern SEGMENT_PATTERN = Pattern.compile("log-[0-9]+");
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Path directory;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -128,6 +130,26 @@ class DataDirectoryTest {
       directory.upgradeFormat();
       assertThat(parent.toFile().list()).containsOnly("format-5", "format-notes.txt");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "log-0, rw-------",
+    "snapshot-3-00000000000000ab, rw-------",
+    "map-1, rw-------",
+    "notes.txt, rw-r--r--"
+  })
+  void upgradeMakesTheFilesOfTheNodePrivate(String name, String expectedMode) throws IOException {
+    Files.createFile(parent.resolve("format-4"));
+    Path file = Files.createFile(parent.resolve(name));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    try (DataDirectory directory = new DataDirectory(parent)) {
+      directory.upgradeFormat();
+    }
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo(expectedMode);
   }
 
   @Test
