@@ -48,6 +48,7 @@ final class LoopServer {
   private final TcpNetwork network;
   private final @Nullable FaultInjection faults;
   private final Node node;
+  private volatile boolean isRecovering = true;
 
   LoopServer(LoopStorage storage, SharedParts shared, Consumer<Throwable> failureHandler)
       throws IOException {
@@ -102,10 +103,16 @@ final class LoopServer {
     return faults;
   }
 
+  /** Returns whether {@link #start} has yet to read the loop's data. Any thread may call this. */
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
   /** Recovers the loop's data, on the loop. */
   void start() {
     loop.execute(() -> {
       node.start();
+      isRecovering = false;
       node.runWhenReady(this::preconnectToMembers);
     });
   }

@@ -230,7 +230,8 @@ public final class NodeServer implements Closeable {
         endpoint,
         new NodeSchemas(runner, this::openAdminSession).createCache(),
         () -> openClientConnection(clientCredentials));
-    MetricRoutes.addRoutes(endpoint, loops);
+    MetricRoutes.addRoutes(
+        endpoint, loops, () -> servers.stream().anyMatch(LoopServer::isRecovering));
     StatusPageRoutes.addRoutes(endpoint, runner, this::openAdminSession);
     endpoint.start();
     httpEndpoint = endpoint;

@@ -10,6 +10,7 @@ import dev.tenure.server.jvm.EagerCompilation;
 import dev.tenure.server.jvm.InitialHeap;
 import dev.tenure.server.jvm.OldGenerationMonitor;
 import dev.tenure.server.jvm.SoftHeapLimit;
+import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.EventLoop;
 import io.netty.util.NetUtil;
@@ -54,6 +55,10 @@ final class NodeCommand implements Callable<Integer> {
           "Nodes through which to find the cluster; the same list on all initial nodes. Without"
               + " it, 'tenure found' makes the node a cluster of its own.")
   List<Address> seeds = new ArrayList<>();
+
+  /** A local cluster passes its current nodes as seeds at every start. */
+  @Option(names = "--seeds-are-managed", hidden = true)
+  boolean areSeedsManaged;
 
   @Option(
       names = "--initial-nodes",
@@ -108,6 +113,9 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     prepareJvm();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
+    if (!areSeedsManaged && initialNodeCount <= 1 && seeds.stream().allMatch(address::equals)) {
+      server.registerGauge(ClusterStatus.SOLE_SEED_GAUGE, () -> 1);
+    }
     InitialHeap.touchPages(server.getLoopCount());
     WarmUp.startInBackground(server);
     server.start();

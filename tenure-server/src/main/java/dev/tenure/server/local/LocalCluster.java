@@ -293,6 +293,7 @@ public final class LocalCluster implements AutoCloseable {
   List<String> createClusterArguments(LocalNode node) throws IOException {
     List<String> arguments = new ArrayList<>();
     arguments.add("--credentials=" + getCredentialsDirectory());
+    arguments.add("--seeds-are-managed");
     boolean hasGrown = nodes.getLast().getId() >= settings.initialNodeCount();
     boolean listsAllNodes =
         clusterId != ClusterMap.NO_CLUSTER && (hasGrown || !node.hasClusterMap());

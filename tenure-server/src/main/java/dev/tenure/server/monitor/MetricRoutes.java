@@ -10,6 +10,7 @@ import dev.tenure.server.loop.NodeLoops;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The routes that machines poll: liveness, readiness and Prometheus metrics of one node. */
 public final class MetricRoutes {
@@ -17,20 +18,29 @@ public final class MetricRoutes {
 
   private MetricRoutes() {}
 
-  public static void addRoutes(HttpEndpoint endpoint, NodeLoops loops) {
+  /**
+   * Adds the routes to {@code endpoint}.
+   *
+   * @param isRecovering whether a loop is still reading its data. That blocks the loop for a time
+   *     that grows with the data, so the health checks answer without it.
+   */
+  public static void addRoutes(
+      HttpEndpoint endpoint, NodeLoops loops, BooleanSupplier isRecovering) {
     endpoint.addHealthCheck(
         "/health",
         () ->
             awaitResponse(
-                loops
-                    .runOnLoops(_ -> {})
+                (isRecovering.getAsBoolean()
+                        ? CompletableFuture.completedFuture(true)
+                        : loops.runOnLoops(_ -> {}))
                     .thenApply(_ -> RouteResponse.ofText(HttpStatus.OK, "healthy\n"))));
     endpoint.addHealthCheck(
         "/ready",
         () ->
             awaitResponse(
-                loops
-                    .checkReadiness()
+                (isRecovering.getAsBoolean()
+                        ? CompletableFuture.completedFuture(false)
+                        : loops.checkReadiness())
                     .thenApply(isReady ->
                         isReady && !endpoint.isStopping()
                             ? RouteResponse.ofText(HttpStatus.OK, "ready\n")

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     ClusterMap map, Map<Address, NodeStatus> nodes, Map<Address, String> handshakeFailures) {
+  /**
+   * Is 1 on a node that can have been a cluster of its own, and has no other seed. With a disk from
+   * that time, it would know nobody to ask whether the disk is current.
+   */
+  public static final String SOLE_SEED_GAUGE = "node.is_sole_seed";
+
   /** Returns the reports of the reachable replicas of {@code shard}. */
   public List<ReplicaReport> getReplicas(int shard) {
     return map.getAssignment(shard).getHosts().stream()
@@ -69,7 +75,8 @@ public record ClusterStatus(
 
   /**
    * Returns one line for each shard that lacks a leader or a current voter, and for each node that
-   * is not ready, is degraded, has a skewed clock or refuses events for its regional rules.
+   * is not ready, is degraded, has a skewed clock, refuses events for its regional rules or lacks
+   * seeds.
    */
   public List<String> getProblems() {
     List<String> problems = new ArrayList<>();
@@ -101,6 +108,13 @@ public record ClusterStatus(
           && status.gauges().getOrDefault(DeploymentService.RULES_MISMATCH_GAUGE, 0L) != 0) {
         problems.add(
             "node %s: it refuses events because its JDK has other time zone rules or currency data than the cluster"
+                .formatted(node));
+      }
+      if (status != null
+          && status.gauges().getOrDefault(SOLE_SEED_GAUGE, 0L) != 0
+          && map.getProcesses().size() > 1) {
+        problems.add(
+            "node %s: its --seeds name no other node, so it would lead alone from an old copy of its disk; restart it with the other nodes in --seeds and without --initial-nodes"
                 .formatted(node));
       }
     }
