@@ -4,30 +4,20 @@ import dev.tenure.RefusalCode;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
-import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.commit.PrepareWindow;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
-import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.commit.Stall;
-import dev.tenure.core.commit.TermMemory;
-import dev.tenure.core.commit.WriteLimits;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
-import dev.tenure.core.request.Reply;
-import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
-import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Footprint;
-import dev.tenure.core.unit.SystemContexts;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One event at its coordinator: plans, prepares, and plans again while the plan is stale, keeping
- * the access that it has. Only the last, validated run counts. Event loop only.
+ * the access that it has. Only the last, validated run counts. {@link EventState} has the states
+ * and their transitions. Event loop only.
+ *
+ * <p>An {@link Attempt} can call its listener before it returns, so the state changes before each
+ * call of the attempt.
  */
 final class Event implements Attempt.Listener, RunningEvent {
   /** An event that writes moves to exclusive admission after this many stale plans. */
@@ -52,59 +46,56 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   private static final long SILENCE_CHECK_INTERVAL_NS = 20_000_000;
 
+  /** How the event queues for access. It only ever rises. */
+  private enum Priority {
+    SHARED,
+    LARGE,
+    EXCLUSIVE
+  }
+
   private final EventCoordinator events;
   private final LeaderTerm leader;
   private final EventSpec spec;
   private final Consumer<EventEnd> onEnd;
   private final EventTrace trace;
+  private final EventMemory memory;
   private final long startedNs;
+  private EventState state = EventState.CREATED;
+  private Priority priority;
   private long deadlineNs;
   private Planner planner;
-  private boolean isExclusive;
-  private boolean isLarge;
   private Attempt attempt;
   private @Nullable ExclusiveAdmission admission;
-  private @Nullable Recalls recalls;
-  private @Nullable RunResult run;
-  private @Nullable Plan plan;
+  private @Nullable PlanCorrections corrections;
+  private @Nullable Proposal proposal;
 
-  /** The outcome of {@link #run}, once it has been needed. */
-  private @Nullable EventOutcome outcome;
+  /** Present in {@link EventState#DEFERRED}. */
+  private @Nullable PrepareDeferral deferral;
 
-  private byte @Nullable [] encodedOutcome;
   private int stalePlanCount;
   private int rerouteCount;
-  private boolean isSuperseded;
-
-  /** Whether {@link #plan} holds only the reads of a run that reached its time limit. */
-  private boolean isValidatingOverrun;
-
   private boolean isOverrunConfirmed;
 
   /** False if {@link StandingAccess} has found no remote part that only reads and has no copies. */
   private boolean hasUncopiedPart;
 
-  private long reservedBytes;
-
-  /** Why a shard has no room for the plan. */
-  private @Nullable Refusal shardRefusal;
-
   /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
   private boolean mayBeStaged;
-
-  /** The shard for whose {@code PrepareWindow} the event waits, or -1. */
-  private int deferringShard = -1;
 
   Event(EventCoordinator events, EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
     this.events = events;
     this.leader = events.leader;
     this.spec = spec;
     this.trace = trace;
+    this.memory = new EventMemory(leader);
     this.startedNs = leader.getNowNs();
     this.deadlineNs = spec.deadlineNs();
     this.onEnd = onEnd;
     this.planner = new Planner(events, spec, this);
-    this.isExclusive = spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION);
+    this.priority =
+        spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION)
+            ? Priority.EXCLUSIVE
+            : Priority.SHARED;
     this.attempt = startAttempt();
   }
 
@@ -112,12 +103,16 @@ final class Event implements Attempt.Listener, RunningEvent {
     return spec;
   }
 
+  boolean hasEnded() {
+    return state.isFinal();
+  }
+
   void start() {
     if (leader.getNowNs() - deadlineNs >= 0) {
       refuseEvent(EventRefusals.LATE_START);
-    } else if (isExclusive && admission == null && spec.queuesAtDominator()) {
+    } else if (priority == Priority.EXCLUSIVE && admission == null && spec.queuesAtDominator()) {
       leader.incrementCounter("event.exclusive_admissions");
-      trace.enterPhase(Phase.WAITING);
+      enterState(EventState.ADMITTING);
       admission = new ExclusiveAdmission(events.coordinator, deadlineNs, this, this::planEvent);
       planner.findAdmissionClaim(admission::awaitTurn);
       skipTurnIfSilent(admission);
@@ -128,31 +123,29 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   @Override
   public @Nullable Stall findStall() {
-    if (planner.isFinished()) {
+    if (hasEnded()) {
       return null;
     }
     int silentShard =
-        deferringShard >= 0 && leader.getLinks().isSilent(deferringShard)
-            ? deferringShard
+        deferral != null && leader.getLinks().isSilent(deferral.getShard())
+            ? deferral.getShard()
             : planner.findSilentShard();
     return silentShard >= 0 ? Stall.ofSilentShard(silentShard) : attempt.findStall();
   }
 
   @Override
   public @Nullable ContextKey findAwaitedContext() {
-    return planner.isFinished() ? null : attempt.findAwaitedContext();
+    return hasEnded() ? null : attempt.findAwaitedContext();
   }
 
   @Override
   public boolean hasRank() {
-    return isExclusive || isLarge;
+    return priority != Priority.SHARED;
   }
 
   @Override
   public boolean hasOverrun() {
-    return (run instanceof RunResult.LimitExceeded exceeded && exceeded.isStepLimit())
-        || isOverrunConfirmed
-        || planner.hasReachedTimeLimit();
+    return isAtStepLimit() || isOverrunConfirmed || planner.hasReachedTimeLimit();
   }
 
   @Override
@@ -166,9 +159,14 @@ final class Event implements Attempt.Listener, RunningEvent {
    * target.
    */
   void onRemoteHome(int shard, ContextKey context) {
-    if ((spec.isFollowUp() || spec.hasIdempotencyKey(leader.borrowCursor()))
-        && canHandDown()
-        && shard != leader.getShard()) {
+    if (spec.isFollowUp() || spec.hasIdempotencyKey(leader.borrowCursor())) {
+      requestHandDown(shard, context);
+    }
+  }
+
+  /** Moves the event to {@code shard}, the home of {@code context}, if it may be handed down. */
+  void requestHandDown(int shard, ContextKey context) {
+    if (canHandDown() && shard != leader.getShard()) {
       endEvent(new EventEnd.HandedDown(shard, context, HandedSlices.NONE));
     }
   }
@@ -182,89 +180,64 @@ final class Event implements Attempt.Listener, RunningEvent {
       refuseEvent(EventRefusals.STALE_OVERRUN);
       return;
     }
-    isValidatingOverrun = true;
-    plan = RefusalGuards.createPlan(getFootprint(result).contexts(), planner.getReadTimeUs());
-    replaceExpiredAttempt(plan.isLarge() ? planner.computeRank(false) : Demand.SHARED_RANK);
-    trace.enterPhase(Phase.PREPARING);
+    Plan plan = RefusalGuards.createPlan(getFootprint(result).contexts(), planner.getReadTimeUs());
+    proposal = Proposal.ofRefusal(plan, EventRefusals.OVERRUN);
+    attempt.abortAttempt();
+    attempt =
+        events.coordinator.startAttempt(
+            plan.isLarge() ? planner.computeRank(false) : Demand.SHARED_RANK,
+            leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS,
+            this);
+    enterState(EventState.PREPARING);
     attempt.preparePlan(plan);
   }
 
   @Override
   public void onPrepared() {
-    Plan validated = Objects.requireNonNull(plan);
-    if (isValidatingOverrun) {
-      attempt.confirmPlan(() -> {
-        isOverrunConfirmed = true;
-        refuseEvent(EventRefusals.OVERRUN);
-      });
-    } else if (run instanceof RunResult.Planned) {
-      if (validated.hasEffect()) {
-        commitEvent(validated);
+    Plan plan = getPlan();
+    Refusal refusal = getProposal().findRefusal();
+    if (refusal == null) {
+      if (plan.hasEffect()) {
+        commitEvent(plan);
       } else {
-        trace.enterPhase(Phase.CONFIRMING);
-        attempt.confirmPlan(this::endConfirmedEvent);
+        confirmPlan(this::endConfirmedEvent);
       }
       if (hasUncopiedPart) {
-        events.standingAccess.recordReads(validated);
+        events.standingAccess.recordReads(plan);
       }
-    } else if (run instanceof RunResult.LimitExceeded exceeded
-        && exceeded.isStepLimit()
-        && planner.raiseStepBudget()) {
+    } else if (isAtStepLimit() && planner.raiseStepBudget()) {
       restartEvent();
     } else {
       // A deposed leader validates guards against stale state.
-      Refusal refusal = ((RunResult.LimitExceeded) Objects.requireNonNull(run)).refusal();
-      trace.enterPhase(Phase.CONFIRMING);
-      attempt.confirmPlan(() -> refuseEvent(refusal));
+      confirmPlan(() -> {
+        isOverrunConfirmed = isValidatingOverrun();
+        refuseEvent(refusal);
+      });
     }
   }
 
   @Override
-  public void onCorrections(int shard, List<Correction> corrections) {
-    UnitCache cache = events.nodeState.getCache();
-    for (Correction correction : corrections) {
-      ContextKey context = correction.context();
-      if (correction.kind() == Correction.Kind.REFUSAL) {
-        shardRefusal = Refusal.decode(Objects.requireNonNull(correction.value()));
-      } else if (context.equals(SystemContexts.OUTCOMES)) {
-        isSuperseded = true;
-      } else if (correction.kind() == Correction.Kind.TIME) {
-        leader.incrementCounter("event.advanced_times");
-        planner.advanceTime(CounterCodec.decode(correction.value()));
-      } else if (correction.kind() == Correction.Kind.RECALL) {
-        leader.incrementCounter("standing.recalls");
-        recalls = recalls == null ? new Recalls() : recalls;
-        recalls.addRecall(shard, correction);
-      } else if (correction.kind() == Correction.Kind.HEADER) {
-        cache.correctHeader(shard, context, correction.value(), planner.getPins());
-      } else if (correction.kind() == Correction.Kind.RANGE) {
-        cache.forgetRange(
-            shard, context, correction.key(), Objects.requireNonNull(correction.value()));
-      } else if (shard != leader.getShard()) {
-        cache.putValue(shard, context, correction.key(), correction.value());
-        planner.getPins().pinContext(shard, context);
-      } else if (!context.isSystem()) {
-        events.contention.recordConflict(context, correction.key());
-      }
-    }
+  public void onCorrections(int shard, List<Correction> received) {
+    corrections = corrections == null ? new PlanCorrections(events) : corrections;
+    corrections.addCorrections(shard, received, planner);
   }
 
   @Override
   public void onStale() {
     leader.incrementCounter("event.stale_plans");
     stalePlanCount++;
-    if (isSuperseded) {
+    Refusal shardRefusal = corrections == null ? null : corrections.takeShardRefusal();
+    if (corrections != null && corrections.isSuperseded()) {
       endEvent(EventEnd.Aborted.SUPERSEDED);
-    } else if (isValidatingOverrun) {
+    } else if (isValidatingOverrun()) {
       refuseEvent(EventRefusals.STALE_OVERRUN);
     } else if (shardRefusal != null) {
       refusePlan(shardRefusal);
-    } else if (!isExclusive
+    } else if (priority != Priority.EXCLUSIVE
         && stalePlanCount >= MAX_STALE_PLANS
-        && plan != null
-        && plan.hasEffect()) {
+        && getPlan().hasEffect()) {
       leader.incrementCounter("event.escalations");
-      isExclusive = true;
+      priority = Priority.EXCLUSIVE;
       restartEvent();
     } else if (stalePlanCount % MAX_NESTED_PLANS == 0) {
       scheduleStep(this::planEvent);
@@ -276,31 +249,21 @@ final class Event implements Attempt.Listener, RunningEvent {
   @Override
   public void onWaiting(Wait wait) {
     trace.enterPhase(Phase.WAITING);
-    byte[] contendedKey = wait.contendedKey();
-    if (contendedKey != null && !wait.position().context().isSystem()) {
-      events.contendedUnits.markUnit(wait.position().context(), contendedKey, leader.getNowNs());
-      if (canHandDown()) {
-        handDownEvent(wait.position().shard(), wait.position().context());
-      } else if (spec.handedDownFor() != null) {
-        events.colocation.recordWait(
-            spec.handedDownFor(), wait.position(), leader.getNowNs() - startedNs);
-      }
+    if (events.anchors.recordRemoteWait(spec, wait, canHandDown(), startedNs)) {
+      handDownEvent(wait.position().shard(), wait.position().context());
     }
   }
 
   @Override
   public void onWaitingLocally(Wait wait) {
     trace.enterPhase(Phase.WAITING);
-    byte[] contendedKey = wait.contendedKey();
-    if (contendedKey != null && !wait.position().context().isSystem()) {
-      events.contention.recordWait(wait.position().context(), contendedKey);
-    }
+    events.anchors.recordLocalWait(wait);
   }
 
   /** Only {@code shard} could correct a cached route to it, so the others are asked instead. */
   @Override
   public void onLeaderMissing(int shard) {
-    for (ContextClaims claims : Objects.requireNonNull(plan).contexts()) {
+    for (ContextClaims claims : getPlan().contexts()) {
       if (claims.shard() != shard || claims.level() == 0 || rerouteCount == MAX_REROUTES) {
         continue;
       }
@@ -323,14 +286,8 @@ final class Event implements Attempt.Listener, RunningEvent {
   public void onFailed(Attempt.Failure failure, Refusal refusal) {
     switch (failure) {
       case REFUSED -> {
-        ContextKey routingContext = planner.getRoutingContext();
-        if (routingContext != null && refusal.getCode() == RefusalCode.TOO_LARGE) {
-          // The coordinator's own guards are in no message.
-          onRemoteHome(planner.getRoutingShard(), routingContext);
-        }
-        if (refusal.getCode() == RefusalCode.TOO_LARGE && !planner.isFinished()) {
-          attempt = startAttempt();
-          validateSizeRefusal(refusal);
+        if (refusal.getCode() == RefusalCode.TOO_LARGE) {
+          handleOversizedPart(refusal);
         } else if (!tryRenewDeadline()) {
           refuseEvent(explainRefusal(refusal));
         }
@@ -340,17 +297,71 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
+  /** Hands the event down, defers it or prepares its plan. */
+  void submitPlan() {
+    Plan plan = getPlan();
+    ContextClaims anchor = events.anchors.findAnchor(spec, plan, canHandDown());
+    if (anchor != null && anchor.shard() != leader.getShard()) {
+      handDownEvent(anchor.shard(), anchor.context());
+      return;
+    }
+    rankIfLarge(plan);
+    // A later plan already holds access, and must not make others wait for a window too.
+    deferral = stalePlanCount == 0 ? PrepareDeferral.createIfNeeded(leader, this, plan) : null;
+    if (deferral != null) {
+      enterState(EventState.DEFERRED);
+      deferral.awaitRoom();
+    } else {
+      enterState(EventState.PREPARING);
+      attempt.preparePlan(plan, canStage() ? this::stageOutcome : null);
+    }
+  }
+
+  private void enterState(EventState next) {
+    if (!state.canChangeTo(next)) {
+      throw new IllegalStateException(
+          "the event of attempt "
+              + attempt.getId()
+              + " cannot change from "
+              + state
+              + " to "
+              + next);
+    }
+    state = next;
+    Phase phase = next.getPhase();
+    if (phase != null) {
+      trace.enterPhase(phase);
+    }
+  }
+
+  private Proposal getProposal() {
+    return Objects.requireNonNull(proposal);
+  }
+
+  private Plan getPlan() {
+    return getProposal().getPlan();
+  }
+
+  private boolean isAtStepLimit() {
+    return proposal != null && proposal.hasRefusalCause(RefusalCause.STEP_LIMIT);
+  }
+
+  /** Returns whether the plan holds only the reads of a run that reached its time limit. */
+  private boolean isValidatingOverrun() {
+    return proposal != null && EventRefusals.OVERRUN.equals(proposal.findRefusal());
+  }
+
   /**
    * Only progress depends on the turn, so the event does without it if a shard on the way is
    * silent.
    */
   private void skipTurnIfSilent(ExclusiveAdmission turn) {
-    if (planner.isFinished() || turn.isAdmitted()) {
+    if (state != EventState.ADMITTING) {
       return;
     }
     if (planner.findSilentShard() >= 0 || turn.isShardSilent()) {
       leader.incrementCounter("event.skipped_admissions");
-      turn.skipTurn();
+      turn.endTurn();
       planner.finishPlanning();
       planner = new Planner(events, spec, this);
       planEvent();
@@ -368,7 +379,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     long nextDeadlineNs =
         leader.getNowNs() + (spec.isExclusive() ? 3 : 1) * EventSpec.MAX_TIMEOUT_NS;
     if (!spec.isLongFollowUp()
-        || planner.isFinished()
+        || hasEnded()
         || !planner.hasWorkerTask()
         || stalePlanCount >= MAX_STALE_PLANS_FOR_RENEWAL
         || nextDeadlineNs - startedNs > EventInput.MAX_FOLLOW_UP_DURATION_NS) {
@@ -376,17 +387,10 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
     deadlineNs = nextDeadlineNs;
     if (admission != null) {
-      admission.skipTurn();
+      admission.endTurn();
     }
-    attempt.abortAttempt();
-    attempt = startAttempt();
+    replaceAttempt();
     return true;
-  }
-
-  private void replaceExpiredAttempt(long rank) {
-    attempt.abortAttempt();
-    attempt =
-        events.coordinator.startAttempt(rank, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
   }
 
   private static Footprint getFootprint(RunResult result) {
@@ -396,8 +400,8 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private Refusal explainRefusal(Refusal refusal) {
-    if (deferringShard >= 0) {
-      return leader.getLinks().createBacklogRefusal(deferringShard);
+    if (deferral != null) {
+      return leader.getLinks().createBacklogRefusal(deferral.getShard());
     }
     if (planner.isWaitingForWorker()) {
       return RefusalCause.NO_WORKER.createRefusal(
@@ -408,57 +412,58 @@ final class Event implements Attempt.Listener, RunningEvent {
         && stalePlanCount >= MAX_STALE_PLANS_FOR_RENEWAL) {
       return EventRefusals.STARVATION;
     }
-    if (run instanceof RunResult.LimitExceeded exceeded) {
+    if (isAtStepLimit()) {
       // A step budget is raised until it reaches the limit, so its reason is not the event's.
       return refusal.appendToReason(
-          ": "
-              + (exceeded.isStepLimit()
-                  ? "the event's code had not finished; check that it terminates, or split it"
-                  : exceeded.refusal().reason()));
+          ": the event's code had not finished; check that it terminates, or split it");
     }
-    return refusal;
+    Refusal unvalidated = proposal == null ? null : proposal.findRefusal();
+    return unvalidated == null ? refusal : refusal.appendToReason(": " + unvalidated.reason());
   }
 
   private Attempt startAttempt() {
-
-    Attempt started =
-        events.coordinator.startAttempt(
-            hasRank() ? planner.computeRank(isExclusive) : Demand.SHARED_RANK, deadlineNs, this);
+    long rank =
+        hasRank() ? planner.computeRank(priority == Priority.EXCLUSIVE) : Demand.SHARED_RANK;
+    Attempt started = events.coordinator.startAttempt(rank, deadlineNs, this);
     events.reportAttempt(started, spec);
     return started;
   }
 
-  private void restartEvent() {
-    if (isValidatingOverrun) {
-      // Another plan would be taken for that of the aborted run.
-      refuseEvent(EventRefusals.UNVALIDATED_OVERRUN);
-      return;
-    }
+  /** Gives up all access. */
+  private void replaceAttempt() {
     attempt.abortAttempt();
     attempt = startAttempt();
-    start();
+  }
+
+  private void restartEvent() {
+    if (isValidatingOverrun()) {
+      // Another plan would be taken for that of the aborted run.
+      refuseEvent(EventRefusals.UNVALIDATED_OVERRUN);
+    } else {
+      replaceAttempt();
+      start();
+    }
   }
 
   private void planEvent() {
-    if (planner.isFinished()) {
+    if (hasEnded()) {
       return;
     }
-    trace.enterPhase(Phase.PLANNING);
-    planner.planEvent(this::prepareRun);
+    enterState(EventState.PLANNING);
+    planner.planEvent(this::proposeRun);
     if (planner.isFetching()) {
       attempt.releaseOwnUnits();
     }
   }
 
-  private void prepareRun(RunResult result) {
-    run = result;
-    outcome = null;
-    encodedOutcome = null;
-    shardRefusal = null;
-    plan = buildPlan(getFootprint(result));
-    Refusal refusal =
-        reserveMemory(
-            plan, result instanceof RunResult.Planned planned ? planned.result().length : 0);
+  private void proposeRun(RunResult result) {
+    discardShardRefusal();
+    Plan plan = buildPlan(getFootprint(result));
+    proposal =
+        result instanceof RunResult.Planned planned
+            ? Proposal.ofRun(plan, planned)
+            : Proposal.ofRefusal(plan, ((RunResult.LimitExceeded) result).refusal());
+    Refusal refusal = memory.reserveMemory(spec, proposal);
     if (refusal != null) {
       refusePlan(refusal);
     } else if (plan.isSliced()) {
@@ -468,25 +473,33 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
-  private void submitPlan() {
-    Plan next = Objects.requireNonNull(plan);
-    if (!tryHandDown(next)) {
-      trace.enterPhase(Phase.PREPARING);
-      rankIfLarge(next);
-      prepareWithinWindows(next);
+  private void discardShardRefusal() {
+    if (corrections != null) {
+      var _ = corrections.takeShardRefusal();
     }
   }
 
-  /** Runs {@code step} in a later task, unless the event has ended or replaced its planner. */
+  /** Runs {@code step} in a later task, unless the event has ended. */
   private void scheduleStep(Runnable step) {
-    Planner currentPlanner = planner;
     leader.scheduleTask(
         1,
         () -> {
-          if (!currentPlanner.isFinished()) {
+          if (!hasEnded()) {
             step.run();
           }
         });
+  }
+
+  private void handleOversizedPart(Refusal refusal) {
+    ContextKey routingContext = planner.getRoutingContext();
+    if (routingContext != null) {
+      // The coordinator's own guards are in no message.
+      onRemoteHome(planner.getRoutingShard(), routingContext);
+    }
+    if (!hasEnded()) {
+      attempt = startAttempt();
+      validateSizeRefusal(refusal);
+    }
   }
 
   private void refusePlan(Refusal refusal) {
@@ -498,137 +511,37 @@ final class Event implements Attempt.Listener, RunningEvent {
     }
   }
 
-  /** Refuses the event for the size of {@link #plan}, unless a stale read may have caused that. */
+  /** Refuses the event for the size of its plan, unless a stale read may have caused that. */
   private void validateSizeRefusal(Refusal refusal) {
-    shardRefusal = null;
-    plan =
-        RefusalGuards.createPlan(Objects.requireNonNull(plan).contexts(), planner.getReadTimeUs());
-    run = new RunResult.LimitExceeded(new Footprint(plan.contexts()), refusal);
-    Refusal memoryRefusal = reserveMemory(plan, 0);
+    discardShardRefusal();
+    Plan plan = RefusalGuards.createPlan(getPlan().contexts(), planner.getReadTimeUs());
+    proposal = Proposal.ofRefusal(plan, isValidatingOverrun() ? EventRefusals.OVERRUN : refusal);
+    Refusal memoryRefusal = memory.reserveMemory(spec, proposal);
     if (memoryRefusal != null) {
       refuseEvent(memoryRefusal);
     } else {
-      trace.enterPhase(Phase.PREPARING);
       rankIfLarge(plan);
+      enterState(EventState.PREPARING);
       attempt.preparePlan(plan);
     }
   }
 
-  /** Replaces the previous plan's reservation, and returns null, or why {@code next} is refused. */
-  private @Nullable Refusal reserveMemory(Plan next, int resultBytes) {
-    releaseMemory();
-    TermMemory memory = leader.getMemory();
-    long writtenBytes = 0;
-    if (next.hasEffect()) {
-      writtenBytes = WriteLimits.countWrittenBytes(next.contexts(), leader.borrowCursor());
-      Refusal refusal = EventMemory.findWriteRefusal(memory, spec, next, writtenBytes, resultBytes);
-      if (refusal != null) {
-        return refusal;
-      }
-    }
-    long byteCount = EventMemory.computeReservation(next, writtenBytes, resultBytes);
-    if (byteCount > 0 && !memory.hasRoomForEvent(byteCount)) {
-      leader.incrementCounter("event.memory_refusals");
-      return RefusalCause.MEMORY.createRefusal(
-          "overloaded: the leader of shard "
-              + leader.getShard()
-              + " has no memory for more large events and results");
-    }
-    reservedBytes = byteCount;
-    memory.addEventBytes(byteCount);
-    return null;
-  }
-
-  private void releaseMemory() {
-    leader.getMemory().addEventBytes(-reservedBytes);
-    reservedBytes = 0;
-  }
-
-  private boolean tryHandDown(Plan next) {
-    ContextClaims contended = findContendedContext(next);
-    if (contended == null || contended.shard() == leader.getShard()) {
-      return false;
-    }
-    handDownEvent(contended.shard(), contended.context());
-    return true;
-  }
-
   /** Continues with an attempt that queues for all its contexts at once. */
-  private void rankIfLarge(Plan next) {
-    if (next.isLarge() && !hasRank()) {
+  private void rankIfLarge(Plan plan) {
+    if (plan.isLarge() && !hasRank()) {
       leader.incrementCounter("event.large_plans");
-      isLarge = true;
-      attempt.abortAttempt();
-      attempt = startAttempt();
+      priority = Priority.LARGE;
+      replaceAttempt();
     }
-  }
-
-  private @Nullable ContextClaims findContendedContext(Plan next) {
-    if (spec.handedDownFor() != null) {
-      for (ContextClaims claims : next.contexts()) {
-        if (claims.level() > 0 && claims.context().equals(spec.handedDownFor())) {
-          return claims;
-        }
-      }
-    }
-    return canHandDown() ? events.contendedUnits.findContendedContext(next, leader) : null;
-  }
-
-  private void prepareWithinWindows(Plan next) {
-    if (planner.isFinished()) {
-      return;
-    }
-    // A later plan already holds access, and must not make others wait for a window too.
-    int shard = stalePlanCount == 0 ? findShardWithFullWindow(next) : -1;
-    deferringShard = shard;
-    if (shard < 0) {
-      attempt.preparePlan(next, canStage(next) ? this::stageOutcome : null);
-    } else {
-      deferPlan(next, shard);
-    }
-  }
-
-  private void deferPlan(Plan next, int shard) {
-    ShardLinks links = leader.getLinks();
-    long deferredNs = leader.getNowNs();
-    Planner deferredPlanner = planner;
-    PrepareWindow.Waiter resumption =
-        isOverdue -> {
-          if (deferredPlanner.isFinished()) {
-            return;
-          }
-          if (links.isSilent(shard) && links.isUnreachable(shard, deferredNs, leader.getNowNs())) {
-            refuseEvent(links.createUnreachableRefusal(shard));
-          } else if (isOverdue) {
-            refuseEvent(links.createBacklogRefusal(shard));
-          } else if (!tryHandDown(next)) {
-            prepareWithinWindows(next);
-          }
-        };
-    if (links.getPrepareWindow(shard).tryDefer(resumption)) {
-      leader.incrementCounter("event.deferred_prepares");
-    } else {
-      refuseEvent(links.createBacklogRefusal(shard));
-    }
-  }
-
-  private int findShardWithFullWindow(Plan next) {
-    for (int index = 0; index < next.contexts().size(); index++) {
-      ContextClaims claims = next.contexts().get(index);
-      if (claims.shard() != leader.getShard()
-          && leader.getLinks().getPrepareWindow(claims.shard()).isFull()) {
-        return claims.shard();
-      }
-    }
-    return -1;
   }
 
   private Plan buildPlan(Footprint footprint) {
     List<ContextClaims> contexts = footprint.contexts();
+    Recalls recalls = corrections == null ? null : corrections.findRecalls();
     hasUncopiedPart = true;
     if (recalls != null) {
       recalls.addClaims(contexts);
-    } else if (!isExclusive) {
+    } else if (priority != Priority.EXCLUSIVE) {
       hasUncopiedPart = events.standingAccess.substituteCopies(contexts);
     }
     if (spec.outcomeClaim() != null && Plan.hasAnyEffect(contexts)) {
@@ -638,32 +551,17 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private EventOutcome getOutcome() {
-    if (outcome == null) {
-      outcome = createOutcome((RunResult.Planned) Objects.requireNonNull(run));
-    }
-    return outcome;
+    return getProposal().getOutcome(attempt, spec, leader.borrowCursor());
   }
 
   private byte[] getEncodedOutcome() {
-    if (encodedOutcome == null) {
-      encodedOutcome = getOutcome().encode();
-    }
-    return encodedOutcome;
-  }
-
-  private EventOutcome createOutcome(RunResult.Planned planned) {
-    boolean isKeyed = spec.hasIdempotencyKey(leader.borrowCursor());
-    return new EventOutcome(
-        planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
-        attempt.getShardCount(),
-        planned.result(),
-        isKeyed ? CallFingerprint.computeFingerprint(spec.payload()) : RequestId.NO_FINGERPRINT);
+    return getProposal().getEncodedOutcome(attempt, spec, leader.borrowCursor());
   }
 
   /** Only a client of this shard gains from an answer that precedes the decision. */
-  private boolean canStage(Plan next) {
-    return run instanceof RunResult.Planned
-        && next.hasEffect()
+  private boolean canStage() {
+    return getProposal().findRefusal() == null
+        && getPlan().hasEffect()
         && spec.outcomeClaim() != null
         && spec.outcomeClaim().shard() == leader.getShard()
         && leader.isEnabled(Feature.PARALLEL_COMMIT);
@@ -676,30 +574,35 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private boolean canHandDown() {
-    return spec.canHandDown() && !isExclusive && leader.isEnabled(Feature.HAND_DOWN);
+    return spec.canHandDown()
+        && priority != Priority.EXCLUSIVE
+        && leader.isEnabled(Feature.HAND_DOWN);
   }
 
-  private void handDownEvent(int shard, ContextKey contended) {
-    endEvent(
-        new EventEnd.HandedDown(
-            shard, contended, HandedSlices.encodeSlices(Objects.requireNonNull(plan), leader)));
+  private void handDownEvent(int shard, ContextKey anchor) {
+    endEvent(new EventEnd.HandedDown(shard, anchor, HandedSlices.encodeSlices(getPlan(), leader)));
   }
 
-  private void commitEvent(Plan validated) {
+  private void confirmPlan(Runnable onConfirmed) {
+    enterState(EventState.CONFIRMING);
+    attempt.confirmPlan(onConfirmed);
+  }
+
+  private void commitEvent(Plan plan) {
     // From here on nothing may refuse the event, so everything that has a deadline ends first.
+    enterState(EventState.COMMITTING);
     releaseResources();
     if (spec.handedDownFor() != null) {
-      events.contention.recordAssignments(spec.handedDownFor(), validated);
+      events.contention.recordAssignments(spec.handedDownFor(), plan);
     }
-    trace.enterPhase(Phase.REPLICATING);
     attempt.commitPlan(
         getEncodedOutcome(),
         () -> {
-          releaseMemory();
+          memory.releaseMemory();
           onEnd.accept(new EventEnd.Completed(getOutcome(), true, planner.getRoutingShard()));
         });
-    for (int index = 0; index < validated.contexts().size(); index++) {
-      ContextClaims claims = validated.contexts().get(index);
+    for (int index = 0; index < plan.contexts().size(); index++) {
+      ContextClaims claims = plan.contexts().get(index);
       if (claims.shard() != leader.getShard() && claims.hasEffect()) {
         events.nodeState.getCache().applyEffects(claims);
       }
@@ -707,15 +610,17 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private void endEvent(EventEnd end) {
-    if (!planner.isFinished()) {
-      releaseResources();
-      releaseMemory();
-      attempt.abortAttempt();
-      if (!mayBeStaged) {
-        onEnd.accept(end);
-      } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
-        leader.getLog().runAfterCommit(() -> onEnd.accept(end));
-      }
+    if (hasEnded()) {
+      return;
+    }
+    enterState(EventState.ENDED);
+    releaseResources();
+    memory.releaseMemory();
+    attempt.abortAttempt();
+    if (!mayBeStaged) {
+      onEnd.accept(end);
+    } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
+      leader.getLog().runAfterCommit(() -> onEnd.accept(end));
     }
   }
 

@@ -34,6 +34,7 @@ public final class EventCoordinator {
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final Colocation colocation = new Colocation(this);
+  final Anchors anchors = new Anchors(this);
   final Counters.Counter runCounter;
 
   private final LoadSpreading spreading;

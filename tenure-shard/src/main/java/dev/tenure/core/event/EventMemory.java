@@ -1,5 +1,6 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.commit.WriteLimits;
@@ -8,7 +9,7 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.store.StorageLevel;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a coordinator has room for an event's plan and result. */
+/** The memory that one event has reserved at its coordinator for its plan and result. */
 final class EventMemory {
   /** The windows of running events bound the memory of those below this size. */
   private static final int SMALL_EVENT_BYTES = 32 << 10;
@@ -19,10 +20,47 @@ final class EventMemory {
   private static final int COPIES_PER_WRITE = 4;
   private static final int COPIES_PER_RESULT = 2;
 
-  private EventMemory() {}
+  private final LeaderTerm leader;
+  private long reservedBytes;
+
+  EventMemory(LeaderTerm leader) {
+    this.leader = leader;
+  }
+
+  /** Replaces the previous reservation, and returns null, or why {@code proposal} is refused. */
+  @Nullable Refusal reserveMemory(EventSpec spec, Proposal proposal) {
+    releaseMemory();
+    TermMemory memory = leader.getMemory();
+    Plan plan = proposal.getPlan();
+    long writtenBytes = 0;
+    if (plan.hasEffect()) {
+      writtenBytes = WriteLimits.countWrittenBytes(plan.contexts(), leader.borrowCursor());
+      Refusal refusal =
+          findWriteRefusal(memory, spec, plan, writtenBytes, proposal.getResultBytes());
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    long byteCount = computeReservation(plan, writtenBytes, proposal.getResultBytes());
+    if (byteCount > 0 && !memory.hasRoomForEvent(byteCount)) {
+      leader.incrementCounter("event.memory_refusals");
+      return RefusalCause.MEMORY.createRefusal(
+          "overloaded: the leader of shard "
+              + leader.getShard()
+              + " has no memory for more large events and results");
+    }
+    reservedBytes = byteCount;
+    memory.addEventBytes(byteCount);
+    return null;
+  }
+
+  void releaseMemory() {
+    leader.getMemory().addEventBytes(-reservedBytes);
+    reservedBytes = 0;
+  }
 
   /** Returns what the event has to reserve until it ends, which is 0 for a small one. */
-  static long computeReservation(Plan plan, long writtenBytes, int resultBytes) {
+  private static long computeReservation(Plan plan, long writtenBytes, int resultBytes) {
     long byteCount = COPIES_PER_WRITE * writtenBytes;
     byteCount += (long) (plan.hasEffect() ? COPIES_PER_WRITE : COPIES_PER_RESULT) * resultBytes;
     for (int index = 0; index < plan.contexts().size(); index++) {
@@ -32,7 +70,7 @@ final class EventMemory {
   }
 
   /** Returns why the writes of {@code plan} and their outcome cannot be logged, or null. */
-  static @Nullable Refusal findWriteRefusal(
+  private static @Nullable Refusal findWriteRefusal(
       TermMemory memory, EventSpec spec, Plan plan, long writtenBytes, int resultBytes) {
     long byteCount = writtenBytes + resultBytes;
     if (byteCount > WriteLimits.MAX_SHARD_BYTES

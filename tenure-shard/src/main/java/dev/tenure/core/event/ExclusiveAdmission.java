@@ -29,7 +29,6 @@ final class ExclusiveAdmission implements Attempt.Listener {
   private final Attempt attempt;
   private final Attempt.Listener event;
   private final Runnable onAdmitted;
-  private boolean isAdmitted;
 
   ExclusiveAdmission(
       Coordinator coordinator, long deadlineNs, Attempt.Listener event, Runnable onAdmitted) {
@@ -49,19 +48,9 @@ final class ExclusiveAdmission implements Attempt.Listener {
     attempt.holdAccess(claim);
   }
 
-  boolean isAdmitted() {
-    return isAdmitted;
-  }
-
   boolean isShardSilent() {
     Stall stall = attempt.findStall();
     return stall != null && stall.isShardSilent();
-  }
-
-  /** Leaves the queue, after which the event counts as admitted. */
-  void skipTurn() {
-    isAdmitted = true;
-    endTurn();
   }
 
   void endTurn() {
@@ -70,7 +59,7 @@ final class ExclusiveAdmission implements Attempt.Listener {
 
   @Override
   public void onPrepared() {
-    isAdmitted = true;
+
     onAdmitted.run();
   }
 
