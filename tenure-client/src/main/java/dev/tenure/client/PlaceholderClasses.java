@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
+import dev.tenure.core.value.ContextReads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -62,14 +63,22 @@ final class PlaceholderClasses {
 
   /** Returns how a caller could read an unset field of a placeholder of {@code type}, if at all. */
   static @Nullable String findUnguardedMember(Class<?> type, Field idField) {
-    for (Field field : type.getFields()) {
-      if (!Modifier.isStatic(field.getModifiers()) && !field.equals(idField)) {
-        return "the field " + field.getName() + " is public";
+    for (Class<?> owner = type; owner != Object.class; owner = owner.getSuperclass()) {
+      for (Field field : owner.getDeclaredFields()) {
+        if ((field.getModifiers() & (Modifier.STATIC | Modifier.PRIVATE)) == 0
+            && !field.equals(idField)) {
+          return "the field " + field.getName() + " is not private";
+        }
+      }
+      Field readField = ContextReads.findFieldReadInNest(owner);
+      if (readField != null) {
+        return "a static member or a nested or enclosing class reads the field "
+            + readField.getName();
       }
     }
     for (Method method : listStatefulMethods(type, idField).values()) {
       if (Modifier.isFinal(type.getModifiers())) {
-        return "the class is final";
+        return "the class " + type.getSimpleName() + " is final";
       } else if (Modifier.isFinal(method.getModifiers())) {
         return "the method " + method.getName() + " is final";
       }

@@ -2,6 +2,7 @@ package dev.tenure.client;
 
 import dev.tenure.Id;
 import dev.tenure.Ref;
+import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
@@ -11,6 +12,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,18 +92,28 @@ final class Placeholders implements ContextResolver {
       String unguardedMember = LAYOUTS.get(type).unguardedMember();
       if (unguardedMember != null) {
         throw new IllegalArgumentException(
-            "%s returns a %s, which a client receives without state, and reading it could not throw because %s; return a Ref or a record instead"
-                .formatted(method, type.getSimpleName(), unguardedMember));
+            method + " returns " + describeUnguardedClass(type, unguardedMember));
       }
     }
   }
 
+  private static String describeUnguardedClass(Class<?> type, String unguardedMember) {
+    return "a %s, which a client receives without state, and reading it could not throw because %s; return a Ref or a record instead"
+        .formatted(type.getSimpleName(), unguardedMember);
+  }
+
+  /** Checks {@code declaredType} again, since it can be a subclass or an exception's field. */
   @Override
   public Object resolveContext(ContextKey key, Class<?> declaredType) {
     if (!StoredNames.isContextClass(declaredType)) {
       throw new IllegalArgumentException(
           declaredType.getName()
               + " cannot stand for a context in a client; declare the result as a Ref or a @Context class");
+    }
+    String unguardedMember = LAYOUTS.get(declaredType).unguardedMember();
+    if (unguardedMember != null) {
+      throw new MalformedDataException(
+          "the value holds " + describeUnguardedClass(declaredType, unguardedMember));
     }
     return createPlaceholder(Ref.of(declaredType, key.getId()));
   }
@@ -140,14 +153,32 @@ final class Placeholders implements ContextResolver {
     throw new IllegalArgumentException(type.getName() + " has no @Id field");
   }
 
+  /**
+   * Any subclass serves as an argument, since all classes of a hierarchy share one id space. A
+   * result can be any subclass, so each must be guarded.
+   */
+  private static Layout createSealedLayout(Class<?> type) {
+    List<Layout> layouts =
+        Arrays.stream(type.getPermittedSubclasses())
+            .map(LAYOUTS::get)
+            .sorted(Comparator.comparing(layout -> layout.identityField() == null))
+            .toList();
+    String unguardedMember =
+        Modifier.isAbstract(type.getModifiers())
+            ? layouts.stream()
+                .flatMap(layout -> Stream.ofNullable(layout.unguardedMember()))
+                .findFirst()
+                .orElse(null)
+            : "the class is sealed and not abstract";
+    Layout first = layouts.getFirst();
+    return new Layout(
+        first.instantiableClass(), first.idField(), first.identityField(), unguardedMember);
+  }
+
   private static Layout createLayout(Class<?> type) {
     Field idField = ID_FIELDS.get(type);
     if (type.isSealed()) {
-      // Any subclass serves, since all classes of a hierarchy share one id space.
-      return Arrays.stream(type.getPermittedSubclasses())
-          .map(LAYOUTS::get)
-          .min(Comparator.comparing(layout -> layout.unguardedMember() != null))
-          .orElseThrow();
+      return createSealedLayout(type);
     }
     String unguardedMember = PlaceholderClasses.findUnguardedMember(type, idField);
     if (Modifier.isFinal(type.getModifiers())) {

@@ -31,8 +31,7 @@ final class ApplicationRewriter {
   NavigableMap<String, byte[]> rewriteClasses(ClassSelector selector) {
     LinkedListMarker.markFields(hierarchy, layout);
     IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
-    ValueClassRewriter valueClassRewriter =
-        new ValueClassRewriter(identityAnalysis, selector::findClassFile);
+    ValueClassRewriter valueClassRewriter = new ValueClassRewriter(identityAnalysis);
     hierarchy.getClasses().forEach(valueClassRewriter::addTraits);
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand

@@ -39,10 +39,6 @@ final class ClassSelector {
     this.classFileFinder = classFileFinder;
   }
 
-  byte @Nullable [] findClassFile(String name) {
-    return classFileFinder.apply(name);
-  }
-
   /** Completes the rewriting of {@code node} if the JVM has a JaCoCo agent. */
   void insertCoverageProbes(ClassNode node) {
     CoverageRewriter rewriter = coverageRewriters.get(node.name);

@@ -43,10 +43,6 @@ final class IdentityAnalysis {
     }
   }
 
-  ClassHierarchy getHierarchy() {
-    return hierarchy;
-  }
-
   static boolean isEquals(String name, String descriptor) {
     return name.equals("equals") && descriptor.equals("(Ljava/lang/Object;)Z");
   }

@@ -2,16 +2,10 @@ package dev.tenure.instrument;
 
 import dev.tenure.core.hook.Hooks;
 import dev.tenure.core.value.ClassTraits;
-import dev.tenure.core.value.ConstructorHash;
-import dev.tenure.core.value.ReachableCode;
 import dev.tenure.core.value.RecordObject;
-import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -38,15 +32,10 @@ final class ValueClassRewriter {
       Type.getMethodDescriptor(
           Type.VOID_TYPE, Type.getType(Object[].class), Type.getType(RecordObject.class));
 
-  private final ClassHierarchy hierarchy;
   private final IdentityAnalysis identityAnalysis;
   private final List<Type> comparedLibraryTypes;
-  private final Function<String, byte @Nullable []> classFileFinder;
 
-  ValueClassRewriter(
-      IdentityAnalysis identityAnalysis, Function<String, byte @Nullable []> classFileFinder) {
-    this.hierarchy = identityAnalysis.getHierarchy();
-    this.classFileFinder = classFileFinder;
+  ValueClassRewriter(IdentityAnalysis identityAnalysis) {
     this.identityAnalysis = identityAnalysis;
     this.comparedLibraryTypes = identityAnalysis.listComparedLibraryTypes();
   }
@@ -71,13 +60,6 @@ final class ValueClassRewriter {
     AnnotationVisitor components = traits.visitArray("computedComponents");
     if (node.superName.equals(RECORD)) {
       findComputedComponents(node).forEach(name -> components.visit(null, name));
-      traits.visit(
-          "constructorHash",
-          ConstructorHash.computeHash(
-              ClassDesc.ofInternalName(node.name),
-              getConstructorDescriptor(node),
-              classFileFinder,
-              this::mayReachOverride));
     }
   }
 
@@ -96,25 +78,6 @@ final class ValueClassRewriter {
         }
       }
     }
-  }
-
-  /** Counts the creation of a comparator or a function, whose method a library calls. */
-  private boolean mayReachOverride(
-      ReachableCode.MethodName target, Set<ReachableCode.MethodName> hashedMethods) {
-    String owner = Type.getType(target.owner().descriptorString()).getInternalName();
-    if (target.name().startsWith("<")) {
-      return target.name().equals(Bytecode.CONSTRUCTOR)
-          && hierarchy.getApplicationSupertypes(owner).stream()
-              .flatMap(node -> node.interfaces.stream())
-              .anyMatch(name -> name.startsWith("java/util/"));
-    }
-    return hierarchy.getClasses().stream()
-        .anyMatch(node ->
-            ClassHierarchy.declaresMethod(node, target.name(), target.descriptor())
-                && !hashedMethods.contains(
-                    new ReachableCode.MethodName(
-                        ClassDesc.ofInternalName(node.name), target.name(), target.descriptor()))
-                && hierarchy.isSubtype(node.name, owner));
   }
 
   static void addRecordMembers(ClassNode node) {

@@ -150,6 +150,14 @@ class SchemaTest {
   }
 
   @Test
+  void methodIdFindsTheResultTypeOfAnOutcomeOfTheFirstRelease() {
+    Schema schema = Schema.of(List.of(LongMeter.class));
+    MethodModel read = schema.getClassModel(LongMeter.class).getMethods().getFirst();
+
+    assertThat(schema.findResultType(read.getId())).isEqualTo(ValueType.of(long.class));
+  }
+
+  @Test
   void fieldsAreClassifiedAfterTypeArgumentsAreSubstituted() {
     ClassModel crate = schema.getClassModel(Crate.class);
     assertThat(crate.getRootId()).isEqualTo(schema.getClassModel(Box.class).getId());

@@ -1,10 +1,8 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -83,19 +81,28 @@ class ChangedComponentCodeTest {
         .hasMessageContaining("update the client");
   }
 
-  @Test
-  void currentClientIsAcceptedBesideAnOverrideOfAnEnum() {
-    callWithIdentityHash(
-        "enum Fee { FLAT { public int getCents() { return 1; } }; public abstract int getCents(); } static final Fee FEE = Fee.FLAT;");
-  }
+  /** An enum's hash code differs between a client and a node. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "enum Fee { FLAT { public int getCents() { return 1; } }; public abstract int getCents(); } static final Fee FEE = Fee.FLAT;",
+        "interface Fee { int getCents(); } record Flat() implements Fee { public int getCents() { return 1; } } static final Fee FEE = new Flat();"
+      })
+  void componentThatDependsOnTheJvmIsRejected(String feeDeclaration) {
+    CompiledVersion version =
+        compileVersion(
+            feeDeclaration
+                + """
+                public enum Color { RED }
+                public record Key(Color color, int hash) { public Key { hash = color.hashCode() + FEE.getCents(); } }
+                public String getColor(Key key) { return key.color().name(); }
+                """);
+    SimulatedCluster cluster = version.startCluster(1);
 
-  @Test
-  @ExpectedFailure(message = "update the client")
-  void currentClientIsAcceptedBesideAnOverrideOfAnUnsealedType() {
-    assertThatCode(() ->
-            callWithIdentityHash(
-                "interface Fee { int getCents(); } record Flat() implements Fee { public int getCents() { return 1; } } static final Fee FEE = new Flat();"))
-        .doesNotThrowAnyException();
+    assertThatThrownBy(
+            () -> version.call(cluster, "getColor, new Account.Key(Account.Color.RED, 0)"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("Key changes 'hash'", "depends on the JVM");
   }
 
   @Test
@@ -119,14 +126,14 @@ class ChangedComponentCodeTest {
   }
 
   @Test
-  void unrelatedComparableAndAddedConstantKeepTheHash() {
+  void unrelatedComparableAndAddedConstantDoNotAffectAnOlderClient() {
     String members =
         """
         public interface Labeled {}
         record Version() implements Labeled, Comparable<Version> { public int compareTo(Version other) { return 0; } }
         Version version;
         public enum Color implements Labeled { %s }
-        public record Key(Color color, int hash) { public Key { hash = Objects.hash(color); } }
+        public record Key(Color color, int hash) { public Key { hash += Objects.hash(color.name()); } }
         public String getColor(Key key) { return key.color().name(); }
         """;
     String call = "getColor, new Account.Key(Account.Color.RED, 0)";
@@ -158,8 +165,7 @@ class ChangedComponentCodeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "computes a component")
-  void validationOfAPlaceholderWithALocalCollectionIsSent() {
+  void validationThatReadsAPlaceholderIsRefused() {
     CompiledVersion version =
         compileVersion(
             """
@@ -172,29 +178,11 @@ class ChangedComponentCodeTest {
             }
             public int addOrder(Order order) { return order.accounts().size(); }
             """);
+    SimulatedCluster cluster = version.startCluster(1);
 
-    assertThat(
-            version.call(
-                version.startCluster(1),
-                "addOrder, new Account.Order(List.of(" + PLACEHOLDER + "))"))
-        .isEqualTo(1);
-  }
-
-  /** An enum's hash code differs between a client and a node. */
-  private void callWithIdentityHash(String feeDeclaration) {
-    CompiledVersion version =
-        compileVersion(
-            feeDeclaration
-                + """
-                public enum Color { RED }
-                public record Key(Color color, int hash) { public Key { hash = color.hashCode() + FEE.getCents(); } }
-                public String getColor(Key key) { return key.color().name(); }
-                """);
-
-    assertThat(
-            version.call(
-                version.startCluster(1), "getColor, new Account.Key(Account.Color.RED, 0)"))
-        .isEqualTo("RED");
+    assertThatThrownBy(() ->
+            version.call(cluster, "addOrder, new Account.Order(List.of(" + PLACEHOLDER + "))"))
+        .hasMessageContainingAll("Order reads Account.isClosed", "in the called method");
   }
 
   private CompiledVersion compileVersion(String members) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.client.UnreadableResultException;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,14 +42,11 @@ class ClientCopiesTest {
       delimiter = '|',
       textBlock =
           """
-          text = text.strip();          | text = text.strip().toLowerCase(); | a&b
-          ;                             | text = text.strip() + "!";         | A&b!
-          Objects.requireNonNull(text); | text = text.strip();               | A&b
-          if (text == null) text = "";  | text = text.strip();               | A&b
-          if (text.isEmpty()) throw new Error("text: %s".formatted(text)); text = text.trim(); | text = text.strip().toLowerCase(); | a&b
-          text = text.strip() + "!";    | text = text.trim().concat("!");    | A&b!
+          ;                          | text = text.strip() + "!";      | A&b!
+          text = text.strip() + "!"; | text = text.trim().concat("!"); | A&b!
+          text = text.strip();       | text = text.trim();             | A&b
           """)
-  void changedRecordConstructorNormalizesTheArgumentOfAnOlderClient(
+  void changedRecordConstructorIsAppliedOnceToTheArgumentOfAnOlderClient(
       String oldCode, String newCode, String expectedText) {
     String members =
         "public record Note(String text) { public Note { %s } } public String getText(Note note) { return note.text(); }";
@@ -96,29 +95,145 @@ class ClientCopiesTest {
     assertThatThrownBy(() -> first.call(cluster, call)).hasMessageContaining("update the client");
   }
 
-  @Test
-  void olderClientThatCopiesByAStreamGetsANormalization() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text = text.strip();
+          Objects.requireNonNull(text);
+          if (text == null) text = "";
+          if (text.isEmpty()) throw new Error("text: %s".formatted(text)); text = text.trim();
+          tags = tags.stream().toList();
+          var copy = new ArrayList<String>(); for (String tag : tags) copy.add(tag); tags = copy;
+          """)
+  void olderClientIsRejectedOnlyIfItsArgumentNeedsANewNormalization(String oldCode) {
     String members =
-        "public record Note(String text, List<String> tags) { public Note { tags = tags.stream().toList(); %s } } public String getText(Note note) { return note.text(); }";
-    CompiledVersion first = compileVersion(members.formatted(""));
+        "public record Note(String text, List<String> tags) { public Note { %s } } public String getText(Note note) { return note.text(); }";
+    CompiledVersion first = compileVersion(members.formatted(oldCode));
     SimulatedCluster cluster = first.startCluster(1);
-    compileVersion(members.formatted("text = text.strip();")).deploy(cluster);
+    compileVersion(members.formatted(oldCode + "text = text.strip().toLowerCase();"))
+        .deploy(cluster);
 
-    assertThat(first.submit(cluster, "getText, new Account.Note(\" x \", List.of())").toString())
-        .contains("result=x,");
+    assertThat(first.call(cluster, "getText, new Account.Note(\"a&b\", List.of())"))
+        .isEqualTo("a&b");
+    assertThatThrownBy(() -> first.call(cluster, "getText, new Account.Note(\" A&b \", List.of())"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("Note changes 'text'", "update the client");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Set<String> values | values = new LinkedHashSet<>(new LinkedHashSet<>(values).reversed()); | new LinkedHashSet<>(List.of("a", "b")) | [b, a]
+          LinkedHashSet<String> values | values.addFirst(values.getLast()); | new LinkedHashSet<>(List.of("a", "b")) | [b, a]
+          SequencedMap<String, Integer> values | values = new LinkedHashMap<>(values.reversed()); | new TreeMap<>(Map.of("a", 1, "b", 2)) | {b=2, a=1}
+          """)
+  void reorderingOfASetOrMapIsAppliedOnce(
+      String component, String code, String argument, String expectedText) {
+    CompiledVersion version =
+        compileVersion(
+            """
+            public record Input(%s) { public Input { %s } }
+            public String formatInput(Input input) { return input.values().toString(); }
+            public Input echoInput(Input input) { return input; }
+            """
+                .formatted(component, code));
+    SimulatedCluster cluster = version.startCluster(1);
+    String input = ", new Account.Input(" + argument + ")";
+
+    assertThat(version.call(cluster, "formatInput" + input)).isEqualTo(expectedText);
+    assertThat(version.call(cluster, "echoInput" + input))
+        .hasToString("Input[values=" + expectedText + "]");
   }
 
   @Test
-  @ExpectedFailure(message = "the client has another constructor")
-  void olderClientThatCopiesInALoopGetsANormalization() {
-    String members =
-        "public record Note(String text, List<String> tags) { public Note { var copy = new ArrayList<String>(); for (String tag : tags) copy.add(tag); tags = copy; %s } } public String getText(Note note) { return note.text(); }";
+  void copyingConstructorAcceptsACurrentClient() {
+    List<String> setCopies =
+        List.of(
+            "Set.copyOf(#)",
+            "new HashSet<>(#)",
+            "new LinkedHashSet<>(#)",
+            "new TreeSet<>(#)",
+            "Collections.unmodifiableSet(#)",
+            "Collections.unmodifiableSet(new HashSet<>(#))",
+            "Collections.unmodifiableSet(new LinkedHashSet<>(#))",
+            "Collections.unmodifiableSet(new TreeSet<>(#))",
+            "#.stream().collect(java.util.stream.Collectors.toSet())",
+            "#.stream().collect(java.util.stream.Collectors.toUnmodifiableSet())");
+    List<String> mapCopies =
+        List.of(
+            "Map.copyOf(#)",
+            "new HashMap<>(#)",
+            "Collections.unmodifiableMap(new HashMap<>(#))",
+            "Collections.unmodifiableMap(new LinkedHashMap<>(#))",
+            "Collections.unmodifiableMap(new TreeMap<>(#))");
+    StringBuilder members =
+        new StringBuilder(
+            """
+            public record Tag(int number, String label) implements Comparable<Tag> {
+              public Tag { Objects.requireNonNull(label); }
+              public int compareTo(Tag other) { return other.number - number; }
+            }
+            static Map<Tag, Integer> createTags() {
+              Map<Tag, Integer> tags = new LinkedHashMap<>();
+              for (int index = 0; index < 20; index++) { tags.put(new Tag(index * 7 % 20, "t" + index), index); }
+              return tags;
+            }
+            """);
+    List<String> calls = new ArrayList<>();
+    for (String copy : Stream.concat(setCopies.stream(), mapCopies.stream()).toList()) {
+      boolean isSet = setCopies.contains(copy);
+      members.append(
+          """
+          public record Input%1$d(%2$s tags, int cents) { public Input%1$d { tags = %3$s; cents -= 2; } }
+          public int sum%1$d(Input%1$d input) { return input.tags().size() + input.cents(); }
+          """
+              .formatted(
+                  calls.size(),
+                  isSet ? "Set<Tag>" : "Map<Tag, Integer>",
+                  copy.replace("#", "tags")));
+      calls.add(
+          "sum%1$d, new Account.Input%1$d(Account.createTags()%2$s, 100)"
+              .formatted(calls.size(), isSet ? ".keySet()" : ""));
+    }
+    CompiledVersion version = compileVersion(members.toString());
+    SimulatedCluster cluster = version.startCluster(1);
+
+    assertThat(calls).allSatisfy(call -> assertThat(version.call(cluster, call)).isEqualTo(118));
+  }
+
+  @Test
+  void constructorThatSwapsItsParametersIsAppliedOnce() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            public record Pair(int left, int right) { public Pair(int left, int right) { this.left = right; this.right = left; } }
+            public int getLeft(Pair pair) { return pair.left(); }
+            """);
+
+    assertThat(version.call(version.startCluster(1), "getLeft, new Account.Pair(1, 2)"))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "public record Money(long cents) { public Money { if (cents == 0) throw new Error(); %s } }",
+        "public static final class Money { final long cents; public Money(long cents) { if (cents == 0) throw new Error(); %s this.cents = cents; } }"
+      })
+  void addedValidationRejectsAnOlderClientWithItsOwnException(String declaration) {
+    String members = declaration + "public void pay(Money money) {}";
     CompiledVersion first = compileVersion(members.formatted(""));
     SimulatedCluster cluster = first.startCluster(1);
-    compileVersion(members.formatted("text = text.strip();")).deploy(cluster);
+    compileVersion(members.formatted("if (cents < 0) throw new ArithmeticException(\"negative\");"))
+        .deploy(cluster);
 
-    assertThat(first.submit(cluster, "getText, new Account.Note(\" x \", List.of())").toString())
-        .contains("result=x,");
+    assertThatThrownBy(() -> first.call(cluster, "pay, new Account.Money(-1)"))
+        .isInstanceOf(ArithmeticException.class)
+        .hasMessage("negative");
   }
 
   @Test
@@ -243,10 +358,10 @@ class ClientCopiesTest {
     CompiledVersion version =
         compileVersion(
             """
-            @Context public static class Player { @Id final String id; int score; Player(int score) { this.id = "p" + score; this.score = score; } }
+            @Context public static class Player { @Id final String id; private int score; int getScore() { return score; } Player(int score) { this.id = "p" + score; this.score = score; } }
             public interface Entrant extends Comparable<Entrant> {}
             public record Solo(Player player, String name) implements Entrant {
-              public int compareTo(Entrant other) { return Comparator.comparing((Solo solo) -> solo.player.score).thenComparing(Solo::name).compare(this, (Solo) other); }
+              public int compareTo(Entrant other) { return Comparator.comparing((Solo solo) -> solo.player.getScore()).thenComparing(Solo::name).compare(this, (Solo) other); }
               public String toString() { return name; }
             }
             final List<Entrant> entrants = List.of(new Solo(new Player(3), "a"), new Solo(new Player(1), "b"), new Solo(new Player(2), "c"));
@@ -269,7 +384,7 @@ class ClientCopiesTest {
         compileVersion(
             """
             public static class MissingNamesException extends RuntimeException {
-              long missingCount = 7; SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+              long missingCount = 7; SortedSet<String> names = new TreeSet<>(Comparator.comparing(String::length));
             }
             public void checkNames() { throw new MissingNamesException(); }
             """);

@@ -3,7 +3,6 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.map.PlacementPolicy;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -73,7 +72,6 @@ class CompletedRecordPurgeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "but was: \"a!!\"")
   void equalSetElementDoesNotReplaceASentComponent() {
     assertThat(sendTag("Set")).isEqualTo("a!");
   }

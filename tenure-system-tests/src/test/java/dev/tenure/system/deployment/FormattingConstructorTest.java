@@ -1,13 +1,11 @@
 package dev.tenure.system.deployment;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import org.junit.jupiter.api.Test;
@@ -59,20 +57,6 @@ class FormattingConstructorTest {
   FormattingConstructorTest(SimulatedCluster cluster) {
     client = cluster.getClient();
     contact = client.create(Contact::new, "contact");
-  }
-
-  @Test
-  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
-  void recordIsAcceptedAsTheClientConstructedIt() {
-    assertThat(client.call(contact, Contact::readRecord, new PhoneRecord("5551234")))
-        .isEqualTo("555-1234");
-  }
-
-  @Test
-  @ExpectedFailure(message = "expected 7 digits, got 555-1234")
-  void plainObjectIsAcceptedAsTheClientConstructedIt() {
-    assertThat(client.call(contact, Contact::readObject, new PhoneObject("5551234")))
-        .isEqualTo("555-1234");
   }
 
   @Test

@@ -3,13 +3,14 @@ package dev.tenure.system.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a Java client can observe of a placeholder without calling one of its methods. */
+/** Arguments whose constructors use a placeholder in a Java client. */
 class PlaceholderStateTest {
   private static final String PRODUCT =
       "TenureClient.asContext(Ref.of(Account.Product.class, \"p\"))";
@@ -26,9 +27,9 @@ class PlaceholderStateTest {
             @Context static class Product {
               @Id final String id; int cents = 50;
               Product(String id) { this.id = id; }
-              int getCents() { return cents; }
+              int getCents() { return readCents(); }
+              private int readCents() { return cents; }
             }
-            static class Book extends Product { Book(String id) { super(id); } }
             record Order(Product product, int total) { Order { total = product.cents; } }
             record Bid(Product product, int cents) {
               Bid { if (cents < product.cents) throw new IllegalArgumentException("too low"); }
@@ -36,8 +37,13 @@ class PlaceholderStateTest {
             record Quote(Product product, int cents, String label) {
               Quote { label += product.id; if (cents == 0) cents = product.getCents(); }
             }
-            final Product product = new Book("p");
-            public Product getProduct() { return product; }
+            static final class Line { final int total; Line(Product product) { total = product.cents; } }
+            static class Cart { int total; Cart() {} Cart(Product product) { total = product.cents; } }
+            record Price(int cents) { Price(Product product) { this(product.cents); } }
+            public int addLines(List<Line> lines) { return lines.getFirst().total; }
+            public int addCart(Cart cart) { return cart.total; }
+            public int addPrice(Price price) { return price.cents(); }
+            final Product product = new Product("p");
             public int addOrder(Order order) { return order.total(); }
             public int addBid(Bid bid) { return bid.cents(); }
             public String addQuote(Quote quote) { return quote.label() + quote.cents(); }
@@ -46,20 +52,19 @@ class PlaceholderStateTest {
     cluster = version.startCluster(1);
   }
 
-  @Test
-  void componentThatIsComputedFromAFieldIsRefused() {
-    assertThatThrownBy(
-            () -> version.call(cluster, "addOrder, new Account.Order(%s, 0)".formatted(PRODUCT)))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "addOrder, new Account.Order(%s, 0)",
+        "addBid, new Account.Bid(%s, 60)",
+        "addPrice, new Account.Price(%s)",
+        "addLines, List.of(new Account.Line(%s))",
+        "addCart, new Account.Cart(%s)"
+      })
+  void argumentWhoseConstructorReadsAFieldIsRefused(String call) {
+    assertThatThrownBy(() -> version.call(cluster, call.formatted(PRODUCT)))
+        .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("reads Product.cents");
-  }
-
-  @Test
-  void nodeValidatesAgainstAField() {
-    assertThat(version.call(cluster, "addBid, new Account.Bid(%s, 60)".formatted(PRODUCT)))
-        .isEqualTo(60);
-    assertThatThrownBy(
-            () -> version.call(cluster, "addBid, new Account.Bid(%s, 40)".formatted(PRODUCT)))
-        .hasMessage("too low");
   }
 
   @Test
@@ -67,26 +72,5 @@ class PlaceholderStateTest {
     assertThat(
             version.call(cluster, "addQuote, new Account.Quote(%s, 7, \"q\")".formatted(PRODUCT)))
         .isEqualTo("qp7");
-  }
-
-  @Test
-  @ExpectedFailure(message = "the placeholder's field")
-  void nonPublicFieldDoesNotReadAsZero() {
-    assertThat(
-            version.evaluate(
-                cluster, "client.call(Ref.of(Account.class, \"a\"), Account::getProduct).cents"))
-        .as("the placeholder's field")
-        .isEqualTo(50);
-  }
-
-  @Test
-  @ExpectedFailure(message = "the placeholder's class")
-  void placeholderHasTheSubclassOfItsContext() {
-    assertThat(
-            version.evaluate(
-                cluster,
-                "client.call(Ref.of(Account.class, \"a\"), Account::getProduct) instanceof Account.Book"))
-        .as("the placeholder's class")
-        .isEqualTo(true);
   }
 }

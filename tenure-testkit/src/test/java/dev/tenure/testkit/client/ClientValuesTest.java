@@ -58,16 +58,24 @@ class ClientValuesTest {
   public record Ranking(
       Collection<Wallet> wallets, SortedSet<Wallet> sorted, SortedMap<Wallet, Long> balances) {}
 
-  /** Its equality reads a field that a placeholder leaves at 0. */
+  /** Its equality takes the balance of a placeholder for 0. */
   public record Tier(Wallet wallet) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Tier tier && tier.wallet.balance == wallet.balance;
+      return other instanceof Tier tier && tier.readBalance() == readBalance();
     }
 
     @Override
     public int hashCode() {
-      return Long.hashCode(wallet.balance);
+      return Long.hashCode(readBalance());
+    }
+
+    private long readBalance() {
+      try {
+        return wallet.getBalance();
+      } catch (IllegalStateException _) {
+        return 0;
+      }
     }
   }
 
@@ -270,19 +278,19 @@ class ClientValuesTest {
   void methodThatReturnsFinalContextIsNotSent() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> client.call(wallet, Wallet::mintCoin))
-        .withMessageContaining("the class is final");
+        .withMessageContaining("the class Coin is final");
     assertThat(client.call(wallet, Wallet::getBalance)).isZero();
   }
 
   @Test
-  void constructorChecksObjectThatAnOlderClassBuilt() throws ReflectiveOperationException {
+  void constructorChecksObjectThatBypassedIt() throws ReflectiveOperationException {
     Money amount = new Money(0);
     Field cents = Money.class.getDeclaredField("cents");
     cents.setAccessible(true);
     cents.setLong(amount, -1000);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> client.call(wallet, Wallet::deposit, amount))
-        .withMessage("negative amount");
+        .withMessageContaining("(negative amount)");
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class Schema {
     }
     this.methods = List.copyOf(methodsById.values());
     this.methodsById = new IdTable<>(methodsById);
-    // The request ids of release 0.1.0 end with the method's own id.
+    // An outcome that release 0.1.0 stored is looked up with the method's own id.
     this.methodsByResultId = new HashMap<>(methodsById);
     methodsById.forEach((id, method) ->
         methodsByResultId.put(Fingerprints.computeResultId(id, method.getFingerprint()), method));

@@ -16,19 +16,26 @@ public final class CanonicalValues {
   private static final int DEQUE_ID = StoredNames.getClassId(Deque.class);
   private static final int LIST_ID = StoredNames.getClassId(List.class);
 
+  /** The sets and maps that keep their order. */
+  private enum KeptOrder {
+    NONE,
+    DECLARED,
+    ALL
+  }
+
   private final byte[] input;
   private final ByteReader reader;
-  private final boolean keepsDeclaredOrder;
+  private final KeptOrder keptOrder;
 
-  private CanonicalValues(byte[] input, boolean keepsDeclaredOrder) {
+  private CanonicalValues(byte[] input, KeptOrder keptOrder) {
     this.input = input;
     this.reader = new ByteReader(input);
-    this.keepsDeclaredOrder = keepsDeclaredOrder;
+    this.keptOrder = keptOrder;
   }
 
   /** Returns the canonical form of a sequence of encoded {@code values}, which is not decodable. */
   public static byte[] canonicalizeValues(byte[] values) {
-    return new CanonicalValues(values, /* keepsDeclaredOrder= */ false).copyValues();
+    return new CanonicalValues(values, KeptOrder.NONE).copyValues();
   }
 
   /**
@@ -36,7 +43,12 @@ public final class CanonicalValues {
    * ContainerCodec#hasDeclaredOrder declared type has one}.
    */
   public static byte[] canonicalizeArguments(byte[] arguments) {
-    return new CanonicalValues(arguments, /* keepsDeclaredOrder= */ true).copyValues();
+    return new CanonicalValues(arguments, KeptOrder.DECLARED).copyValues();
+  }
+
+  /** Like {@link #canonicalizeValues}, but keeps the order of each linked or sorted set or map. */
+  static byte[] canonicalizeOrdered(byte[] values) {
+    return new CanonicalValues(values, KeptOrder.ALL).copyValues();
   }
 
   private byte[] copyValues() {
@@ -48,18 +60,21 @@ public final class CanonicalValues {
   }
 
   private void copyValue(ByteWriter output, int depth) {
-    copyValue(output, depth, /* isOrdered= */ false);
+    copyValue(output, depth, /* keepsDeclaredOrder= */ false);
   }
 
-  /** {@code isOrdered} is whether the value keeps its order, if it is a set or a map. */
-  private void copyValue(ByteWriter output, int depth, boolean isOrdered) {
+  /** {@code keepsDeclaredOrder} applies to the value itself, if it is a set or a map. */
+  private void copyValue(ByteWriter output, int depth, boolean keepsDeclaredOrder) {
     ValueReader.checkDepth(depth);
     int start = reader.getPosition();
     int tag = reader.readByte();
+    boolean isOrdered =
+        keepsDeclaredOrder
+            || (keptOrder == KeptOrder.ALL && tag != Tag.UNORDERED_SET && tag != Tag.UNORDERED_MAP);
     switch (tag) {
       case Tag.SHAPE -> {
         boolean hasDeclaredOrder = ContainerShape.hasDeclaredOrder(reader.readBytes());
-        copyValue(output, depth + 1, keepsDeclaredOrder && hasDeclaredOrder);
+        copyValue(output, depth + 1, keptOrder == KeptOrder.DECLARED && hasDeclaredOrder);
       }
       case Tag.CONSTANT -> {
         reader.skipBytes(Integer.BYTES);

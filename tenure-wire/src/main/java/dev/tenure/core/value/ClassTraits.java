@@ -26,7 +26,4 @@ public @interface ClassTraits {
 
   /** Whether a constructor of a record may modify an argument in place. */
   boolean mayModifyArguments();
-
-  /** The {@link ConstructorHash} of a record. */
-  long constructorHash() default ConstructorHash.NONE;
 }

@@ -2,145 +2,73 @@ package dev.tenure.core.value;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Digests;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Parameter;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a node what a client's record constructor has done to an argument. The original arguments
- * are gone, so the client runs its constructor again, on copies, and hashes the components that
- * this would change.
+ * Tells a node what a client's constructor does to its own output. The original arguments are gone,
+ * so the client runs its constructor again, on copies.
  *
- * <p>A <em>probe result</em> has the {@link ConstructorHash} in its low bits, and that <em>change
- * hash</em> above them.
+ * <p>A <em>probe result</em> is a positive hash of the {@link ComponentChanges} of that run, or of
+ * the exception that it threw.
  */
 final class ConstructorProbe {
-  /**
-   * The change hash of a constructor whose arguments could not be copied, or whose {@linkplain
-   * ConversionAnalysis conversion} a second run does not show.
-   */
-  static final long UNKNOWN_CHANGES = 0;
+  /** Stands for no probe result: the constructor only assigns its parameters. */
+  static final long NONE = 0;
 
-  static final long NO_CHANGES = 1;
+  /** The result if the run changed nothing, or if the values could not be copied or compared. */
+  private static final long NO_KNOWN_CHANGES = 1;
 
-  /** The change hash of a converting constructor that threw. No computed hash has this value. */
-  private static final long OUTPUT_REJECTED = (1 << 30) - 1;
-
-  private static final int CONSTRUCTOR_HASH_BITS = 33;
-  private static final int CHANGE_HASH_MASK = (1 << 29) - 1;
-
-  /** Copies a context as itself. */
-  private static final class CopyResolver implements ContextResolver {
-    private final ContextResolver resolver;
-    private final Map<ContextKey, Object> contextsByKey = new HashMap<>();
-
-    CopyResolver(ContextResolver resolver) {
-      this.resolver = resolver;
-    }
-
-    @Override
-    public Object resolveContext(ContextKey key, Class<?> declaredType) {
-      return Objects.requireNonNull(contextsByKey.get(key));
-    }
-
-    @Override
-    public ContextKey getContextKey(Object context) {
-      ContextKey key = resolver.getContextKey(context);
-      contextsByKey.put(key, context);
-      return key;
-    }
-
-    @Override
-    public boolean hasContextState() {
-      return resolver.hasContextState();
-    }
-  }
+  /** The constructors of a client's class that do more than assign their parameters. */
+  private static final ClassValue<List<Constructor<?>>> CONSTRUCTORS_WITH_CODE =
+      new ClassValue<>() {
+        @Override
+        protected List<Constructor<?>> computeValue(Class<?> type) {
+          return Arrays.stream(type.getDeclaredConstructors())
+              .filter(constructor -> !onlyAssignsParameters(constructor))
+              .toList();
+        }
+      };
 
   private ConstructorProbe() {}
 
   /**
-   * Returns the probe result of {@code record}, which is 0 if its constructor has no code of its
-   * own.
+   * Returns the probe result of {@code object}.
+   *
+   * @param invoker runs {@code constructor}, and maps member values to member values
    */
-  static long probeRecord(
-      Object record, RecordFactory factory, StructMembers members, ContextResolver resolver) {
-    long constructorHash = factory.getConstructorHash();
-    if (constructorHash == ConstructorHash.NONE) {
-      return constructorHash;
-    }
-    if (!resolver.hasContextState() && factory.mayConvertArguments()) {
-      requireNoContextRead(record.getClass());
-    }
-    long changeHash =
-        probeConstructor(
-            record,
-            factory.mayConvertArguments(),
-            copies -> members.getValues(factory.construct(copies)),
-            members,
-            resolver);
-    return changeHash << CONSTRUCTOR_HASH_BITS | constructorHash;
-  }
-
-  /** The node would keep a component that the client has computed from an unset field. */
-  private static void requireNoContextRead(Class<?> recordClass) {
-    String fieldName = ContextReads.findReadField(recordClass).orElse(null);
-    if (fieldName != null) {
-      throw new InvalidValueException(
-          "the constructor of %s computes a component and reads %s, but a context has no state in a client; compute it in the called method"
-              .formatted(recordClass.getSimpleName(), fieldName));
-    }
-  }
-
-  /**
-   * Returns the probe result of the immutable plain {@code object}, which is 0 unless its
-   * constructor rejects its own output.
-   */
-  static long probeObject(Object object, StructMembers members, ContextResolver resolver) {
-    if (!InputConstructor.mayConvertArguments(object.getClass())) {
-      return ConstructorHash.NONE;
-    }
-    long changeHash =
-        probeConstructor(
-            object,
-            /* mayConvert= */ true,
-            copies -> {
-              InputConstructor.validateValues(object.getClass(), members, copies);
-              return copies;
-            },
-            members,
-            resolver);
-    return changeHash == OUTPUT_REJECTED
-        ? OUTPUT_REJECTED << CONSTRUCTOR_HASH_BITS
-        : ConstructorHash.NONE;
-  }
-
-  /** Returns the change hash of {@code constructor}, which maps member values to member values. */
-  private static long probeConstructor(
+  static long probeConstructor(
       Object object,
-      boolean mayConvert,
-      UnaryOperator<@Nullable Object[]> constructor,
+      Constructor<?> constructor,
+      UnaryOperator<@Nullable Object[]> invoker,
       StructMembers members,
       ContextResolver resolver) {
+    if (!CONSTRUCTORS_WITH_CODE.get(object.getClass()).contains(constructor)) {
+      return NONE;
+    }
     try {
-      @Nullable Object[] copies =
-          copyValues(members.getValues(object), members, new CopyResolver(resolver));
-      byte[][] before = encodeValues(copies, members, resolver);
+      @Nullable Object[] copies = copyValues(members.getValues(object), members, resolver);
+      ComponentChanges changes = new ComponentChanges(copies, members, resolver);
+      @Nullable Object[] output;
       try {
-        copies = constructor.apply(copies);
-      } catch (RuntimeException | AssertionError _) {
-        return mayConvert ? OUTPUT_REJECTED : UNKNOWN_CHANGES;
+        output = invoker.apply(copies);
+      } catch (RuntimeException | AssertionError e) {
+        return hashFailure(e);
       }
-      long changeHash =
-          hashChanges(before, encodeValues(copies, members, resolver), members, _ -> true);
-      return changeHash == NO_CHANGES && mayConvert ? UNKNOWN_CHANGES : changeHash;
+      return hashChanges(changes.revertChanges(output, _ -> true));
     } catch (RuntimeException | AssertionError _) {
-      return UNKNOWN_CHANGES;
+      return NO_KNOWN_CHANGES;
     }
   }
 
@@ -150,65 +78,73 @@ final class ConstructorProbe {
    */
   static RuntimeException explainFailure(
       RuntimeException failure, Class<?> type, long probeResult) {
-    return getChangeHash(probeResult) != OUTPUT_REJECTED || failure instanceof InvalidValueException
+    return probeResult == NONE
+            || failure instanceof InvalidValueException
+            || probeResult != hashFailure(failure)
         ? failure
         : new InvalidValueException(
             "the constructor of %s rejects its own output (%s), but the node runs it again to validate a Java client's argument; convert the input in a static factory method"
                 .formatted(type.getSimpleName(), failure.getMessage()));
   }
 
-  static long getConstructorHash(long probeResult) {
-    return probeResult & ((1L << CONSTRUCTOR_HASH_BITS) - 1);
+  /** Returns the probe result of {@code changes}, the new encodings by member id. */
+  static long hashChanges(SortedMap<Integer, byte[]> changes) {
+    ByteWriter output = new ByteWriter();
+    changes.forEach((id, encoding) -> output.writeInt(id).writeBytes(encoding));
+    return changes.isEmpty() ? NO_KNOWN_CHANGES : hashBytes(output.toByteArray());
   }
 
-  static long getChangeHash(long probeResult) {
-    return probeResult >> CONSTRUCTOR_HASH_BITS;
+  private static long hashFailure(Throwable failure) {
+    return hashBytes(Text.encode(String.valueOf(failure.getMessage())));
   }
 
-  /** Returns an encoding of each component that is independent of the order of sets and maps. */
-  static byte[][] encodeValues(
-      @Nullable Object[] values, StructMembers members, ContextResolver resolver) {
-    byte[][] encodings = new byte[values.length][];
-    for (StructMembers.Member member : members.listMembers()) {
-      encodings[member.index()] =
-          CanonicalValues.canonicalizeValues(
-              member.codec().encode(values[member.index()], new CopyResolver(resolver)));
-    }
-    return encodings;
-  }
-
-  /** Returns the change hash of the components whose index {@code isIncluded}. */
-  static long hashChanges(
-      byte[][] before, byte[][] after, StructMembers members, IntPredicate isIncluded) {
-    ByteWriter changes = new ByteWriter();
-    for (StructMembers.Member member : members.listMembers()) {
-      int index = member.index();
-      if (isIncluded.test(index) && !Arrays.equals(before[index], after[index])) {
-        changes.writeInt(member.id()).writeRaw(after[index]);
-      }
-    }
-    return changes.getSize() == 0
-        ? NO_CHANGES
-        : NO_CHANGES
-            + 1
-            + (new ByteReader(Digests.createDigest().digest(changes.toByteArray())).readInt()
-                & CHANGE_HASH_MASK);
+  private static long hashBytes(byte[] bytes) {
+    return NO_KNOWN_CHANGES + 1 + (new ByteReader(Digests.digestValue(bytes)).readLong() >>> 2);
   }
 
   /**
    * The constructor may modify an argument in place, which other threads of the client may read.
    */
   private static @Nullable Object[] copyValues(
-      @Nullable Object[] values, StructMembers members, CopyResolver resolver) {
+      @Nullable Object[] values, StructMembers members, ContextResolver resolver) {
+    CopyResolver copyResolver = new CopyResolver(resolver);
     @Nullable Object[] copies = values.clone();
     for (StructMembers.Member member : members.listMembers()) {
-      if (!(member.codec() instanceof ScalarCodec)) {
+      ValueCodec codec = member.codec();
+      if (!(codec instanceof ScalarCodec)) {
         copies[member.index()] =
-            member
-                .codec()
-                .decode(member.codec().encodeResult(values[member.index()], resolver), resolver);
+            codec.decode(codec.encodeResult(values[member.index()], copyResolver), copyResolver);
       }
     }
     return copies;
+  }
+
+  /**
+   * Returns whether the code of {@code constructor} is {@code super()} and then {@code this.name =
+   * name} for each parameter in order, like that of a record which declares none.
+   */
+  private static boolean onlyAssignsParameters(Constructor<?> constructor) {
+    List<ReachableCode.MethodCode> methods =
+        ReachableCode.of(
+                constructor.getDeclaringClass(),
+                List.of(ReachableCode.MethodName.of(constructor)),
+                _ -> true)
+            .getMethods();
+    List<Instruction> code = methods.size() == 1 ? methods.getFirst().instructions() : List.of();
+    Parameter[] parameters = constructor.getParameters();
+    if (code.size() != 3 + 3 * parameters.length || !(code.get(1) instanceof InvokeInstruction)) {
+      return false;
+    }
+    int slot = 1;
+    for (int index = 0; index < parameters.length; index++) {
+      if (!(code.get(3 + 3 * index) instanceof LoadInstruction load
+          && load.slot() == slot
+          && code.get(4 + 3 * index) instanceof FieldInstruction write
+          && write.name().equalsString(parameters[index].getName()))) {
+        return false;
+      }
+      slot += TypeKind.from(parameters[index].getType()).slotSize();
+    }
+    return true;
   }
 }

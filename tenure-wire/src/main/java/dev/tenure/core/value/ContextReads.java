@@ -1,94 +1,167 @@
 package dev.tenure.core.value;
 
 import dev.tenure.Id;
-import java.lang.classfile.Instruction;
+import dev.tenure.core.value.ReachableCode.MethodName;
+import java.lang.classfile.AccessFlags;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the fields of contexts that a record's canonical constructor reads directly. In a client,
- * such a read returns the default value, whereas a placeholder's methods throw.
+ * Finds the fields of contexts, other than ids, that code in a client reads directly. Such a read
+ * of a placeholder returns the default value, whereas its methods throw.
  */
-final class ContextReads {
-  private static final ClassValue<Optional<String>> READ_FIELDS =
+public final class ContextReads {
+  private static final ClassValue<Optional<Field>> CONSTRUCTOR_READS =
       new ClassValue<>() {
         @Override
-        protected Optional<String> computeValue(Class<?> type) {
-          Class<?>[] componentTypes =
-              Arrays.stream(type.getRecordComponents())
-                  .map(RecordComponent::getType)
-                  .toArray(Class<?>[]::new);
-          try {
-            return ReachableCode.of(type.getDeclaredConstructor(componentTypes))
-                .getMethods()
-                .stream()
-                .flatMap(method -> findDirectRead(method, type).stream())
-                .findFirst();
-          } catch (NoSuchMethodException e) {
-            throw new LinkageError(type + " has no canonical constructor", e);
-          }
+        protected Optional<Field> computeValue(Class<?> type) {
+          List<MethodName> constructors =
+              Arrays.stream(type.getDeclaredConstructors()).map(MethodName::of).toList();
+          return new ContextReads(type, StoredNames::isContextClass)
+              .streamReadFields(constructors)
+              .findFirst();
         }
       };
 
-  private ContextReads() {}
+  /** A class of the loader that has the analyzed code. */
+  private final Class<?> referrer;
 
-  /** Returns the name of such a field, other than an id, as in {@code Product.cents}. */
-  static Optional<String> findReadField(Class<?> recordClass) {
-    return READ_FIELDS.get(recordClass);
+  private final Predicate<Class<?>> isContextClass;
+
+  private ContextReads(Class<?> referrer, Predicate<Class<?>> isContextClass) {
+    this.referrer = referrer;
+    this.isContextClass = isContextClass;
   }
 
-  private static Optional<String> findDirectRead(
-      ReachableCode.MethodCode method, Class<?> recordClass) {
-    List<Instruction> code = method.instructions();
-    for (int index = 1; index < code.size(); index++) {
-      if (code.get(index) instanceof FieldInstruction read && read.opcode() == Opcode.GETFIELD) {
-        Class<?> owner = loadOwner(read, recordClass);
-        String fieldName = read.name().stringValue();
-        if (StoredNames.isContextClass(owner)
-            && !isIdField(owner, fieldName)
-            && !(code.get(index - 1).opcode() == Opcode.ALOAD_0
-                && hasOverridableMethod(owner, method.name()))) {
-          return Optional.of(owner.getSimpleName() + "." + fieldName);
-        }
-      }
+  /**
+   * Throws {@link InvalidValueException} if a constructor of {@code argumentClass} reads such a
+   * field. The node would keep what the client has computed from it.
+   */
+  static void requireNoRead(Class<?> argumentClass) {
+    Field field = CONSTRUCTOR_READS.get(argumentClass).orElse(null);
+    if (field != null) {
+      throw new InvalidValueException(
+          "a constructor of %s reads %s, but a context has no state in a client; read the field in the called method"
+              .formatted(argumentClass.getSimpleName(), StoredNames.describeField(field)));
     }
-    return Optional.empty();
   }
 
-  /** Returns {@code Object} for a class that the client lacks, and so cannot have read. */
-  private static Class<?> loadOwner(FieldInstruction read, Class<?> recordClass) {
+  /**
+   * Returns a field of {@code declaringClass}, a context class or its superclass, that a client can
+   * read by running code in that class's nest: a static member of a context class, or any method of
+   * another class.
+   */
+  public static @Nullable Field findFieldReadInNest(Class<?> declaringClass) {
+    ContextReads reads =
+        new ContextReads(
+            declaringClass, type -> type == declaringClass || StoredNames.isContextClass(type));
+    List<MethodName> entryPoints =
+        Arrays.stream(declaringClass.getNestMembers()).flatMap(reads::streamEntryPoints).toList();
+    return reads
+        .streamReadFields(entryPoints)
+        .filter(field -> field.getDeclaringClass() == declaringClass)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<MethodName> streamEntryPoints(Class<?> type) {
+    byte[] classFile = ReachableCode.readClassFile(type, type.getName().replace('.', '/'));
+    if (classFile == null) {
+      return Stream.empty();
+    }
+    ClassModel model = ClassFile.of().parse(classFile);
+    return model.methods().stream()
+        .filter(method -> !isContextClass.test(type) || isStaticEntryPoint(method, model))
+        .map(method ->
+            new MethodName(
+                model.thisClass().asSymbol(),
+                method.methodName().stringValue(),
+                method.methodType().stringValue()));
+  }
+
+  /** The static initializer counts if a field can expose one of its lambdas. */
+  private static boolean isStaticEntryPoint(MethodModel method, ClassModel owner) {
+    return method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
+        ? owner.fields().stream()
+            .anyMatch(field ->
+                isAccessibleStatic(field.flags())
+                    && field.findAttribute(Attributes.constantValue()).isEmpty())
+        : isAccessibleStatic(method.flags());
+  }
+
+  private static boolean isAccessibleStatic(AccessFlags flags) {
+    return flags.has(AccessFlag.STATIC)
+        && !flags.has(AccessFlag.PRIVATE)
+        && !flags.has(AccessFlag.SYNTHETIC);
+  }
+
+  private Stream<Field> streamReadFields(List<MethodName> entryPoints) {
+    return ReachableCode.of(referrer, entryPoints, call -> !isOverridden(call))
+        .getMethods()
+        .stream()
+        .flatMap(method -> method.instructions().stream())
+        .filter(instruction -> instruction.opcode() == Opcode.GETFIELD)
+        .map(FieldInstruction.class::cast)
+        .flatMap(read ->
+            streamContextHierarchy(loadClass(read.owner().asSymbol()))
+                .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+                .filter(field -> read.name().equalsString(field.getName()))
+                .limit(1))
+        .filter(field -> !field.isAnnotationPresent(Id.class));
+  }
+
+  /** Returns whether every placeholder that can receive {@code call} overrides its method. */
+  private boolean isOverridden(MethodName call) {
+    Class<?> owner = loadClass(call.owner());
+    return streamContextHierarchy(owner)
+            .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+            .filter(method -> MethodName.of(method).hasSameSignature(call))
+            .limit(1)
+            .anyMatch(method ->
+                (method.getModifiers() & (Modifier.STATIC | Modifier.PRIVATE | Modifier.FINAL))
+                    == 0)
+        && isExtensible(owner);
+  }
+
+  private static boolean isExtensible(Class<?> type) {
+    return type.isSealed()
+        ? Arrays.stream(type.getPermittedSubclasses()).allMatch(ContextReads::isExtensible)
+        : !Modifier.isFinal(type.getModifiers());
+  }
+
+  /** Returns {@code Object} for an array, and for a class that the client lacks and cannot run. */
+  private Class<?> loadClass(ClassDesc type) {
+    String descriptor = type.descriptorString();
     try {
       return Class.forName(
-          read.owner().asInternalName().replace('/', '.'), false, recordClass.getClassLoader());
+          descriptor.substring(1, descriptor.length() - 1).replace('/', '.'),
+          false,
+          referrer.getClassLoader());
     } catch (ClassNotFoundException | NoClassDefFoundError _) {
       return Object.class;
     }
   }
 
-  private static boolean isIdField(Class<?> contextClass, String name) {
-    return streamHierarchy(contextClass)
-        .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
-        .anyMatch(field -> field.getName().equals(name) && field.isAnnotationPresent(Id.class));
-  }
-
-  private static boolean hasOverridableMethod(Class<?> contextClass, String name) {
-    return streamHierarchy(contextClass)
-        .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
-        .anyMatch(method ->
-            method.getName().equals(name)
-                && !Modifier.isFinal(contextClass.getModifiers())
-                && (method.getModifiers() & (Modifier.STATIC | Modifier.PRIVATE | Modifier.FINAL))
-                    == 0);
-  }
-
-  private static Stream<Class<?>> streamHierarchy(Class<?> type) {
-    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass);
+  /** Returns a context class and its superclasses, or nothing for another {@code type}. */
+  private Stream<Class<?>> streamContextHierarchy(Class<?> type) {
+    return isContextClass.test(type)
+        ? Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        : Stream.empty();
   }
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The encoding has the names of the exception's class and superclasses, its message, and the
  * fields that the application declares with value types. If the application overrides {@code
  * getMessage}, the message that the override started from follows, and then any {@link
- * JdkExceptionFields}. The client instantiates the first of those classes that it has. Causes and
- * stack traces stay on the node.
+ * JdkExceptionFields}. The client instantiates the first of those classes that it has and can give
+ * that message. Causes and stack traces stay on the node.
  */
 public final class ExceptionCodec {
   private static final int MAX_MESSAGE_LENGTH = 16_384;
@@ -225,18 +225,13 @@ public final class ExceptionCodec {
                 /* isMessageFixed= */ false);
         if (hasMessage(exception, summary.message())) {
           return exception;
-        } else if (ClassCatalog.isJdkClass(type)) {
-          continue;
-        } else if (MessageOverrides.canOverrideMessage(type)) {
+        } else if (!ClassCatalog.isJdkClass(type) && MessageOverrides.canOverrideMessage(type)) {
           return createException(
               type,
               summary,
               new ValueReader(bytes, input.getPosition(), resolver),
               /* isMessageFixed= */ true);
         }
-        // A superclass would escape the caller's catch clause.
-        exception.addSuppressed(new IllegalStateException("the node threw " + summary));
-        return exception;
       }
     }
     throw new MalformedDataException("no known exception class among " + summary.classNames());

@@ -122,9 +122,20 @@ final class InputConstructor {
     sent.restoreContent();
   }
 
-  /** Returns whether {@link #validateValues} calls a constructor that may convert its arguments. */
-  static boolean mayConvertArguments(Class<?> type) {
-    return SOLE_CONSTRUCTORS.get(type).filter(ConversionAnalysis::mayConvertArguments).isPresent();
+  /** Returns the {@link ConstructorProbe} result of a client's immutable plain {@code object}. */
+  static long probeConstructor(Object object, StructMembers struct, ContextResolver resolver) {
+    Constructor<?> constructor = SOLE_CONSTRUCTORS.get(object.getClass()).orElse(null);
+    return constructor == null
+        ? ConstructorProbe.NONE
+        : ConstructorProbe.probeConstructor(
+            object,
+            constructor,
+            copies -> {
+              validateValues(object.getClass(), struct, copies);
+              return copies;
+            },
+            struct,
+            resolver);
   }
 
   private static Optional<Constructor<?>> findSoleConstructor(Class<?> type) {

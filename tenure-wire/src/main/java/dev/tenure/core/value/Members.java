@@ -161,7 +161,7 @@ public final class Members {
       case Tag.ENUM -> reader.readInt();
       case Tag.CONTEXT, Tag.REF -> ContextKey.readFrom(reader);
       case Tag.CLASS_ID, Tag.CONSTANT -> childCount = 1;
-      case Tag.CLASS_NAME, Tag.SHAPE -> {
+      case Tag.CLASS_NAME, Tag.CONTEXT_CLASS, Tag.SHAPE -> {
         reader.skipBytes(reader.readVarInt());
         childCount = 1;
       }

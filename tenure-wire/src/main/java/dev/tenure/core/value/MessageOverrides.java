@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Generates exception subclasses whose {@code getMessage} returns a given text, for a client that
  * lacks the contexts or the cause from which the application computes it. Thread-safe.
  */
-final class MessageOverrides {
+public final class MessageOverrides {
   private static final String MESSAGE_FIELD = "remote$message";
 
   /** Racing threads may each define a subclass, so each gets its own name. */
@@ -30,7 +30,8 @@ final class MessageOverrides {
 
   private MessageOverrides() {}
 
-  static boolean canOverrideMessage(Class<?> type) {
+  /** Returns whether a client can give an exception of {@code type} any message. */
+  public static boolean canOverrideMessage(Class<?> type) {
     try {
       int modifiers = type.getModifiers() | type.getMethod("getMessage").getModifiers();
       return !Modifier.isFinal(modifiers) && !type.isSealed();

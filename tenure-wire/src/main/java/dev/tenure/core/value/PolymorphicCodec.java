@@ -21,7 +21,7 @@ final class PolymorphicCodec extends ValueCodec {
   PolymorphicCodec(ValueType type, ValueCodecs codecs) {
     super(type);
     this.codecs = codecs;
-    this.contextCodec = new ContextCodec(type);
+    this.contextCodec = new ContextCodec(type, codecs.getCatalog());
     this.hasSortedArgument = ResultShapes.hasSortedArgument(type);
   }
 

@@ -33,7 +33,8 @@ import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +53,28 @@ import org.jspecify.annotations.Nullable;
  * names, directly or not.
  */
 public final class ReachableCode {
-  record MethodCode(String name, List<Instruction> instructions) {}
+  /** The code of one method. */
+  public record MethodCode(List<Instruction> instructions) {}
 
   /** A method as an instruction names it, which a class can inherit or override. */
-  public record MethodName(ClassDesc owner, String name, String descriptor) {}
+  record MethodName(ClassDesc owner, String name, String descriptor) {
+    static MethodName of(Executable executable) {
+      Class<?> resultClass =
+          executable instanceof Method method ? method.getReturnType() : void.class;
+      return new MethodName(
+          ClassDesc.of(executable.getDeclaringClass().getName()),
+          executable instanceof Method ? executable.getName() : ConstantDescs.INIT_NAME,
+          MethodType.methodType(resultClass, executable.getParameterTypes()).descriptorString());
+    }
+
+    boolean hasSameSignature(MethodName other) {
+      return name.equals(other.name) && descriptor.equals(other.descriptor);
+    }
+  }
 
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Function<ClassDesc, List<ClassDesc>> subtypeFinder;
+  private final Predicate<MethodName> isCallFollowed;
   private final Set<MethodName> visitedMethods = new HashSet<>();
   private final Deque<MethodName> pendingMethods = new ArrayDeque<>();
   private final StringBuilder text = new StringBuilder();
@@ -75,56 +92,56 @@ public final class ReachableCode {
       String descriptor,
       Function<String, byte @Nullable []> classFileFinder,
       Function<ClassDesc, List<ClassDesc>> subtypeFinder) {
+    this(
+        List.of(new MethodName(owner, name, descriptor)),
+        classFileFinder,
+        subtypeFinder,
+        _ -> true);
+  }
+
+  private ReachableCode(
+      List<MethodName> entryPoints,
+      Function<String, byte @Nullable []> classFileFinder,
+      Function<ClassDesc, List<ClassDesc>> subtypeFinder,
+      Predicate<MethodName> isCallFollowed) {
     this.classFileFinder = classFileFinder;
     this.subtypeFinder = subtypeFinder;
-    addMethod(owner, name, descriptor);
+    this.isCallFollowed = isCallFollowed;
+    entryPoints.forEach(this::addMethod);
     while (!pendingMethods.isEmpty()) {
       appendMethod(pendingMethods.remove());
     }
   }
 
-  /** Starts at {@code constructor}, whose class is not rewritten. */
-  static ReachableCode of(Constructor<?> constructor) {
-    Class<?> type = constructor.getDeclaringClass();
-    return of(
-        ClassDesc.of(type.getName()),
-        ConstantDescs.INIT_NAME,
-        MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString(),
-        name -> readClassFile(type, name));
-  }
-
-  /** Follows only the overrides in sealed hierarchies, which a client can list too. */
+  /**
+   * Starts at {@code entryPoints}, in a client whose class loader has {@code referrer}. Follows
+   * only the overrides in sealed hierarchies, since a client cannot list others.
+   *
+   * @param isCallFollowed whether the target of a virtual call counts as reachable
+   */
   static ReachableCode of(
-      ClassDesc owner,
-      String name,
-      String descriptor,
-      Function<String, byte @Nullable []> classFileFinder) {
+      Class<?> referrer, List<MethodName> entryPoints, Predicate<MethodName> isCallFollowed) {
+    Function<String, byte @Nullable []> classFileFinder = name -> readClassFile(referrer, name);
     return new ReachableCode(
-        owner,
-        name,
-        descriptor,
+        entryPoints,
         classFileFinder,
         type ->
             Stream.ofNullable(findApplicationClass(type, classFileFinder))
                 .map(ClassFile.of()::parse)
                 .flatMap(ReachableCode::streamPermittedSubclasses)
-                .toList());
+                .toList(),
+        isCallFollowed);
   }
 
-  static Stream<ClassDesc> streamPermittedSubclasses(ClassModel model) {
+  private static Stream<ClassDesc> streamPermittedSubclasses(ClassModel model) {
     return model.findAttribute(Attributes.permittedSubclasses()).stream()
         .flatMap(attribute -> attribute.permittedSubclasses().stream())
         .map(ClassEntry::asSymbol);
   }
 
   /** Returns the starting method first, or no method if its class file is missing. */
-  List<MethodCode> getMethods() {
+  public List<MethodCode> getMethods() {
     return methods;
-  }
-
-  /** Includes the methods of libraries. */
-  Set<MethodName> getNamedMethods() {
-    return visitedMethods;
   }
 
   /** Returns a hash that is independent of constant pools and debug information. */
@@ -140,8 +157,11 @@ public final class ReachableCode {
     }
   }
 
-  private MethodName addMethod(ClassDesc owner, String name, String descriptor) {
-    MethodName method = new MethodName(owner, name, descriptor);
+  private MethodName addCall(MethodName target) {
+    return isCallFollowed.test(target) ? addMethod(target) : target;
+  }
+
+  private MethodName addMethod(MethodName method) {
     if (visitedMethods.add(method)) {
       pendingMethods.add(method);
     }
@@ -149,7 +169,7 @@ public final class ReachableCode {
   }
 
   /** Returns null for an array, and for a class of the JDK or the API. */
-  static byte @Nullable [] findApplicationClass(
+  private static byte @Nullable [] findApplicationClass(
       ClassDesc type, Function<String, byte @Nullable []> classFileFinder) {
     String descriptor = type.descriptorString();
     return type.isArray()
@@ -167,7 +187,7 @@ public final class ReachableCode {
     if (!target.name().startsWith("<")) {
       subtypeFinder
           .apply(target.owner())
-          .forEach(subtype -> addMethod(subtype, target.name(), target.descriptor()));
+          .forEach(subtype -> addCall(new MethodName(subtype, target.name(), target.descriptor())));
     }
     ClassModel type =
         ClassFile.of(
@@ -177,15 +197,16 @@ public final class ReachableCode {
     for (MethodModel method : type.methods()) {
       if (method.methodName().equalsString(target.name())
           && method.methodType().equalsString(target.descriptor())) {
-        method.findAttribute(Attributes.code()).ifPresent(code -> appendCode(target.name(), code));
+        method.findAttribute(Attributes.code()).ifPresent(this::appendCode);
         return;
       }
     }
     Stream.concat(type.superclass().stream(), type.interfaces().stream())
-        .forEach(supertype -> addMethod(supertype.asSymbol(), target.name(), target.descriptor()));
+        .forEach(supertype ->
+            addMethod(new MethodName(supertype.asSymbol(), target.name(), target.descriptor())));
   }
 
-  private void appendCode(String methodName, CodeAttribute code) {
+  private void appendCode(CodeAttribute code) {
     List<Instruction> instructions = new ArrayList<>();
     Map<Label, Integer> labelIndexes = new HashMap<>();
     for (CodeElement element : code) {
@@ -195,7 +216,7 @@ public final class ReachableCode {
         instructions.add(instruction);
       }
     }
-    methods.add(new MethodCode(methodName, instructions));
+    methods.add(new MethodCode(instructions));
     for (Instruction instruction : instructions) {
       Opcode opcode = instruction.opcode();
       text.append(opcode == Opcode.LDC_W ? Opcode.LDC : opcode)
@@ -223,16 +244,19 @@ public final class ReachableCode {
           describeTargets(table.cases(), table.defaultTarget(), labelIndexes);
       case LookupSwitchInstruction lookup ->
           describeTargets(lookup.cases(), lookup.defaultTarget(), labelIndexes);
-      case InvokeInstruction call ->
-          List.of(
-              addMethod(
-                  call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue()));
+      case InvokeInstruction call -> {
+        MethodName target =
+            new MethodName(
+                call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue());
+        yield List.of(call.opcode() == Opcode.INVOKESPECIAL ? addMethod(target) : addCall(target));
+      }
       case InvokeDynamicInstruction call ->
           call.bootstrapArgs().stream().map(this::resolveArgument).toList();
       case FieldInstruction read when read.opcode() == Opcode.GETSTATIC ->
           List.of(
               read.name().stringValue(),
-              addMethod(read.owner().asSymbol(), ConstantDescs.CLASS_INIT_NAME, "()V"));
+              addMethod(
+                  new MethodName(read.owner().asSymbol(), ConstantDescs.CLASS_INIT_NAME, "()V")));
       case FieldInstruction access -> List.of(access.name().stringValue());
       default -> List.of();
     };
@@ -240,7 +264,7 @@ public final class ReachableCode {
 
   private Object resolveArgument(ConstantDesc argument) {
     return argument instanceof DirectMethodHandleDesc target
-        ? addMethod(target.owner(), target.methodName(), target.lookupDescriptor())
+        ? addCall(new MethodName(target.owner(), target.methodName(), target.lookupDescriptor()))
         : argument;
   }
 

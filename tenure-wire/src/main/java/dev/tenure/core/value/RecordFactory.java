@@ -2,10 +2,10 @@ package dev.tenure.core.value;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +21,6 @@ public final class RecordFactory {
 
   private final boolean isRewritten;
 
-  /** Computed on first use, unless the class is rewritten. A race computes it twice. */
-  private @Nullable Long constructorHash;
-
   /** An instance of a rewritten class that creates the others. A race allocates two. */
   private @Nullable RecordObject prototype;
 
@@ -36,7 +33,6 @@ public final class RecordFactory {
     ClassTraits traits = type.getAnnotation(ClassTraits.class);
     isConstructorTrivial =
         traits != null && traits.computedComponents().length == 0 && !traits.mayModifyArguments();
-    constructorHash = traits == null ? null : traits.constructorHash();
     isRewritten = RecordObject.class.isAssignableFrom(type);
   }
 
@@ -44,17 +40,14 @@ public final class RecordFactory {
     return isConstructorTrivial;
   }
 
-  boolean mayConvertArguments() {
-    return ConversionAnalysis.mayConvertArguments(canonicalConstructor);
-  }
-
-  long getConstructorHash() {
-    Long hash = constructorHash;
-    if (hash == null) {
-      hash = ConstructorHash.computeHash(canonicalConstructor);
-      constructorHash = hash;
-    }
-    return hash;
+  /** Returns the {@link ConstructorProbe} result of a client's {@code record}. */
+  long probeConstructor(Object record, StructMembers members, ContextResolver resolver) {
+    return ConstructorProbe.probeConstructor(
+        record,
+        canonicalConstructor,
+        copies -> members.getValues(construct(copies)),
+        members,
+        resolver);
   }
 
   /** Calls the canonical constructor. */
@@ -79,88 +72,55 @@ public final class RecordFactory {
   /**
    * Returns the record that a Java client sent, or throws what the constructor throws.
    *
-   * <p>A change that the client's constructor has made is not made again. A normalization that the
-   * client's constructor lacks applies.
+   * <p>The constructor validates the components and supplies the absent ones. A component that has
+   * passed a constructor of the client stays as it was sent.
    *
    * @param metadata has the client's {@link ConstructorProbe} result
-   * @throws InvalidValueException if the result could be that of neither constructor
+   * @throws InvalidValueException if the constructor changes the components, and not as the
+   *     client's does
    */
   Object createFromClient(
       @Nullable Object[] values,
       StructMembers.Metadata metadata,
       StructMembers members,
       ContextResolver resolver) {
-    if (isConstructorTrivial) {
+    if (isConstructorTrivial || metadata.probeResult == ConstructorProbe.NONE) {
       return construct(values);
     }
-    ValueSnapshot sent = ValueSnapshot.of(values);
+    ComponentChanges changes = new ComponentChanges(values, members, resolver);
     Object record = construct(values);
-    @Nullable Object[] normalized = members.getValues(record);
-    if (!sent.isModified() && ValueSnapshot.hasEqualContent(normalized, values)) {
+    @Nullable Object[] components = members.getValues(record);
+    SortedMap<Integer, byte[]> reverted =
+        changes.revertChanges(components, metadata.presentIndexes::get);
+    if (reverted.isEmpty()) {
       return record;
-    }
-    long clientHash = ConstructorProbe.getConstructorHash(metadata.probeResult);
-    if (clientHash == getConstructorHash()) {
-      sent.restoreContent();
-      return revertComponents(record, values, _ -> true, members);
-    } else if (clientHash == ConstructorHash.NONE) {
-      return record;
-    }
-    long clientChangeHash = ConstructorProbe.getChangeHash(metadata.probeResult);
-    byte[][] after = ConstructorProbe.encodeValues(normalized, members, resolver);
-    if (clientChangeHash == ConstructorProbe.NO_CHANGES) {
-      Object repeated = tryConstruct(normalized);
-      if (repeated != null
-          && Arrays.deepEquals(
-              ConstructorProbe.encodeValues(members.getValues(repeated), members, resolver),
-              after)) {
-        return record;
-      }
-    }
-    sent.restoreContent();
-    byte[][] before = ConstructorProbe.encodeValues(values, members, resolver);
-    long changeHash =
-        ConstructorProbe.hashChanges(before, after, members, metadata.presentIndexes::get);
-    if (changeHash == ConstructorProbe.NO_CHANGES) {
-      return record;
-    } else if (changeHash == clientChangeHash) {
-      return revertComponents(record, values, metadata.presentIndexes::get, members);
+    } else if (ConstructorProbe.hashChanges(reverted) == metadata.probeResult) {
+      return createExact(components);
     }
     throw new InvalidValueException(
-        "the client has another constructor of "
-            + record.getClass().getSimpleName()
-            + " than the cluster, and the argument could be changed twice; update the client's classes");
+        "the constructor of %s changes %s of this argument otherwise than in the client. If a deployment has changed the constructor, update the client's classes; if its result depends on the JVM, as on a hash code or the default locale, compute that in the called method"
+            .formatted(
+                record.getClass().getSimpleName(),
+                members.listMembers().stream()
+                    .filter(member -> reverted.containsKey(member.id()))
+                    .map(member -> member.field().getName())
+                    .collect(Collectors.joining(", ", "'", "'"))));
   }
 
   /**
    * Returns a record whose encoding may lack components or their collections' modifiability. The
    * constructor supplies the absent components and its equal copies, and changes nothing else.
    */
-  Object createCompleted(@Nullable Object[] values, BitSet presentIndexes, StructMembers members) {
-    ValueSnapshot decoded = ValueSnapshot.of(values);
+  Object createCompleted(
+      @Nullable Object[] values,
+      BitSet presentIndexes,
+      StructMembers members,
+      ContextResolver resolver) {
+    ComponentChanges changes = new ComponentChanges(values, members, resolver);
     Object record = tryConstruct(values);
-    decoded.restoreContent();
-    return record == null
-        ? createExact(values)
-        : revertComponents(record, values, presentIndexes::get, members);
-  }
-
-  /**
-   * Returns {@code record} with each component that {@code isPresent} equal to that in {@code
-   * values}.
-   */
-  private Object revertComponents(
-      Object record, @Nullable Object[] values, IntPredicate isPresent, StructMembers members) {
-    @Nullable Object[] completed = members.getValues(record);
-    boolean isChanged = false;
-    for (int index = 0; index < values.length; index++) {
-      if (isPresent.test(index)
-          && !ValueSnapshot.hasEqualContent(completed[index], values[index])) {
-        completed[index] = values[index];
-        isChanged = true;
-      }
-    }
-    return isChanged ? createExact(completed) : record;
+    @Nullable Object[] components = record == null ? values : members.getValues(record);
+    boolean isUnchanged = changes.revertChanges(components, presentIndexes::get).isEmpty();
+    return record != null && isUnchanged ? record : createExact(components);
   }
 
   /** Returns null if the constructor refuses {@code values}, which can be its own output. */

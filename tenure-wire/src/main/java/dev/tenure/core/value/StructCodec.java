@@ -121,6 +121,9 @@ final class StructCodec extends ValueCodec {
       getMembers().writeMembers(value, writer);
       return;
     }
+    if (writer.isArgument && !writer.resolver.hasContextState()) {
+      ContextReads.requireNoRead(value.getClass());
+    }
     if (hasMutableField) {
       writer.registerMutable(value);
     }
@@ -134,7 +137,7 @@ final class StructCodec extends ValueCodec {
                 && !hasMutableField
                 && !(writer.resolver instanceof ObjectIdentities.Provider)
             ? probeConstructor(value, writer.resolver)
-            : ConstructorHash.NONE;
+            : ConstructorProbe.NONE;
 
     getMembers()
         .writeMembers(
@@ -149,8 +152,8 @@ final class StructCodec extends ValueCodec {
 
   private long probeConstructor(Object value, ContextResolver resolver) {
     return recordFactory == null
-        ? ConstructorProbe.probeObject(value, getMembers(), resolver)
-        : ConstructorProbe.probeRecord(value, recordFactory, getMembers(), resolver);
+        ? InputConstructor.probeConstructor(value, getMembers(), resolver)
+        : recordFactory.probeConstructor(value, getMembers(), resolver);
   }
 
   @Override
@@ -161,9 +164,9 @@ final class StructCodec extends ValueCodec {
     if (tag != Tag.COMPUTED_RECORD) {
       requireTag(tag, Tag.STRUCT);
     }
-    boolean needsClientHash =
+    boolean needsProbeResult =
         reader.isClientInput && (recordFactory == null || !recordFactory.isConstructorTrivial());
-    if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsClientHash) {
+    if (isRewritten && !hasIdentity && computedIndexes.isEmpty() && !needsProbeResult) {
       @Nullable Object[] values = getMembers().readMembers(reader);
       if (recordFactory == null) {
         return createPlainObject(values, reader);
@@ -285,6 +288,6 @@ final class StructCodec extends ValueCodec {
                 && computedIndexes.stream().allMatch(metadata.presentIndexes::get));
     return isComplete
         ? factory.createExact(values)
-        : factory.createCompleted(values, metadata.presentIndexes, getMembers());
+        : factory.createCompleted(values, metadata.presentIndexes, getMembers(), reader.resolver);
   }
 }

@@ -78,7 +78,7 @@ final class StructMembers {
 
   void writeMembers(Object object, ValueWriter writer) {
     writeMembers(
-        object, writer, Tag.STRUCT, ObjectIdentities.NO_ID, ConstructorHash.NONE, NO_INDEXES);
+        object, writer, Tag.STRUCT, ObjectIdentities.NO_ID, ConstructorProbe.NONE, NO_INDEXES);
   }
 
   /** Writes {@code object}. The members at {@code explicitIndexes} are written even if defaults. */
@@ -93,13 +93,11 @@ final class StructMembers {
     List<UnknownMember> unknown = writer.getUnknownMembers(object);
     int unknownCount = unknown.size();
     boolean hasExplicit = !explicitIndexes.isEmpty();
-    boolean listsOmitted =
-        probeResult != ConstructorHash.NONE
-            && ConstructorProbe.getChangeHash(probeResult) != ConstructorProbe.NO_CHANGES;
+    boolean listsOmitted = probeResult != ConstructorProbe.NONE;
     int count =
         unknownCount
             + (objectId == ObjectIdentities.NO_ID ? 0 : 1)
-            + (probeResult == ConstructorHash.NONE ? 0 : 1);
+            + (probeResult == ConstructorProbe.NONE ? 0 : 1);
     for (int index = 0; index < values.length; index++) {
       if (writer.keepsShapes() && values[index] instanceof FieldView view && view.isUnassigned()) {
         values[index] = null;

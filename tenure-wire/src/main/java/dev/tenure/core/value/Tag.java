@@ -72,6 +72,12 @@ final class Tag {
   /** The id of one of the {@link LibraryConstants}, then its value. Only in stored values. */
   static final int CONSTANT = 42;
 
+  /**
+   * Only in results: the name of a context's class as in {@link #CLASS_NAME}, then that of its
+   * superclass in the same form. A {@link #CONTEXT} takes the position of the topmost class.
+   */
+  static final int CONTEXT_CLASS = 50;
+
   /** A zigzag integer. It is the form of a counter, so escrow can add to any stored integer. */
   static final int INTEGER = CounterCodec.TAG;
 

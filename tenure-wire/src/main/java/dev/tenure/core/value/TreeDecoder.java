@@ -55,16 +55,22 @@ public final class TreeDecoder {
   }
 
   private void copyTree(ValueCodec codec, ValueReader reader) {
-    int tag = reader.input.readByte();
-    if (tag == Tag.SHAPE) {
-      reader.input.skipBytes(reader.input.readVarInt());
-      tag = reader.input.readByte();
-    }
+    int tag = readContentTag(reader);
     if (tag == Tag.NULL || tag == Tag.ENCODING_FAILURE) {
       output.writeScalar(null);
     } else {
       copyContent(codec, tag, reader);
     }
+  }
+
+  /** Skips the prefixes that a tree does not show. */
+  private static int readContentTag(ValueReader reader) {
+    int tag = reader.input.readByte();
+    while (tag == Tag.SHAPE || tag == Tag.CONTEXT_CLASS) {
+      reader.input.skipBytes(reader.input.readVarInt());
+      tag = reader.input.readByte();
+    }
+    return tag;
   }
 
   private void copyContent(ValueCodec codec, int tag, ValueReader reader) {
@@ -156,7 +162,7 @@ public final class TreeDecoder {
   }
 
   private static String readTextKey(ValueCodec keyCodec, ValueReader reader) {
-    int tag = reader.input.readByte();
+    int tag = readContentTag(reader);
     return tag == Tag.CONTEXT || tag == Tag.REF
         ? ContextKey.readFrom(reader.input).getId()
         : readScalar(keyCodec, tag, reader).toString();

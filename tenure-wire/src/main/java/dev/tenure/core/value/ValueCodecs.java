@@ -135,7 +135,7 @@ public final class ValueCodecs {
   private ValueCodec createCodec(ValueType type) {
     Class<?> rawClass = type.rawClass();
     if (StoredNames.isContextClass(rawClass)) {
-      return new ContextCodec(type);
+      return new ContextCodec(type, catalog);
     }
     boolean isExtensible = !rawClass.isEnum() && !Modifier.isFinal(rawClass.getModifiers());
     return JDK_SUPERTYPES.contains(rawClass) || (isExtensible && catalog.allowsClass(rawClass))

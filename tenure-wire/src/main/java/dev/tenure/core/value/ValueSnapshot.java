@@ -11,7 +11,6 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -44,7 +43,13 @@ final class ValueSnapshot {
   @SuppressWarnings("ArrayRecordComponent")
   private record Part(Object holder, @Nullable Object[] content) {
     boolean isModified() {
-      return !hasEqualContent(readContent(holder), content);
+      @Nullable Object[] current = readContent(holder);
+      if (isPrimitiveArray(holder)) {
+        return !Arrays.deepEquals(current, content);
+      }
+      return current.length != content.length
+          || IntStream.range(0, content.length)
+              .anyMatch(index -> !isSameValue(current[index], content[index]));
     }
   }
 
@@ -70,33 +75,15 @@ final class ValueSnapshot {
     return !parts.isEmpty() && parts.stream().anyMatch(Part::isModified);
   }
 
-  /**
-   * Returns whether {@code copy} equals {@code original}, also in the fields that an application's
-   * {@code equals} ignores. Set elements and map keys are compared only by {@code equals}.
-   */
+  /** Compares by identity, except strings and boxes, which reflection creates anew. */
   @SuppressWarnings("ReferenceEquality")
-  static boolean hasEqualContent(@Nullable Object copy, @Nullable Object original) {
-    if (copy == original) {
-      return true;
-    } else if (copy == null || original == null || !Objects.deepEquals(copy, original)) {
-      return false;
-    } else if (copy instanceof Map<?, ?> copyMap && original instanceof Map<?, ?> originalMap) {
-      return copyMap.entrySet().stream()
-          .allMatch(entry -> hasEqualContent(entry.getValue(), originalMap.get(entry.getKey())));
-    }
-    boolean isStruct = !original.getClass().isArray() && !FIELDS.get(original.getClass()).isEmpty();
-    if (isStruct && copy.getClass() != original.getClass()) {
-      return false;
-    } else if (!(isStruct
-        || original instanceof List
-        || original instanceof Optional
-        || original instanceof Object[])) {
-      return true;
-    }
-    @Nullable Object[] copyContent = readContent(copy);
-    @Nullable Object[] originalContent = readContent(original);
-    return IntStream.range(0, originalContent.length)
-        .allMatch(index -> hasEqualContent(copyContent[index], originalContent[index]));
+  static boolean isSameValue(@Nullable Object first, @Nullable Object second) {
+    return first == second
+        || ((first instanceof String
+                || first instanceof Character
+                || first instanceof Boolean
+                || (first instanceof Number && ClassCatalog.isJdkClass(first.getClass())))
+            && first.equals(second));
   }
 
   /** Returns whether code that has only the values cannot modify them. */

@@ -1,4 +1,4 @@
-package dev.tenure.system.issues;
+package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +23,7 @@ class ComputedMessageTest {
 
     @Override
     public String getMessage() {
-      return "balance is " + account.balance;
+      return "balance is " + account.getBalance();
     }
   }
 
@@ -55,6 +55,10 @@ class ComputedMessageTest {
       this.id = id;
     }
 
+    public long getBalance() {
+      return balance;
+    }
+
     public void throwWithContext(boolean isFinal) {
       throw isFinal ? new FinalException(this) : new BalanceException(this);
     }
@@ -82,11 +86,11 @@ class ComputedMessageTest {
         .hasMessage("failed: overflow");
   }
 
+  /** The founding version is not deployed, and so stands for any that is already stored. */
   @Test
-  @ExpectedFailure(message = "balance is 0")
-  void finalExceptionHasTheMessageOfTheNode() {
+  void finalExceptionArrivesAsItsSuperclassWithTheMessageOfTheNode() {
     assertThatThrownBy(() -> client.call(account, Account::throwWithContext, true))
-        .isInstanceOf(FinalException.class)
+        .isInstanceOf(BalanceException.class)
         .hasMessage("balance is 40");
   }
 }
