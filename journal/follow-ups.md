@@ -1,5 +1,7 @@
 # Follow-ups: order, recipients and scheduling
 
+The optional read and the comparison of times are superseded by [A sender always reads its recipients' headers](recipients-by-incarnation.md).
+
 All figures are single runs on three real nodes of a 32-core machine whose load average was above 40.
 
 ## Order

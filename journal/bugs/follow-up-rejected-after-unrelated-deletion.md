@@ -1,5 +1,7 @@
 # A valid follow-up becomes a dead letter after an unrelated deletion
 
+Superseded by [A sender always reads its recipients' headers](../recipients-by-incarnation.md).
+
 **Found by** an independent tester, who saw 1,748 such dead letters under load, with no node fault. Their targets were new and had never been deleted.
 
 **Cause.** This is the cost of [an earlier fix](follow-up-without-incarnation-reaches-successor.md). A follow-up that is sent while its target's shard is silent stores no incarnation.

@@ -1,5 +1,7 @@
 # A follow-up without an incarnation reaches a context that reused its target's id
 
+Superseded by [A sender always reads its recipients' headers](../recipients-by-incarnation.md).
+
 **Found by** two independent testers. A timer that was scheduled while its target's leader was paused ran on a later context with the same id. So did a retried dead letter of 7e05279.
 
 **Cause.** Such a follow-up stores no incarnation, and accepted every context whose creation time was not after the time in its outbox key. But a creation time is taken when the

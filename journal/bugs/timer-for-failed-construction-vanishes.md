@@ -1,4 +1,6 @@
-# A timer for an id whose constructor threw vanished (open)
+# A timer for an id whose constructor threw vanished
+
+Superseded by [A sender always reads its recipients' headers](../recipients-by-incarnation.md).
 
 **Found by** an independent tester. An event caught the exception of `new Account("b", -1)`, and scheduled a timer for that id. A later event created the account, but the timer never ran, and left no dead letter.
 

@@ -1,5 +1,7 @@
 # After the clocks are set back, a timer reaches its target's successor (partly open)
 
+Superseded by [A sender always reads its recipients' headers](../recipients-by-incarnation.md).
+
 **Found by** an independent tester. Timers were scheduled while one of three nodes was paused. All clocks then stepped back by 10 s, and the targets were deleted and created again. 10 of 30 successors received a timer.
 
 **Cause.** A follow-up for a silent shard [identifies its target by times](follow-up-without-incarnation-reaches-successor.md). After the step, the deletion and the creation seemed to precede the sending.
