@@ -1,5 +1,7 @@
 # An ownership cycle was committed after a raise during an assignment
 
+"Not repaired" is superseded by [the pass that orders old edges](../edge-order-pass.md).
+
 **Found by** an independent tester, on three processes with no fault. One event removed `oldParent -> node` and added
 `newParent -> node`, both in place, and then assigned `{leaf, oldParent}` to a field of `node`. A later event added
 `leaf -> node`, and committed.

@@ -26,6 +26,12 @@ public final class ApplicationKeys {
    */
   public static final byte[] DESCRIPTOR = UnitKeys.createFieldKey(3);
 
+  /**
+   * How many of this hash shard's contexts the {@link EdgeOrderService} has left with a misordered
+   * edge, as a counter. It is absent from data of formats 1 to 4 until that has visited them all.
+   */
+  public static final byte[] UNORDERED_MEMBERS = UnitKeys.createFieldKey(7);
+
   private static final byte[] BUNDLES = UnitKeys.createEntryPrefix(4);
 
   private static final byte[] HISTORIES = UnitKeys.createEntryPrefix(5);

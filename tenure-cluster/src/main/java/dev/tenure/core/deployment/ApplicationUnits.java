@@ -55,6 +55,7 @@ final class ApplicationUnits {
     }
     own.writeUnit(ApplicationKeys.createBundleKey(version.digest()), bundle);
     own.writeUnit(ApplicationKeys.VERSION, encodedVersion);
+    own.writeUnit(ApplicationKeys.UNORDERED_MEMBERS, CounterCodec.encode(0));
     return DeploymentStatus.of(version);
   }
 

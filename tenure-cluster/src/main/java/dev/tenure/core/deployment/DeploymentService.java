@@ -45,6 +45,7 @@ public final class DeploymentService {
   private final Environment environment;
   private final Node node;
   private final VersionedRunner runner;
+  private final EdgeOrderService edgeOrder;
   private final BitSet installingShards = new BitSet();
   private boolean isLoading;
   private boolean isRecording;
@@ -57,6 +58,7 @@ public final class DeploymentService {
     this.environment = environment;
     this.node = node;
     this.runner = runner;
+    this.edgeOrder = new EdgeOrderService(environment, node);
   }
 
   /** Starts the service for {@code node}, which runs its events with {@code runner}. */
@@ -103,6 +105,8 @@ public final class DeploymentService {
         submitRecording(replica.getKey(), DeploymentEvents.encodeRecordRules());
       } else if (runner.getApplication().runner().getIdentityCheck().needsRecording()) {
         submitRecording(replica.getKey(), DeploymentEvents.encodeRecordLostIdentity());
+      } else {
+        edgeOrder.startPassIfNeeded(replica.getKey(), replica.getValue());
       }
     }
     if (!isLoading && node.getShardHost() != null && (isInstalled || startupProblem == null)) {

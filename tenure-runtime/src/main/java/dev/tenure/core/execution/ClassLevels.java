@@ -56,6 +56,15 @@ final class ClassLevels {
     return (rank + 1) * RANK_GAP;
   }
 
+  /** Returns the topmost classes of the contexts that can be part of a cycle of edges. */
+  List<Integer> listRecursiveRootIds() {
+    return IntStream.range(0, classes.size())
+        .filter(index -> reachableIndexes.get(index).get(index))
+        .mapToObj(index -> classes.get(index).getRootId())
+        .distinct()
+        .toList();
+  }
+
   private BitSet findSubclasses(Class<?> type) {
     BitSet indexes = new BitSet();
     IntStream.range(0, classes.size())

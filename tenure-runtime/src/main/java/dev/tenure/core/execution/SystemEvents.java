@@ -3,6 +3,7 @@ package dev.tenure.core.execution;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.ownership.DominatorRefresh;
+import dev.tenure.core.ownership.EdgeOrderRepair;
 import dev.tenure.core.ownership.Neighborhood;
 import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.schema.Invocation;
@@ -28,6 +29,8 @@ public final class SystemEvents {
   private static final int LIST_DEAD_LETTERS = 5;
   private static final int STORE_DEAD_LETTER = 6;
   private static final int PURGE = 7;
+  private static final int LIST_RECURSIVE_CLASSES = 8;
+  private static final int REPAIR_EDGE_ORDER = 9;
 
   private SystemEvents() {}
 
@@ -100,6 +103,24 @@ public final class SystemEvents {
         .encode();
   }
 
+  /** Returns the payload of a read-only event whose result is for {@link #decodeRootIds}. */
+  public static byte[] encodeListRecursiveClasses() {
+    return Invocation.ofSystemEvent(SystemContexts.OUTBOX, LIST_RECURSIVE_CLASSES, new byte[0])
+        .encode();
+  }
+
+  /** Returns the topmost classes of the contexts that can be part of a cycle of edges. */
+  public static List<Integer> decodeRootIds(byte[] result) {
+    return new ByteReader(result).readList(ByteReader::readInt);
+  }
+
+  /** Returns the payload of an {@link EdgeOrderRepair} event. */
+  public static byte[] encodeRepairEdgeOrder(List<EdgeOrderRepair.Task> tasks) {
+    return Invocation.ofSystemEvent(
+            tasks.getFirst().member(), REPAIR_EDGE_ORDER, EdgeOrderRepair.encodeTasks(tasks))
+        .encode();
+  }
+
   /**
    * Returns whether {@link #sendDominatorTasks} has sent {@code followUp}, a unit of the outbox.
    */
@@ -143,6 +164,17 @@ public final class SystemEvents {
           StatePurge.encodeTasks(
               new StatePurge(table)
                   .performTasks(StatePurge.decodeTasks(invocation.arguments()), outbox));
+      case LIST_RECURSIVE_CLASSES ->
+          new ByteWriter()
+              .writeList(
+                  new ClassLevels(table.getCatalog().getSchema().getClasses())
+                      .listRecursiveRootIds(),
+                  (id, writer) -> writer.writeInt(id))
+              .toByteArray();
+      case REPAIR_EDGE_ORDER ->
+          EdgeOrderRepair.encodeTasks(
+              new EdgeOrderRepair(graph)
+                  .performTasks(EdgeOrderRepair.decodeTasks(invocation.arguments())));
       case LIST_DEAD_LETTERS ->
           new ByteWriter()
               .writeList(outbox.listDeadLetters(invocation.arguments()), Unit::writeTo)

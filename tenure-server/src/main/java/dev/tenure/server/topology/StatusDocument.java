@@ -1,5 +1,6 @@
 package dev.tenure.server.topology;
 
+import dev.tenure.core.deployment.EdgeOrderService;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.LatencyHistogram;
 import dev.tenure.core.map.Assignment;
@@ -75,6 +76,7 @@ public record StatusDocument(
         Stream.of(
                 status.getProblems().stream(),
                 findFullNodes(status),
+                findOwnershipCycles(status),
                 findExpiringCertificates(status))
             .flatMap(problems -> problems)
             .toList(),
@@ -104,6 +106,18 @@ public record StatusDocument(
             node.gauges().getOrDefault("store.used_bytes", 0L)
                 >= node.gauges().getOrDefault("store.limit_bytes", Long.MAX_VALUE))
         .map(node -> "node " + node.address() + ": its storage is full")
+        .sorted();
+  }
+
+  /** The cluster serves meanwhile, so that an event can remove an edge of the cycle. */
+  private static Stream<String> findOwnershipCycles(ClusterStatus status) {
+    return status.nodes().values().stream()
+        .filter(
+            node -> node.gauges().getOrDefault(EdgeOrderService.UNORDERED_MEMBERS_GAUGE, 0L) > 0)
+        .map(node ->
+            "node "
+                + node.address()
+                + ": data from before the upgrade has an ownership cycle, or an edge that could not be checked; search its log for 'Cannot order an ownership edge'")
         .sorted();
   }
 
