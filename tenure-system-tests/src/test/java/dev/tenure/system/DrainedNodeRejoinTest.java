@@ -7,7 +7,6 @@ import dev.tenure.core.map.Member;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.instrument.ApplicationLoader;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
@@ -32,7 +31,6 @@ class DrainedNodeRejoinTest {
   }
 
   @Test
-  @ExpectedFailure(message = "active members after the recovery")
   void drainThatTheSurvivorMissedIsNotUndone() {
     SimulatedCluster cluster = startCluster(/* seed= */ 1);
     SimulatedNode survivor = listMetadataNodes(cluster).getLast();
@@ -52,6 +50,9 @@ class DrainedNodeRejoinTest {
         .extracting(Member::address)
         .as("active members after the recovery")
         .doesNotContain(drainedNode.getAddress());
+    cluster.runUntil(
+        () -> survivor.getNode().getMap().findMember(drainedNode.getAddress()) == null,
+        "the drained node has left again");
   }
 
   private static SimulatedCluster startCluster(long seed) {

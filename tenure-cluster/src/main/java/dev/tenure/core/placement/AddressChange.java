@@ -88,8 +88,9 @@ public final class AddressChange {
   }
 
   /** Returns the content of the map files of the loop that was at {@code oldAddress}. */
-  public byte[] encodeMapFile(Address oldAddress, int loopCount, ClusterMap oldMap) {
-    return MapFile.encode(mapAddress(oldAddress), loopCount, applyTo(oldMap));
+  public byte[] encodeMapFile(
+      Address oldAddress, int loopCount, boolean isDrained, ClusterMap oldMap) {
+    return MapFile.encode(mapAddress(oldAddress), loopCount, isDrained, applyTo(oldMap));
   }
 
   private Member mapMember(Member member) {

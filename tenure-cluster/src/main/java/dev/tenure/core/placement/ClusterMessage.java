@@ -27,6 +27,7 @@ sealed interface ClusterMessage extends Message {
       case Report.TAG ->
           new Report(
               Member.readFrom(reader),
+              reader.readBoolean(),
               readLoopCount(reader),
               reader.readVarLong(),
               reader.readList(ReplicaReport::readFrom),
@@ -126,9 +127,14 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
-  /** The state of a node. A node whose disk has failed sends none, and so counts as silent. */
+  /**
+   * The state of a node. A node whose disk has failed sends none, and so counts as silent.
+   *
+   * @param isDrained whether its data directory records that a drain has removed it
+   */
   record Report(
       Member member,
+      boolean isDrained,
       int loopCount,
       long mapVersion,
       List<ReplicaReport> replicas,
@@ -140,6 +146,7 @@ sealed interface ClusterMessage extends Message {
     public void writeTo(ByteWriter writer) {
       member.writeTo(writer.writeByte(TAG));
       writer
+          .writeBoolean(isDrained)
           .writeVarInt(loopCount)
           .writeVarLong(mapVersion)
           .writeList(replicas, ReplicaReport::writeTo);

@@ -133,7 +133,9 @@ public final class Controller {
 
   void handleReport(Report report) {
     monitor.recordReport(report, uptimeNs);
-    if (report.member().address().loop() == 0) {
+    if (report.isDrained()) {
+      commitMap(MapEdits.resumeDrain(map, report.member().address()));
+    } else if (report.member().address().loop() == 0) {
       commitMap(MapEdits.setLoopCount(map, report.member().address(), report.loopCount()));
     }
     for (ReplicaReport replica : report.replicas()) {

@@ -51,6 +51,11 @@ public final class DirectoryIdentity {
     return intactFiles.values().stream().mapToInt(MapFile::loopCount).max().orElse(0);
   }
 
+  /** Returns whether the node has left its cluster, which is final for this directory. */
+  public boolean isDrained() {
+    return intactFiles.values().stream().anyMatch(MapFile::isDrained);
+  }
+
   @Nullable String findNewestFile() {
     return intactFiles.entrySet().stream()
         .max(Comparator.comparingLong(entry -> entry.getValue().map().version()))

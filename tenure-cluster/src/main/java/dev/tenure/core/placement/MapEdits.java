@@ -43,6 +43,11 @@ public final class MapEdits {
     return member.state() == State.DRAINING ? setState(map, node, State.ACTIVE) : map;
   }
 
+  /** Marks all loops of {@code node} as draining again, if a recovered map lists it. */
+  static ClusterMap resumeDrain(ClusterMap map, Address node) {
+    return setState(map, node, State.DRAINING);
+  }
+
   /**
    * Moves the replica of {@code shard} on the node {@code source} to {@code destination}. The
    * address of a node stands for its least loaded loop.

@@ -16,16 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file    = length payload checksum:4
- * payload = version:1 owner loopCount map
+ * payload = version:1 owner loopCount isDrained:1 map
  * </pre>
  *
- * <p>The payload of version 1 is the map alone. {@code loopCount} is the number of event loops that
- * the node runs.
+ * <p>The payload of version 1 is the map alone, and that of version 2 lacks {@code isDrained}.
+ * {@code loopCount} is the number of event loops that the node runs.
  *
  * @param owner null in a file of version 1
+ * @param isDrained whether this or an earlier map has shown that the node's drain has ended
  */
-record MapFile(@Nullable Address owner, int loopCount, ClusterMap map) {
-  private static final int FORMAT_VERSION = 2;
+record MapFile(@Nullable Address owner, int loopCount, boolean isDrained, ClusterMap map) {
+  private static final int FORMAT_VERSION = 3;
 
   private static final int MAX_BYTES = 4 << 20;
 
@@ -37,17 +38,21 @@ record MapFile(@Nullable Address owner, int loopCount, ClusterMap map) {
     }
     ByteReader reader = new ByteReader(payload);
     if (payload[0] == 1) {
-      return new MapFile(null, 1, readFormatOneMap(reader));
+      return new MapFile(null, 1, false, readFormatOneMap(reader));
     }
-    reader.requireFormatVersion("map file", FORMAT_VERSION);
+    int version = reader.readFormatVersion("map file", FORMAT_VERSION);
     Address owner = Address.readFrom(reader);
-    return new MapFile(owner, reader.readVarInt(), ClusterMap.readFrom(reader));
+    return new MapFile(
+        owner,
+        reader.readVarInt(),
+        version >= 3 && reader.readBoolean(),
+        ClusterMap.readFrom(reader));
   }
 
-  static byte[] encode(Address owner, int loopCount, ClusterMap map) {
+  static byte[] encode(Address owner, int loopCount, boolean isDrained, ClusterMap map) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
     owner.writeTo(writer);
-    map.writeTo(writer.writeVarInt(loopCount));
+    map.writeTo(writer.writeVarInt(loopCount).writeBoolean(isDrained));
     byte[] payload = writer.toByteArray();
     return new ByteWriter().writeBytes(payload).writeInt(computeChecksum(payload)).toByteArray();
   }
@@ -58,7 +63,7 @@ record MapFile(@Nullable Address owner, int loopCount, ClusterMap map) {
       return ClusterMap.readFrom(reader);
     } catch (MalformedDataException | IllegalArgumentException e) {
       throw new IOException(
-          "a development build from before the first release wrote it, and this version reads only the released formats 1 and 2",
+          "a development build from before the first release wrote it, and this version reads only released formats",
           e);
     }
   }

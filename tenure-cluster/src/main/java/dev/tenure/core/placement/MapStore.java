@@ -36,6 +36,7 @@ final class MapStore {
 
   private @Nullable ClusterMap installedMap;
   private @Nullable ClusterMap newestMap;
+  private boolean isDrained;
   private boolean isWriting;
   private @Nullable String writeFailure;
 
@@ -65,6 +66,7 @@ final class MapStore {
     String newestFile = Objects.requireNonNull(identity.findNewestFile());
     files.remove(newestFile);
     files.addLast(newestFile);
+    isDrained = identity.isDrained() || showsDrain(map);
     newestMap = map;
     if (!identity.isComplete(environment.process().getLoopCount())
         && map.findMember(self) != null) {
@@ -82,6 +84,14 @@ final class MapStore {
     return newestMap;
   }
 
+  /**
+   * Returns whether a drain has removed this node. That is stored with the map that shows it, and
+   * outlasts a recovered map that lists the node again.
+   */
+  boolean isDrained() {
+    return isDrained;
+  }
+
   /** Returns why the last write failed, or null if it succeeded. */
   @Nullable String getWriteFailure() {
     return writeFailure;
@@ -90,6 +100,7 @@ final class MapStore {
   /** Starts to install {@code map}, unless it is stale or belongs to another cluster. */
   void offerMap(ClusterMap map) {
     if (map.isSuccessorOf(newestMap)) {
+      isDrained |= showsDrain(map);
       newestMap = map;
       if (!isWriting) {
         writeFile(map, 0);
@@ -97,12 +108,26 @@ final class MapStore {
     }
   }
 
+  /** Only a drain removes a member, but a recovered map can be older than the node's admission. */
+  private boolean showsDrain(ClusterMap nextMap) {
+    Address node = environment.network().getLocalAddress().getProcess();
+    boolean wasMemberInGeneration =
+        nextMap.getMetadataGeneration() == 0
+            || (newestMap != null
+                && newestMap.getMetadataGeneration() == nextMap.getMetadataGeneration()
+                && newestMap.findMember(node) != null);
+    return wasMemberInGeneration && nextMap.findMember(node) == null;
+  }
+
   private void writeFile(ClusterMap map, int fileIndex) {
     isWriting = true;
     String file = files.get(fileIndex);
     byte[] contents =
         MapFile.encode(
-            environment.network().getLocalAddress(), environment.process().getLoopCount(), map);
+            environment.network().getLocalAddress(),
+            environment.process().getLoopCount(),
+            isDrained,
+            map);
     disk.writeFile(
         file,
         0,

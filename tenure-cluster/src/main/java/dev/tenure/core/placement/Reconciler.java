@@ -168,8 +168,12 @@ final class Reconciler {
   }
 
   ClusterMessage.Report createNodeReport() {
+    boolean isDrained = maps.getStore().isDrained();
     return new ClusterMessage.Report(
-        wasRemoved() ? maps.getSelf().withState(Member.State.DRAINING) : maps.getSelf(),
+        isDrained || wasRemoved()
+            ? maps.getSelf().withState(Member.State.DRAINING)
+            : maps.getSelf(),
+        isDrained,
         environment.process().getLoopCount(),
         map.version(),
         createReports(),

@@ -4,7 +4,9 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.topology.ClusterStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -20,6 +22,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Moves every replica off nodes, running or lost, and removes them from the cluster.")
 final class DrainCommand implements Callable<Integer> {
+  /** A node whose disk has failed answers, but never stores its drain. */
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
+
   @Mixin ClusterOption cluster;
   @Mixin WaitOption waitOption;
 
@@ -37,16 +42,24 @@ final class DrainCommand implements Callable<Integer> {
       if (isCancel) {
         System.out.println("Cancelled the drain of " + nodes + ".");
       } else {
-        operator.awaitStatus(
-            "the drain",
-            waitOption.getTimeout(),
-            status -> nodes.stream().allMatch(node -> status.map().findMember(node) == null),
-            status ->
-                Stream.concat(
-                        nodes.stream().flatMap(node -> status.describeDrainBlockers(node).stream()),
-                        status.getProblems().stream())
-                    .distinct()
-                    .toList());
+        ClusterStatus drainedStatus =
+            operator.awaitStatus(
+                "the drain",
+                waitOption.getTimeout(),
+                status -> nodes.stream().allMatch(node -> status.map().findMember(node) == null),
+                status ->
+                    Stream.concat(
+                            nodes.stream()
+                                .flatMap(node -> status.describeDrainBlockers(node).stream()),
+                            status.getProblems().stream())
+                        .distinct()
+                        .toList());
+        for (Address node : operator.awaitStoredDrains(nodes, drainedStatus.map(), STORE_TIMEOUT)) {
+          System.out.println(
+              "Node "
+                  + node
+                  + " has not stored that it is drained. Delete its data before any 'tenure recover --shard metadata'.");
+        }
         System.out.println(
             "Drained " + nodes + ". It is safe to stop those nodes and delete their data.");
       }

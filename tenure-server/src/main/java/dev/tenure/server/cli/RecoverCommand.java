@@ -185,7 +185,7 @@ final class RecoverCommand implements Callable<Integer> {
     System.out.println("Acknowledged events that this replica lacks are lost.");
     if (id == ClusterMap.METADATA_SHARD) {
       System.out.println(
-          "Drains and moves that no answering node has seen are undone. If 'tenure status' then lists a drained node, drain it again before deleting its data.");
+          "Moves that no answering node has seen are undone. A drained node can be listed again: it leaves by itself if it was running during its drain and still has its data directory. Otherwise drain it again.");
     }
     if (!plan.lostNodes().isEmpty()) {
       System.out.printf(

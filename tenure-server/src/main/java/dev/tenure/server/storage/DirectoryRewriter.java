@@ -105,7 +105,8 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
   private static void copyLoop(
       FileDisk source, Address address, Path outputRoot, AddressChange change, int loopCount)
       throws IOException {
-    ClusterMap map = DirectoryIdentity.readAndVerify(source, address).findMap();
+    DirectoryIdentity identity = DirectoryIdentity.readAndVerify(source, address);
+    ClusterMap map = identity.findMap();
     if (map == null) {
       if (source.listFiles().isEmpty()) {
         return;
@@ -119,7 +120,8 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
     // The loop is closed first, since the log's timers use the disk.
     try (FileDisk output = new FileDisk(outputPath, markerAddress, loop, new Counters());
         loop) {
-      new DirectoryRewriter(loop, source, output, map, change).copyFiles(address, loopCount);
+      new DirectoryRewriter(loop, source, output, map, change)
+          .copyFiles(address, loopCount, identity.isDrained());
     } finally {
       loop.close();
       BootMarker.delete(markerAddress);
@@ -158,7 +160,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
     }
   }
 
-  private void copyFiles(Address address, int loopCount) throws IOException {
+  private void copyFiles(Address address, int loopCount, boolean isDrained) throws IOException {
     ReplicaCopier.copyReplicas(source, loop.callAndWait(log::getOpenSequence), this);
     syncRecords();
     for (String name : DirectoryIdentity.FILE_NAMES) {
@@ -167,7 +169,9 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
               output.resolveFile(name),
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.write(
-          file, change.encodeMapFile(address, loopCount, newestMap), StandardOpenOption.SYNC);
+          file,
+          change.encodeMapFile(address, loopCount, isDrained, newestMap),
+          StandardOpenOption.SYNC);
     }
     output.syncEntries();
   }

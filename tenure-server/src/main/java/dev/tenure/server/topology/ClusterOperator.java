@@ -94,6 +94,29 @@ public final class ClusterOperator {
   }
 
   /**
+   * Waits until those of {@code nodes} that answer have stored that they are drained, which {@code
+   * map} shows. Returns the ones that have not within {@code timeout}.
+   */
+  public List<Address> awaitStoredDrains(List<Address> nodes, ClusterMap map, Duration timeout) {
+    long startNs = System.nanoTime();
+    List<Address> pendingNodes = nodes;
+    while (true) {
+      pendingNodes =
+          queryNodes(pendingNodes).values().stream()
+              .filter(node ->
+                  node.clusterId() == map.clusterId()
+                      && node.mapVersion() < map.version()
+                      && !node.isDrained())
+              .map(NodeStatus::address)
+              .toList();
+      if (pendingNodes.isEmpty() || System.nanoTime() - startNs > timeout.toNanos()) {
+        return pendingNodes;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /**
    * Commits {@code edit}, and returns the version of the map that has it. Nodes install that map,
    * and replicas move, afterwards.
    */
