@@ -1,5 +1,7 @@
 # A rejection's computed message is wrong in a Java client
 
+Superseded by [the rule for client objects without state](../client-objects-without-state.md).
+
 **Found by** an independent tester. An exception's `getMessage` read a context in one of its fields. The node said `balance is 40`, and the client `balance is 0`. With a getter or `getCause()`, it threw.
 
 **Cause.** The client ran the override again, on a placeholder and without the cause.

@@ -1,5 +1,7 @@
 # A node ignored a changed enum field or `compareTo` that a record's constructor uses
 
+Superseded by [the rule for record constructors](../record-constructors.md).
+
 **Found by** an independent tester, who tried the [fix for overrides](constructor-hash-ignores-overrides.md). After `BASIC(2)` became `BASIC(100)`, an older client's payment was committed with the fee of 2.
 After a `compareTo` was reversed, its sorted list kept the old order.
 

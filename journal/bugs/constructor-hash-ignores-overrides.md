@@ -1,5 +1,7 @@
 # A node ignored a changed override that a record's constructor calls
 
+Superseded by [the rule for record constructors](../record-constructors.md).
+
 **Found by** a developer, who reproduced a lead. A deployment raised the fee in an enum constant's method from 2 to 100. An older client's argument was accepted with the fee of 2.
 
 **Cause.** `ConstructorHash` covers the methods that instructions name, so both versions had one hash. A comparator class was missed likewise.

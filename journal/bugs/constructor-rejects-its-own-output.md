@@ -1,4 +1,6 @@
-# A Java client cannot pass a value whose constructor rejects its own output (open)
+# A Java client cannot pass a value whose constructor rejects its own output
+
+Superseded by [the rule for record constructors](../record-constructors.md).
 
 **Found by** an independent tester. A record required 7 digits and stored `555-1234`. Every call with it was rejected with "expected 7 digits, got 555-1234", as with a plain class. The same call commits over HTTP.
 

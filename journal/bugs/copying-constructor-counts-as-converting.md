@@ -1,4 +1,6 @@
-# An older client whose constructor only copies is rejected (partly open)
+# An older client whose constructor only copies is rejected
+
+Superseded by [the rule for record constructors](../record-constructors.md).
 
 **Found by** an independent tester, as a regression of [another fix](two-idempotent-constructors-both-apply.md), after a deployment added `strip()`.
 

@@ -1,4 +1,6 @@
-# A current client is told to update its classes (partly open)
+# A current client is told to update its classes
+
+Superseded by [the rule for record constructors](../record-constructors.md).
 
 **Found by** an independent tester. A record's constructor called an enum constant's method, and formatted a number in the client's German locale. Every call was rejected, although both sides had one jar.
 

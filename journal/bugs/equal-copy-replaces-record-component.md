@@ -1,4 +1,6 @@
-# A constructor's equal copy replaces a record's component (partly open)
+# A constructor's equal copy replaces a record's component
+
+Superseded by [the rule for record constructors](../record-constructors.md).
 
 **Found by** a developer, while testing [a purge](purge-misses-added-references.md). A new constructor interned the elements of a list, whose `equals` ignored a field,
 and the stored values of that field were lost. Likewise, a constructor changed such a field of a Java client's argument twice.

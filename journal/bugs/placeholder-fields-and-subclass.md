@@ -1,4 +1,6 @@
-# A placeholder has the wrong subclass, and its fields read as 0 (partly open)
+# A placeholder has the wrong subclass, and its fields read as 0
+
+Superseded by [the rule for client objects without state](../client-objects-without-state.md).
 
 **Found by** an independent tester. `record Order { Order { total = product.cents * quantity; } }` read a package-private field of a placeholder, and a total of 0 was committed.
 In a result, such a field reads as 0 too, and `instanceof` or a `switch` sees the declared class, or any subclass of a sealed one.

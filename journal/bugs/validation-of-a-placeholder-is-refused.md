@@ -1,4 +1,6 @@
-# A constructor that only validates a context is refused (open)
+# A constructor that only validates a context is refused
+
+Superseded by [the rule for client objects without state](../client-objects-without-state.md).
 
 **Found by** an independent tester. A record's constructor read a context's package-private field, and added to a local set to detect duplicates. The client refused to send it.
 

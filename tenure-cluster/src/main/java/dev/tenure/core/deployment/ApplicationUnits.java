@@ -63,6 +63,9 @@ final class ApplicationUnits {
     ApplicationVersion current = readVersion(own);
     DeploymentStatus status = DeploymentStatus.of(current);
     if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
+      if (!application.bundle().getDigest().equals(current.digest())) {
+        ExceptionMessageCheck.checkExceptions(application);
+      }
       // The switch checks again. This check refuses the bundle before other shards receive it.
       SchemaDescriptor stored = readDescriptor();
       stored.evolveTo(
