@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The tag and the declared type imply a {@link ContainerShape}. Any other shape precedes the
  * tag. A stored value keeps its whole shape, an argument or result is a modifiable copy in the same
- * order, and a key keeps only what {@code equals} compares.
+ * order and with any comparator of the JDK, and a key keeps only what {@code equals} compares.
  */
 abstract class ContainerCodec extends ValueCodec {
   /** The codec of the keys of a map or the elements of a collection. */
@@ -64,7 +64,9 @@ abstract class ContainerCodec extends ValueCodec {
     int tag = selectTag(shape, value);
     if (writer.isArgument && tag != Tag.LIST && hasDeclaredOrder()) {
       shape.writeDeclaredOrderPrefix(writer);
-    } else if (writer.purpose == ValueWriter.Purpose.VALUE && !shape.equals(getImpliedShape(tag))) {
+    } else if (writer.purpose == ValueWriter.Purpose.VALUE
+        ? !shape.equals(getImpliedShape(tag))
+        : shape.comparator() != null) {
       shape.writePrefix(writer);
     }
     writer.output.writeByte(tag);
@@ -95,7 +97,7 @@ abstract class ContainerCodec extends ValueCodec {
         yield shape;
       }
       case KEY -> selectKeyShape(value, shape, writer);
-      case RESULT -> selectResultShape(shape);
+      case RESULT -> selectResultShape(value, shape, writer);
     };
   }
 
@@ -109,17 +111,24 @@ abstract class ContainerCodec extends ValueCodec {
     return (isUnordered ? Implementation.HASH : Implementation.ARRAY_LIST).getShape();
   }
 
-  /** A result has no explicit shape, except as {@link ResultShapes} decides. */
-  private ContainerShape selectResultShape(ContainerShape shape) {
+  /**
+   * A result has no explicit shape, except for a comparator and as {@link ResultShapes} decides.
+   */
+  private ContainerShape selectResultShape(Object value, ContainerShape shape, ValueWriter writer) {
     if (shape.implementation() == Implementation.PRIORITY_QUEUE
         && !shape.equals(getImpliedShape(Tag.LIST))) {
       throw new InvalidValueException(
           "a PriorityQueue cannot be returned as " + getType() + "; return a sorted List");
-    } else if (shape.comparator() == null) {
+    } else if (shape.comparator() == null
+        || ResultShapes.canSendComparator(value, shape, keyCodec)) {
       return shape;
-    } else if (isDeclaredAs(SortedSet.class) || isDeclaredAs(SortedMap.class)) {
+    } else if (isDeclaredAs(SortedSet.class)
+        || isDeclaredAs(SortedMap.class)
+        || (writer.hasSortedTypeArgument && keyCodec.getType().rawClass() == Object.class)) {
       throw new InvalidValueException(
-          "a " + getType() + " with a comparator cannot be returned; return a List");
+          "a "
+              + getType()
+              + " with a comparator cannot be returned if the comparator is not the JDK's or the keys can hold contexts; return a List");
     }
     return Implementation.INSERTION_ORDER.getShape();
   }

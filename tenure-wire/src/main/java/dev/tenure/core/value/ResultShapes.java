@@ -15,22 +15,20 @@ import java.util.SortedSet;
 final class ResultShapes {
   private ResultShapes() {}
 
-  /** Writes the shape of {@code value}, if it is a container whose tag implies another class. */
+  /**
+   * Writes the shape of {@code value}, if it is a container whose tag implies another class. Its
+   * codec writes the shape of a comparator.
+   */
   static void writeShape(Object value, ValueWriter writer) {
     if (value instanceof EnumSet || value instanceof EnumMap || value instanceof ArrayDeque) {
       ShapeClassifier.classifyCopy(value).writePrefix(writer);
-    } else if (value instanceof SortedSet || value instanceof SortedMap) {
-      ContainerShape shape = ShapeClassifier.classifyCopy(value);
-      if (shape.comparator() == null) {
-        return;
-      }
-      if (JdkComparators.isStorable(shape.comparator()) && hasOnlyScalarKeys(value)) {
-        shape.writePrefix(writer);
-      } else if (writer.hasSortedTypeArgument) {
-        throw new InvalidValueException(
-            "a sorted collection with this comparator cannot be returned; return a List");
-      }
     }
+  }
+
+  /** Returns whether a client can sort the keys of {@code container}, which has {@code shape}. */
+  static boolean canSendComparator(Object container, ContainerShape shape, ValueCodec keyCodec) {
+    return JdkComparators.isStorable(shape.comparator())
+        && (hasOnlyScalarKeys(container) || TypeSurvey.of(keyCodec).getMemberClasses().isEmpty());
   }
 
   /** Returns whether a sorted set or map occurs in the arguments of {@code type}. */
