@@ -16,6 +16,15 @@
 
 It erases only a member that the running class lacks. `EdgeVerifier` passes the drops of all versions, and a later class may have reused the name of a dropped subtype.
 
+## Values that an earlier purge skipped
+A finished purge now leaves an `ERASED_MEMBER` record in the descriptor, and a deployment repeats every member purge that has none. Earlier releases wrote none, so that happens once.
+
+- **Marking the drops as pending when an old descriptor is read** looked shorter, but is wrong: a deployment of the same jar would see nothing new, write no history, and finish a purge that erased nothing.
+- **Starting the purge from a node** would need a second driver beside `Deployer`. So the upgrade has a step: run `deploy` once.
+
+Checked once on three real nodes. 174a0edb dropped `Line.card` beside a removed constant, and refused to delete the card. After the upgrade and one deployment of the same jar the deletion committed,
+two more deployments changed nothing, and a version with the constant read the line.
+
 ## Cost
 - The elements of a hash set keep their old order until the next write, which may not be the canonical one. `isUnchanged` already allows that for values of an earlier version.
 - A dropped member inside a subtype that the running version lacks stays stored. It owns nothing, since removing an owning subtype needs its own drop.

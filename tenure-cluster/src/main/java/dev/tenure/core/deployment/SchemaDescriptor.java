@@ -54,7 +54,10 @@ final class SchemaDescriptor {
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
 
-  /** The fields of contexts that were ever dropped, each as a {@link Drop.Kind#ERASED_FIELD}. */
+  /**
+   * The fields that were ever purged, each as a {@link Drop.Kind#ERASED_FIELD} or {@link
+   * Drop.Kind#ERASED_MEMBER}.
+   */
   private final Set<Drop> erasedFields = new LinkedHashSet<>();
 
   SchemaDescriptor(
@@ -195,10 +198,19 @@ final class SchemaDescriptor {
     drops.describeAmbiguities().forEach(problems::report);
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
-    Set<Drop> purged =
-        listDrops().filter(drop -> !pendingDrops.contains(drop)).collect(Collectors.toSet());
+    Set<Drop> purged = listDrops().filter(this::isPurged).collect(Collectors.toSet());
     evolved.listDrops().filter(drop -> !purged.contains(drop)).forEach(evolved.pendingDrops::add);
     return evolved;
+  }
+
+  /**
+   * The purges of stored formats up to 4 skipped each value that did not decode. They left no
+   * record in {@link #erasedFields}, so the next deployment repeats them.
+   */
+  private boolean isPurged(Drop drop) {
+    return !pendingDrops.contains(drop)
+        && (drop.kind() != Drop.Kind.MEMBER
+            || erasedFields.contains(drop.withKind(Drop.Kind.ERASED_MEMBER)));
   }
 
   /** Compares only the descriptors, and not the code of the two versions. */
@@ -247,10 +259,13 @@ final class SchemaDescriptor {
     SchemaDescriptor purged =
         new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, identities);
     purged.erasedFields.addAll(erasedFields);
-    pendingDrops.stream()
-        .filter(drop -> drop.kind() == Drop.Kind.FIELD)
-        .map(drop -> new Drop(Drop.Kind.ERASED_FIELD, drop.classId(), drop.memberId()))
-        .forEach(purged.erasedFields::add);
+    for (Drop drop : pendingDrops) {
+      if (drop.kind() == Drop.Kind.FIELD) {
+        purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_FIELD));
+      } else if (drop.kind() == Drop.Kind.MEMBER) {
+        purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_MEMBER));
+      }
+    }
     return purged;
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -283,6 +284,28 @@ class SchemaDescriptorTest {
     assertThat(
             stored.evolveTo(next, List.of("Price.cents", "RenamedPrice.amount")).getPendingDrops())
         .hasSize(1);
+  }
+
+  @Test
+  void memberPurgeOfAnEarlierReleaseIsRepeatedOnce() {
+    SchemaDescriptor running = describe(Table.class, RenamedPrice.class);
+    SchemaDescriptor dropping =
+        describe(Table.class, Price.class)
+            .evolveTo(running, List.of("Price.cents", "RenamedPrice.amount"));
+    // An earlier release finished a purge by forgetting the pending drop.
+    SchemaDescriptor earlier =
+        new SchemaDescriptor(
+            List.of(Objects.requireNonNull(dropping.findClass("Price"))),
+            List.of(),
+            false,
+            dropping.getIdentities());
+
+    SchemaDescriptor repeating = earlier.evolveTo(running, List.of());
+    SchemaDescriptor finished = SchemaDescriptor.decode(repeating.finishPurge().encode());
+
+    assertThat(earlier.getPendingDrops()).isEmpty();
+    assertThat(repeating.getPendingDrops()).hasSize(1).isEqualTo(dropping.getPendingDrops());
+    assertThat(finished.evolveTo(running, List.of()).getPendingDrops()).isEmpty();
   }
 
   /** Format 1 does not record which methods the versions before the running one have scheduled. */

@@ -29,7 +29,13 @@ public record Drop(Kind kind, int classId, int memberId) {
     /** A collection field that starts unassigned, and that is newer than its class. */
     ADDED_COLLECTION,
     /** Any other collection field that starts unassigned, while the running version lacks it. */
-    RETIRED_COLLECTION
+    RETIRED_COLLECTION,
+    /** A {@code MEMBER} whose purge has finished. Stored formats 1 to 4 have no such record. */
+    ERASED_MEMBER
+  }
+
+  public Drop withKind(Kind newKind) {
+    return new Drop(newKind, classId, memberId);
   }
 
   /** Returns whether a value of {@code field} can contain a member that {@code drops} name. */
