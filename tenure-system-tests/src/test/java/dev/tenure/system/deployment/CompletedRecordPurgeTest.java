@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A deployment drops one component of a record and adds another, so the purge runs the record's
- * constructor.
+ * A deployment drops one component of a record and adds another, so reading the purged value runs
+ * the record's constructor.
  */
 class CompletedRecordPurgeTest {
   private static final String DECLARATIONS =
