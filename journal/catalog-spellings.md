@@ -30,7 +30,7 @@ Credits are never thousands, so three decimals are a fraction. A credit limit of
 FastCSV's record does not say which fields were quoted. Without that, a file with every field quoted would be refused, and quoting could not be the remedy. A `FieldModifier` supplies it.
 
 ## Cost
-A catalog with `TU` for Tuesday and Sunday must write `UT`. A room of three digits directly after the capacity must be quoted or moved. About 230 lines added, 70 removed.
+A catalog with `TU` for Tuesday and Sunday must write `UT`. A room of three digits directly after the capacity must be quoted or moved. 275 lines added, 86 removed.
 
 `Department.beginImport` was to be deleted as code for old programs. It stays: it is the only way to finish an import whose first phase 0.1.0 stored.
 

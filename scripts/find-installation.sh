@@ -14,6 +14,11 @@ is_cache_current() {
   done
 }
 
+# Prints each file's name, size and modification time. The second form is that of macOS.
+describe_files() {
+  stat -L -c '%n %s %Y' "$@" 2>/dev/null || stat -L -f '%N %z %m' "$@"
+}
+
 find_installation() {
   local target server_jar checksum
   if is_distribution; then
@@ -34,7 +39,7 @@ find_installation() {
   # The JVM rejects a cache if the size or the modification time of a jar has changed.
   checksum="$(
     cd "$target" || exit
-    cksum <<<"$(<"$JAVA_HOME/release")$(LC_ALL=C TZ=UTC ls -goL "${jars[@]#"$target/"}")"
+    cksum <<<"$(<"$JAVA_HOME/release")$(describe_files "${jars[@]#"$target/"}")"
   )"
   cache_directory="$target/aot/${checksum%% *}"
   if [[ ! -d "$cache_directory" && ! -w "$target" ]]; then

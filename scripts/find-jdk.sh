@@ -1,5 +1,10 @@
 # Sourced by the scripts and launchers. Exports JAVA_HOME for a JDK 25, or exits with instructions.
 
+# They precede a launcher's choice of collector. The JVM does not start with two, and
+# JAVA_TOOL_OPTIONS or JDK_JAVA_OPTIONS may have selected another.
+# shellcheck disable=SC2034 # The launchers use it.
+collector_reset_options=(-XX:-Use{Serial,Parallel,G1,Z,Shenandoah}GC)
+
 is_jdk_25() {
   [[ -x "$1/bin/javac" && -f "$1/release" && "$(<"$1/release")" == *'JAVA_VERSION="25'* ]]
 }
