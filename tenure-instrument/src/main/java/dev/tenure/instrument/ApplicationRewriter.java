@@ -1,6 +1,5 @@
 package dev.tenure.instrument;
 
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,13 +36,6 @@ final class ApplicationRewriter {
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
     hierarchy.getClasses().forEach(new MethodReferenceRewriter(hierarchy)::rewriteClass);
-    for (ClassNode node : hierarchy.getClasses()) {
-      for (MethodNode method : List.copyOf(node.methods)) {
-        if (isOversized(node, method)) {
-          TimeCallOutliner.outlineCalls(node, method);
-        }
-      }
-    }
     CollectionRewriter collectionRewriter = new CollectionRewriter(hierarchy, identityAnalysis);
     NullTestRewriter nullTestRewriter = new NullTestRewriter(hierarchy, layout);
     hierarchy.getClasses().forEach(new IdEqualityMarker(hierarchy, layout)::markClass);

@@ -45,8 +45,8 @@ final class MethodReferenceRewriter {
             != null;
   }
 
-  /** Adds a static method that calls {@code target}, for a method reference or a direct call. */
-  static Handle addBridge(ClassNode owner, AbstractInsnNode reference, Handle target) {
+  /** Adds a static method that calls {@code target}, for a method reference. */
+  private static Handle addBridge(ClassNode owner, AbstractInsnNode reference, Handle target) {
     boolean isConstructor = target.getTag() == Opcodes.H_NEWINVOKESPECIAL;
     Type returnType =
         isConstructor

@@ -129,34 +129,6 @@ class StepLimitTest {
   }
 
   @Test
-  void timeZoneHooksDoNotPushAMethodOverTheSizeLimit() {
-    StringBuilder constants = new StringBuilder();
-    for (int year = 0; year <= 1_500; year++) {
-      constants.append(
-          "Y%1$d(java.time.ZonedDateTime.of(%1$d, 1, 2, 3, 4, 5, 0, java.time.ZoneId.of(\"UTC\"))),"
-              .formatted(year));
-    }
-    SubjectDriver driver =
-        SubjectDriver.ofMembers(
-            """
-            enum Start {
-              %s;
-              final java.time.ZonedDateTime time;
-              Start(java.time.ZonedDateTime time) { this.time = time; }
-            }
-            public String computeTime() {
-              java.time.temporal.Temporal time = Start.Y1500.time.plusYears(500);
-              java.time.Duration step = java.time.Duration.ofSeconds(1);
-              %s
-              return time.toString();
-            }
-            """
-                .formatted(constants, "time = time.plus(step);".repeat(6_000)));
-
-    assertThat(driver.commitCall("computeTime")).isEqualTo("2000-01-02T04:44:05Z[UTC]");
-  }
-
-  @Test
   void stackOverflowAtTheFirstUseOfACallSiteLeavesItUsable() throws Exception {
     SubjectDriver driver =
         SubjectDriver.ofMembers(
