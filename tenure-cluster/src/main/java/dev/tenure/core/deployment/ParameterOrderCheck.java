@@ -23,8 +23,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the methods in which parameters of one type may have changed positions between the running
- * version and the next. Their order is verified by their names, or else by unchanged code.
+ * Finds the methods in which parameters may have changed positions between the running version and
+ * the next. Their order is verified by their names, by distinct and unchanged types, or else by
+ * unchanged code.
  */
 final class ParameterOrderCheck {
   /** Compares no methods. */
@@ -86,7 +87,7 @@ final class ParameterOrderCheck {
           CONFIRMATION_NAME,
           "cannot be verified for "
               + String.join(", ", unverifiedMethods)
-              + ": the code changed, and parameters of one type have other names or none (javac -parameters records them)."
+              + ": the code changed, and parameters with one type or changed types have other names or none (javac -parameters records them)."
               + " If they were swapped, rename the method, since pending follow-up events and older clients keep the former order.",
           "If their order is unchanged");
     }
@@ -116,7 +117,7 @@ final class ParameterOrderCheck {
         .orElse(null);
   }
 
-  /** Returns whether their types exclude a swap of the parameters that lack or change a name. */
+  /** Returns whether the parameters that lack or change a name have distinct, unchanged types. */
   private static boolean isOrderVerified(
       List<StoredType> types,
       List<StoredType> nextTypes,
@@ -131,24 +132,14 @@ final class ParameterOrderCheck {
             .toArray();
     for (int first : indexes) {
       for (int second : indexes) {
-        if (first < second
+        if (first != second
             && (types.get(first).equals(types.get(second))
-                || nextTypes.get(first).equals(nextTypes.get(second))
-                || (isEqualOrNarrower(types.get(first), nextTypes.get(second))
-                    && isEqualOrNarrower(types.get(second), nextTypes.get(first))))) {
+                || !types.get(first).equals(nextTypes.get(first)))) {
           return false;
         }
       }
     }
     return true;
-  }
-
-  private static boolean isEqualOrNarrower(StoredType type, StoredType other) {
-    return (type.name().equals(other.name()) || type.widensTo(other))
-        && type.arguments().size() == other.arguments().size()
-        && IntStream.range(0, type.arguments().size())
-            .allMatch(index ->
-                isEqualOrNarrower(type.arguments().get(index), other.arguments().get(index)));
   }
 
   private static Map<MethodKey, Implementation> findImplementations(Application application) {

@@ -63,6 +63,32 @@ class ParameterOrderTest {
   }
 
   @Test
+  void swapWithDifferentContextSupertypesIsRefused() {
+    String members =
+        """
+        @Context public static class Party { @Id final String id; public Party(String id) { this.id = id; } }
+        @Context public static class Person extends Party { public Person(String id) { super(id); } }
+        @Context public static class Buyer extends Person { public Buyer(String id) { super(id); } }
+        @Context public static class Seller extends Person { public Seller(String id) { super(id); } }
+        public String formatSale(%s) { return buyers + " from " + sellers; }
+        """;
+    CompiledVersion first =
+        compileVersion(members.formatted("List<Buyer> buyers, List<Seller> sellers"), NO_NAMES);
+    CompiledVersion swapped =
+        compileVersion(members.formatted("List<Party> sellers, List<Person> buyers"), NO_NAMES);
+
+    assertThat(swapped.tryDeploy(first.startCluster(1))).contains("--drop parameter-order");
+  }
+
+  @Test
+  void distinctUnchangedTypesNeedNoConfirmation() {
+    String members = "public String formatInvoice(String name, int count) { return name + %s; }";
+    SimulatedCluster cluster = compileVersion(members.formatted("count"), NO_NAMES).startCluster(1);
+
+    compileVersion(members.formatted("'x' + count"), NO_NAMES).deploy(cluster);
+  }
+
+  @Test
   void swapWithNewNamesIsRefused() {
     SimulatedCluster cluster = compileVersion(ORIGINAL, NAMES).startCluster(1);
     String renamed = SWAPPED.replace("source", "from").replace("target", "to");
