@@ -68,11 +68,9 @@ final class ApplicationUnits {
       }
       // The switch checks again. This check refuses the bundle before other shards receive it.
       SchemaDescriptor stored = readDescriptor();
+      SchemaDescriptor declared = SchemaDescriptor.of(application);
       stored.evolveTo(
-          SchemaDescriptor.of(application),
-          confirmations,
-          ParameterOrderCheck.of(requireRunning(), application),
-          requireRunning().isStub());
+          declared, confirmations, CodeChanges.of(requireRunning(), stored, application, declared));
       status = DeploymentStatus.of(current, stored, /* generationSum= */ 0);
     }
     byte[] previous = own.readUnit(ApplicationKeys.STAGED_DIGEST);
@@ -97,8 +95,7 @@ final class ApplicationUnits {
         stored.evolveTo(
             declared,
             confirmations,
-            ParameterOrderCheck.of(requireRunning(), application),
-            requireRunning().isStub());
+            CodeChanges.of(requireRunning(), stored, application, declared));
     boolean isSameCode = next.digest().equals(current.digest());
     RegionalRules recordedRules = readHistory().rules();
     RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();

@@ -172,6 +172,14 @@ final class CompatibilityCheck {
       problems.report(
           name
               + " became final and immutable, but nodes may have cached an outdated value of it. Declare it without 'final'.");
+    } else if (stored.isRetired() && storedClass.kind() != StoredClass.Kind.ENUM) {
+      // A purge runs while the new version serves, so it cannot erase a field that is in use.
+      problems.reportUnlessReused(
+          storedClass.storedName(),
+          name,
+          storedClass.isContext()
+              ? "first deploy the running version with --drop " + stored.displayName()
+              : "give it another name or @StoredAs name");
     }
   }
 

@@ -8,18 +8,24 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The names that the operator passed to {@code --drop}. A name starts with the simple name of a
- * class or, if that would apply to several classes, with its stored name. The name of a method may
- * end with {@link #METHOD_SUFFIX}, which tells it from a field.
+ * The names that the operator passed to {@code --drop}, or to {@code --reuse-stored}. A name starts
+ * with the simple name of a class or, if that would apply to several classes, with its stored name.
+ * The name of a method may end with {@link #METHOD_SUFFIX}, which tells it from a field.
  */
 final class DroppedNames {
   static final String METHOD_SUFFIX = "()";
 
+  private final String option;
   private final Collection<String> names;
   private final SchemaDescriptor stored;
   private final Map<String, SortedSet<String>> qualifiedNamesByName = new TreeMap<>();
 
   DroppedNames(Collection<String> names, SchemaDescriptor stored) {
+    this("--drop", names, stored);
+  }
+
+  DroppedNames(String option, Collection<String> names, SchemaDescriptor stored) {
+    this.option = option;
     this.names = names;
     this.stored = stored;
   }
@@ -52,8 +58,8 @@ final class DroppedNames {
     return qualifiedNamesByName.entrySet().stream()
         .filter(entry -> entry.getValue().size() > 1)
         .map(entry ->
-            "--drop %s is ambiguous. Pass those of %s that you mean."
-                .formatted(entry.getKey(), entry.getValue()))
+            "%s %s is ambiguous. Pass those of %s that you mean."
+                .formatted(option, entry.getKey(), entry.getValue()))
         .toList();
   }
 

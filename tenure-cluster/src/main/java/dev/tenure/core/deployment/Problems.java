@@ -6,15 +6,17 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The reasons to refuse a deployment, less those that the operator confirmed with {@code --drop}.
+ * The reasons to refuse a deployment, less those that the operator gave {@link Confirmations} for.
  */
 final class Problems {
   private final DroppedNames droppedNames;
+  private final DroppedNames reusedNames;
 
   /** A set, because every subclass reports the problems of an inherited member. */
   private final Set<String> messages = new LinkedHashSet<>();
 
-  Problems(DroppedNames droppedNames) {
+  Problems(DroppedNames droppedNames, DroppedNames reusedNames) {
+    this.reusedNames = reusedNames;
     this.droppedNames = droppedNames;
   }
 
@@ -40,6 +42,15 @@ final class Problems {
     }
   }
 
+  /** Reports that the stored values of the field {@code displayName} would be read again. */
+  void reportUnlessReused(String className, String displayName, String alternative) {
+    if (!reusedNames.matchName(className, displayName)) {
+      report(
+          "%s was removed by an earlier version, and its stored values would return. To let it start empty, %s. To keep them, run 'tenure deploy' with --reuse-stored %s."
+              .formatted(displayName, alternative, displayName));
+    }
+  }
+
   private void reportUnconfirmedChange(String displayName, String problem, String purpose) {
     report(
         "%s %s %s, run 'tenure deploy' with --drop %s."
@@ -47,6 +58,8 @@ final class Problems {
   }
 
   void throwIfAny() {
+    messages.addAll(droppedNames.describeAmbiguities());
+    messages.addAll(reusedNames.describeAmbiguities());
     if (!messages.isEmpty()) {
       throw new SchemaException(List.copyOf(messages));
     }

@@ -165,16 +165,13 @@ final class SchemaDescriptor {
    * Returns the descriptor to store once the application that {@code next} describes replaces this
    * one.
    *
-   * @param mayLackConstants whether {@link DeclarationStubs} completed this descriptor
    * @throws SchemaException if stored state or a pending follow-up event would change its meaning
    */
   SchemaDescriptor evolveTo(
-      SchemaDescriptor next,
-      Confirmations confirmations,
-      ParameterOrderCheck orderCheck,
-      boolean mayLackConstants) {
+      SchemaDescriptor next, Confirmations confirmations, CodeChanges codeChanges) {
     DroppedNames drops = new DroppedNames(confirmations.droppedNames(), this);
-    Problems problems = new Problems(drops);
+    Problems problems =
+        new Problems(drops, new DroppedNames("--reuse-stored", confirmations.reusedNames(), this));
     classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
     StoredIdentities previous =
         confirmations.reusedNames().contains(SharingCheck.IDENTITY_NAME)
@@ -182,10 +179,11 @@ final class SchemaDescriptor {
             : identities;
     Set<String> lostClasses =
         new HashSet<>(
-            ConstantCheck.checkConstants(previous, next.identities, mayLackConstants, problems));
+            ConstantCheck.checkConstants(
+                previous, next.identities, codeChanges.mayLackConstants(), problems));
     lostClasses.addAll(SharingCheck.checkSharing(previous, next, problems));
-    orderCheck.reportUnverifiedMethods(problems);
-    CallCheck callCheck = new CallCheck(this, next, orderCheck, problems);
+    codeChanges.reportProblems(problems);
+    CallCheck callCheck = new CallCheck(this, next, codeChanges.orderCheck(), problems);
     SchemaDescriptor evolved =
         new SchemaDescriptor(
             next.classes.values(),
@@ -195,7 +193,6 @@ final class SchemaDescriptor {
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
-    drops.describeAmbiguities().forEach(problems::report);
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
     Set<Drop> purged = listDrops().filter(this::isPurged).collect(Collectors.toSet());
@@ -215,11 +212,7 @@ final class SchemaDescriptor {
 
   /** Compares only the descriptors, and not the code of the two versions. */
   SchemaDescriptor evolveTo(SchemaDescriptor next, List<String> droppedNames) {
-    return evolveTo(
-        next,
-        Confirmations.ofDrops(droppedNames),
-        ParameterOrderCheck.EMPTY,
-        /* mayLackConstants= */ false);
+    return evolveTo(next, Confirmations.ofDrops(droppedNames), CodeChanges.NONE);
   }
 
   private void mergeClasses(SchemaDescriptor previous, DroppedNames droppedNames) {

@@ -204,8 +204,14 @@ class SchemaDescriptorTest {
         evolve(evolve(accounts, Reduced.class, Card.class), Reduced.class, Card.class);
     assertThatThrownBy(() -> evolve(reduced, Reused.class, Card.class))
         .hasMessageContaining("Reused.owner reuses the name of a removed field of type String");
+    assertThatThrownBy(() -> evolve(reduced, Account.class, Card.class))
+        .hasMessageContaining("--reuse-stored Account.owner");
     assertThat(
-            evolve(reduced, Account.class, Card.class)
+            reduced
+                .evolveTo(
+                    accounts,
+                    new Confirmations(List.of(), List.of("Account.owner")),
+                    CodeChanges.NONE)
                 .findClass("Account")
                 .findMember("owner")
                 .isRetired())

@@ -54,7 +54,7 @@ class AddedCollectionTest {
     lazy.call(cluster, "clearNames");
     reduced.deploy(cluster);
     reduced.evaluate(cluster, "client.create(Account::new, \"b\")");
-    lazy.deploy(cluster);
+    lazy.deployReusing(cluster, "Account.names");
 
     assertThat(lazy.call(cluster, "isUnassigned")).isEqualTo(false);
     assertThat(

@@ -133,7 +133,7 @@ class ChangedStateTest {
     first.deploy(cluster);
     assertThat(first.call(cluster, "getCity")).isEqualTo("Oslo1");
     first.call(cluster, "move");
-    second.deploy(cluster);
+    second.deployReusing(cluster, "Address.area,Address.zip,Note.rank");
 
     assertThat(second.call(cluster, "describe"))
         .isEqualTo("Bergen150N{k=[null, Note[text=x, rank=7]]}");

@@ -102,7 +102,7 @@ class DroppedStateTest {
             declarations.replaceFirst("String text;", ""));
     // Without a field, a Note could be shared.
     assertThat(third.tryDeploy(cluster)).contains("Note became mutable");
-    third.deploy(cluster, "app.Seller$Note");
+    third.deployReusing(cluster, "app.Seller$Note.text", "app.Seller$Note");
     assertThat(third.call(cluster, "read")).isEqualTo("kept");
   }
 
@@ -123,11 +123,12 @@ class DroppedStateTest {
         .contains("[app.Account.remind, app.Account.remind()]");
     if (isFieldDropped) {
       third.deploy(cluster, "Account.remind()", "Account.remind");
+      first.deploy(cluster);
     } else {
       third.deploy(cluster, "Account.remind()");
+      first.deployReusing(cluster, "Account.remind");
     }
 
-    first.deploy(cluster);
     assertThat(first.call(cluster, "read")).isEqualTo(isFieldDropped ? "null" : "kept");
   }
 
@@ -242,7 +243,7 @@ class DroppedStateTest {
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, "grant");
     second.deploy(cluster);
-    first.deploy(cluster);
+    first.deployReusing(cluster, "Account.role");
     assertThat(first.call(cluster, "grant")).isEqualTo("registrar");
 
     second.deploy(cluster);

@@ -89,7 +89,10 @@ class StoredConstantContentTest {
             ? new String[0]
             : new String[] {"Contract.YEAR", "Contract.TWO_YEARS"});
     second.call(cluster, "listMonths");
-    first.deploy(cluster, comparison.isEmpty() ? new String[0] : new String[] {"Contract.YEAR"});
+    first.deployReusing(
+        cluster,
+        "Contract.months",
+        comparison.isEmpty() ? new String[0] : new String[] {"Contract.YEAR"});
 
     assertThat(first.call(cluster, "listMonths")).hasToString("[12, 24]");
   }
@@ -108,7 +111,7 @@ class StoredConstantContentTest {
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
     first.call(cluster, "addInvoice");
-    first.deploy(cluster, "Plan.BASIC");
+    first.deployReusing(cluster, "Terms.months", "Plan.BASIC");
 
     assertThat(first.call(cluster, "addInvoice")).isEqualTo("Terms[cents=1000, months=12]");
   }
@@ -130,7 +133,7 @@ class StoredConstantContentTest {
     first.call(cluster, "assignLaterPlan");
     compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
     first.call(cluster, "rewritePlans");
-    first.deploy(cluster, "Plan.BASIC");
+    first.deployReusing(cluster, "Plan.months", "Plan.BASIC");
 
     assertThat(first.call(cluster, "rewritePlans"))
         .isEqualTo("Plan[cents=1000, months=12] Plan[cents=1000, months=24]");
@@ -150,7 +153,7 @@ class StoredConstantContentTest {
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(members.formatted("", "")).deploy(cluster, "Plan.BASIC");
     first.call(cluster, "assignLaterPlan");
-    first.deploy(cluster, "Plan.BASIC");
+    first.deployReusing(cluster, "Plan.months", "Plan.BASIC");
 
     assertThat(first.call(cluster, "formatLaterPlan"))
         .as("the constant that was assigned without the component")
@@ -170,7 +173,7 @@ class StoredConstantContentTest {
     SimulatedCluster cluster = first.startCluster(1);
     compileVersion(members.formatted("Plan(int months) {}")).deploy(cluster, "Plan.BASIC");
     first.call(cluster, "assignLaterPlan");
-    first.deploy(cluster, "Plan.BASIC");
+    first.deployReusing(cluster, "Plan.months", "Plan.BASIC");
 
     assertThat(first.call(cluster, "formatLaterPlan"))
         .as("the constant that was assigned without the field")
@@ -236,7 +239,7 @@ class StoredConstantContentTest {
         .isSameAs(second.evaluate(cluster, "Account.Plan.BASIC"));
     assertThat(second.call(cluster, "movePlan"))
         .isEqualTo("[true, false, true, false, true, true]");
-    first.deploy(cluster, "Plan.BASIC", "Plan.OTHER");
+    first.deployReusing(cluster, "Plan.months", "Plan.BASIC", "Plan.OTHER");
     assertThat(first.call(cluster, "formatPlans"))
         .isEqualTo("[Plan[cents=1000, months=0], Plan[cents=1000, months=12]] true");
   }

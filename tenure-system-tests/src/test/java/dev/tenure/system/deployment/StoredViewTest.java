@@ -36,7 +36,7 @@ class StoredViewTest {
     second.deploy(cluster, "Account.view");
     assertThat(second.submit(cluster, "describe")).isInstanceOf(Outcome.Rejected.class);
     compile(VIEW + "int count;").deploy(cluster);
-    compile(VIEW + "int count;" + items).deploy(cluster, "Account.items");
+    compile(VIEW + "int count;" + items).deployReusing(cluster, "Account.items", "Account.items");
     assertThat(first.call(cluster, "describe")).isEqualTo("[a]");
   }
 

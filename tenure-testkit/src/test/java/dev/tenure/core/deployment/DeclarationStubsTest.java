@@ -106,8 +106,8 @@ class DeclarationStubsTest {
             stored.evolveTo(
                 next,
                 Confirmations.ofDrops(droppedNames),
-                ParameterOrderCheck.EMPTY,
-                /* mayLackConstants= */ true);
+                new CodeChanges(
+                    ParameterOrderCheck.EMPTY, List.of(), /* mayLackConstants= */ true));
 
     assertThatThrownBy(() -> evolveDescriptor.apply(List.of("identity")))
         .hasMessageContaining("--drop Level.TOP");
