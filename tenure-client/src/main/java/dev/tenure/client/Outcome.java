@@ -2,6 +2,7 @@ package dev.tenure.client;
 
 import dev.tenure.RefusalCode;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,15 @@ public sealed interface Outcome<R extends @Nullable Object> {
       implements Outcome<R> {
     @Override
     public R getOrThrow() {
-      // The caller's stack is of more use than that of the thread which decoded the exception.
-      throw Rejected.<RuntimeException>throwUnchecked(exception.fillInStackTrace());
+      throw Rejected.<RuntimeException>throwUnchecked(RemoteFrames.appendCallerFrames(exception));
+    }
+
+    /**
+     * Returns the id by which the nodes' logs name the request that {@code exception} rejected. It
+     * is present if the exception has the node's stack frames, as every logged one does.
+     */
+    public static Optional<String> findRequestId(Throwable exception) {
+      return RemoteFrames.findRequestId(exception);
     }
 
     @SuppressWarnings("unchecked")

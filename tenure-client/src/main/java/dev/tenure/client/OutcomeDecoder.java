@@ -9,6 +9,7 @@ import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
 import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ExceptionCodec;
+import dev.tenure.core.value.StackTraces;
 import java.lang.reflect.Executable;
 import java.time.Duration;
 import java.util.Map;
@@ -86,7 +87,7 @@ final class OutcomeDecoder<R extends @Nullable Object> {
 
   private Throwable decodeException(byte[] body) {
     try {
-      return exceptionDecoder.apply(body);
+      return StackTraces.decodeChain(body, exceptionDecoder);
     } catch (RuntimeException | LinkageError e) {
       return new RuntimeException(ExceptionCodec.readSummary(body).toString(), e);
     } finally {
@@ -108,8 +109,13 @@ final class OutcomeDecoder<R extends @Nullable Object> {
     return switch (completion.status()) {
       case COMMITTED ->
           new Outcome.Committed<>((R) decodeResult(completion.body()), completion.shardCount());
-      case REJECTED ->
-          new Outcome.Rejected<>(decodeException(completion.body()), completion.shardCount());
+      case REJECTED -> {
+        Throwable exception = decodeException(completion.body());
+        if (StackTraces.hasChain(completion.body()) && completion.id() != null) {
+          RemoteFrames.appendSeparator(exception, completion.id());
+        }
+        yield new Outcome.Rejected<>(exception, completion.shardCount());
+      }
       case REFUSED -> {
         Refusal refusal = completion.getRefusal();
         yield new Outcome.Refused<>(

@@ -47,7 +47,7 @@ class ArchitectureTest {
   private static final Pattern NONDETERMINISTIC_MEMBERS =
       Pattern.compile(
           """
-          (?x) java.lang.System.(?!arraycopy).* | java.time..*[.](now|system).* | java.util.UUID.randomUUID.*
+          (?x) java.lang.System[.](?!arraycopy).* | java.time..*[.](now|system).* | java.util.UUID.randomUUID.*
           | java.lang.Math.random.* | java.util.(Splittable)?Random.<init>[(][)] | java.util..*[.]parallel.*
           """);
 

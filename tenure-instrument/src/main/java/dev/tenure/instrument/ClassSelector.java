@@ -27,7 +27,7 @@ import org.objectweb.asm.tree.ClassNode;
 final class ClassSelector {
   /** A jar may bundle these, but the application has to share them with the node. */
   private static final Pattern RUNTIME_CLASSES =
-      Pattern.compile("java/.*|dev/tenure/([^/]*|(spi|core|client|transport)/.*)");
+      Pattern.compile("java/.*|org/slf4j/.*|dev/tenure/([^/]*|(spi|core|client|transport)/.*)");
 
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();

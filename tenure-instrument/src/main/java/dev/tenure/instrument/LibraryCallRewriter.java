@@ -1,6 +1,7 @@
 package dev.tenure.instrument;
 
 import dev.tenure.core.hook.ClassHooks;
+import dev.tenure.core.hook.ContextLogger;
 import dev.tenure.core.hook.CountedRegexes;
 import dev.tenure.core.hook.CountedSearches;
 import dev.tenure.core.hook.FixedLocale;
@@ -37,6 +38,8 @@ final class LibraryCallRewriter {
     for (Class<?> type :
         List.of(
             ClassHooks.class,
+            ContextLogger.class,
+            ContextLogger.Slf4jFactory.class,
             CountedRegexes.class,
             CountedSearches.class,
             FixedLocale.class,
@@ -60,7 +63,8 @@ final class LibraryCallRewriter {
   static void rewriteClass(ClassNode node) {
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (instruction instanceof MethodInsnNode call && call.owner.startsWith("java/")) {
+        if (instruction instanceof MethodInsnNode call
+            && (call.owner.startsWith("java/") || call.owner.startsWith("org/slf4j/"))) {
           rewriteCall(method, call);
         }
       }

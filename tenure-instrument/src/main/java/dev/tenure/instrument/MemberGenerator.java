@@ -10,6 +10,8 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
@@ -52,7 +54,7 @@ final class MemberGenerator {
       if (layout.isContext(node.name) && !Bytecode.hasFlag(node.access, Opcodes.ACC_ABSTRACT)) {
         addFactoryMethod(node);
       }
-      omitStackTrace(node);
+      limitStackTraces(node);
       if (IdentityAnalysis.mayHaveAliases(node)
           && !layout.isContextOrSuperclass(node.name)
           && hierarchy
@@ -75,16 +77,22 @@ final class MemberGenerator {
     }
   }
 
-  /**
-   * Neither the code nor the client can read an exception's stack trace, and recording it takes
-   * several times as long as the rest of a run.
-   */
-  private void omitStackTrace(ClassNode node) {
+  /** Recording a stack trace takes several times as long as the rest of a run. */
+  private void limitStackTraces(ClassNode node) {
     String name = "fillInStackTrace";
     String descriptor = Type.getMethodDescriptor(Type.getType(Throwable.class));
     if (hierarchy.isSubtype(node.name, Type.getInternalName(Throwable.class))
+        && !hierarchy.isApplicationClass(node.superName)
         && hierarchy.findLibraryOwner(node.name, name, descriptor) != null) {
+      LabelNode end = new LabelNode();
       new CodeBuilder()
+          .loadReference(0)
+          .call(Hooks.class, "recordsStackTrace")
+          .add(new JumpInsnNode(Opcodes.IFEQ, end))
+          .loadReference(0)
+          .add(new MethodInsnNode(Opcodes.INVOKESPECIAL, node.superName, name, descriptor))
+          .add(Opcodes.POP)
+          .add(end)
           .loadReference(0)
           .add(Opcodes.ARETURN)
           .defineMethod(node, Opcodes.ACC_PUBLIC, name, descriptor);

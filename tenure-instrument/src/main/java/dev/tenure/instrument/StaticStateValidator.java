@@ -31,7 +31,7 @@ final class StaticStateValidator {
               "java\\.util\\.(Currency|Locale|Optional(Double|Int|Long)|UUID|regex\\.Pattern)",
               "java\\.util\\.(Collections\\$ReverseComparator2?|Comparators?\\$.+|Map\\$Entry\\$\\$Lambda.+)",
               "sun\\.nio\\.cs\\.\\w+",
-              "dev\\.tenure\\.(Ref|Timer)"));
+              "dev\\.tenure\\.(Ref|Timer|core\\.hook\\.ContextLogger)"));
   private static final Pattern UNMODIFIABLE_CONTAINER_CLASSES =
       Pattern.compile(
           "java\\.util\\.(ImmutableCollections\\$\\w+|Collections\\$(Unmodifiable|Empty|Singleton|Copies)[\\w$]+|Optional|KeyValueHolder)");

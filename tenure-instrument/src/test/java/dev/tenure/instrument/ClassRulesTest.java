@@ -32,7 +32,7 @@ class ClassRulesTest {
           List.of(1).parallelStream()                            | sequential
           IntStream.range(0, 1).parallel()                       | sequential
           getClass().getDeclaredField("id")                      | reflection
-          java.lang.invoke.MethodHandles.lookup()                | reflection
+          java.lang.invoke.MethodHandles.lookup().in(Map.class)  | reflection
           System.nanoTime()                                      | Tenure.getTime()
           LocalDate.now()                                        | Tenure.getTime()
           new Date()                                             | Tenure.getTime()

@@ -6,6 +6,7 @@ import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.Tracer;
 import dev.tenure.core.node.Node;
@@ -16,6 +17,7 @@ import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.loop.NodeLoops;
+import dev.tenure.server.monitor.LogWriter;
 import dev.tenure.server.monitor.MetricRoutes;
 import dev.tenure.server.monitor.OtlpTracer;
 import dev.tenure.server.monitor.StatusPageRoutes;
@@ -74,6 +76,11 @@ public final class NodeServer implements Closeable {
     List<LoopStorage> storages = openStorages(settings, failureHandler);
     MetricRoutes.registerHeapGauges(storages.getFirst().counters());
     storages.getFirst().counters().registerGauge(PROCESS_ID_GAUGE, ProcessHandle.current()::pid);
+    LogWriter logWriter = new LogWriter();
+    storages
+        .getFirst()
+        .counters()
+        .registerGauge("event_log.dropped_lines", logWriter::getDroppedLineCount);
     if (credentials.usesTls()) {
       CertificateExpiry.read(settings.credentialsDirectory())
           .startMonitoring(storages.getFirst().loop(), storages.getFirst().counters());
@@ -88,7 +95,8 @@ public final class NodeServer implements Closeable {
             new LoopMesh(storages.size()),
             workers,
             createTracer(),
-            new ProcessResources(storages.size()),
+            new ProcessResources(
+                storages.size(), new EventLog(settings.slowEventThreshold(), logWriter)),
             settings.isFaultInjectionEnabled());
     for (LoopStorage storage : storages) {
       servers.add(new LoopServer(storage, shared, failureHandler));

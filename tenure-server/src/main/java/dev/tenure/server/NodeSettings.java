@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.server.monitor.TracingSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress null for no HTTP endpoint
  * @param loopCount 0 for the stored count, or in a new data directory the default
  * @param tracing null for no tracing
+ * @param slowEventThreshold zero for no log of slow events
  */
 public record NodeSettings(
     Address address,
@@ -24,5 +26,6 @@ public record NodeSettings(
     Path applicationJar,
     Path credentialsDirectory,
     @Nullable TracingSettings tracing,
+    Duration slowEventThreshold,
     boolean isFaultInjectionEnabled,
     NodeConfig config) {}

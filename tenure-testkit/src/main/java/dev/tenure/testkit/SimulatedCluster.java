@@ -5,6 +5,7 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.LogLine;
 import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.execution.DeadLetter;
 import dev.tenure.core.hook.ApplicationCode;
@@ -28,8 +29,10 @@ import dev.tenure.testkit.state.OwnershipChecker;
 import dev.tenure.testkit.state.ShardImage;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +58,7 @@ public final class SimulatedCluster {
   private static final Duration LAZY_WRITE_GRACE = Duration.ofMillis(200);
   private static final int MAX_SEED_NODE_COUNT = 3;
   private static final int PORT = 7000;
+  private static final int MAX_LOG_LINE_COUNT = 10_000;
 
   private final Simulation simulation;
   private final SimulatedNetwork network;
@@ -65,6 +69,8 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Counters clientCounters = new Counters();
+  private final Deque<LogLine> logLines = new ArrayDeque<>();
+  private Consumer<LogLine> logListener = _ -> {};
   private Duration clockOffset = Duration.ZERO;
   private int shardCount;
 
@@ -369,6 +375,27 @@ public final class SimulatedCluster {
       node.getCounters().getValues().forEach((name, value) -> sums.merge(name, value, Long::sum));
     }
     return sums;
+  }
+
+  /**
+   * Returns the latest 10,000 lines of all nodes about events: those that the application has
+   * logged, at every level, undeclared exceptions and slow events.
+   */
+  public List<LogLine> getLogLines() {
+    return List.copyOf(logLines);
+  }
+
+  /** Passes each later line of {@link #getLogLines} to {@code listener}, in place of any other. */
+  public void setLogListener(Consumer<LogLine> listener) {
+    logListener = listener;
+  }
+
+  void addLogLine(LogLine line) {
+    if (logLines.size() == MAX_LOG_LINE_COUNT) {
+      logLines.removeFirst();
+    }
+    logLines.add(line);
+    logListener.accept(line);
   }
 
   Duration getClockOffset() {

@@ -2,6 +2,7 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
@@ -197,7 +198,9 @@ public final class SimulatedNode {
       loops.add(new SimulatedLoop(cluster, address.withLoop(loops.size()), counters));
     }
     loops.subList(loopCount, loops.size()).clear();
-    ProcessResources process = new ProcessResources(loopCount);
+    ProcessResources process =
+        new ProcessResources(
+            loopCount, new EventLog(EventLog.DEFAULT_SLOW_EVENT_THRESHOLD, cluster::addLogLine));
     loops.forEach(loop -> loop.start(config, process, getWallClockOffset()));
   }
 }

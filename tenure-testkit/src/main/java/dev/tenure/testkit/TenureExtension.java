@@ -61,14 +61,17 @@ final class TenureExtension implements ParameterResolver {
                 List.of(settings.value()),
                 _ -> ApplicationLoader.loadClasses(settings.value()),
                 ApplicationCode.class);
-    return SimulatedCluster.builder(application)
-        .setSeed(computeSeed(context))
-        .setNodeCount(settings.nodeCount())
-        .configureNodes(config ->
-            config
-                .setPlacement(settings.placement())
-                .setBalancerEnabled(settings.isBalancerEnabled()))
-        .start();
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(application)
+            .setSeed(computeSeed(context))
+            .setNodeCount(settings.nodeCount())
+            .configureNodes(config ->
+                config
+                    .setPlacement(settings.placement())
+                    .setBalancerEnabled(settings.isBalancerEnabled()))
+            .start();
+    cluster.setLogListener(System.out::println);
+    return cluster;
   }
 
   private static long computeSeed(ExtensionContext context) {

@@ -105,6 +105,16 @@ public final class VersionedRunner implements EventRunner {
     return current == null || current.equals(pin) ? null : current.createRefusal();
   }
 
+  @Override
+  public @Nullable String findMethodName(int methodId) {
+    return latest.application.runner().findMethodName(methodId);
+  }
+
+  @Override
+  public String describeContext(ContextKey context) {
+    return latest.application.runner().describeContext(context);
+  }
+
   Application loadApplication(CodeBundle bundle) {
     return applications.loadApplication(bundle);
   }

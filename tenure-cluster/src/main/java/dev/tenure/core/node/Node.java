@@ -6,6 +6,7 @@ import dev.tenure.core.commit.NodeMemory;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.FoundingStatus;
@@ -150,6 +151,10 @@ public final class Node {
     if (services != null) {
       services.getReplication().replaceLostSegment(file);
     }
+  }
+
+  public MethodMetrics getMethodMetrics() {
+    return environment.counters().getMethodMetrics();
   }
 
   public NodeStatus getStatus() {

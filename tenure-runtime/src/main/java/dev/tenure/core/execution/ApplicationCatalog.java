@@ -34,12 +34,14 @@ final class ApplicationCatalog implements ContextCatalog {
   private final List<Drop> dropsOfAllVersions;
   private final IdTable<ContextClass> classesById;
   private final RegionalRulesListener rulesListener;
+  private final Rejections rejections;
   private final String[] initializerRuleIds;
   private final LostIdentityCheck identityCheck;
 
   ApplicationCatalog(
       ApplicationCode code, VersionHistory history, RegionalRulesListener rulesListener) {
     this.rulesListener = rulesListener;
+    this.rejections = new Rejections(code.getClassLoader());
     this.initializerRuleIds = code.getInitializerRuleIds().toArray(String[]::new);
     this.schema = code.getSchema();
     this.identityCheck =
@@ -62,6 +64,10 @@ final class ApplicationCatalog implements ContextCatalog {
 
   MethodLookup getMethods() {
     return methods;
+  }
+
+  Rejections getRejections() {
+    return rejections;
   }
 
   RegionalRulesListener getRulesListener() {

@@ -78,7 +78,13 @@ public final class ApplicationRunner implements EventRunner {
     return catalog.getIdentityCheck();
   }
 
-  /** Returns a name such as {@code Course/CS101}. */
+  @Override
+  public @Nullable String findMethodName(int methodId) {
+    MethodModel method = catalog.getSchema().findMethod(methodId);
+    return method == null ? null : method.toString();
+  }
+
+  @Override
   public String describeContext(ContextKey context) {
     return catalog.describeContext(context);
   }

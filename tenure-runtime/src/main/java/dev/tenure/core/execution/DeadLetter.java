@@ -13,17 +13,38 @@ import java.util.HexFormat;
  *
  * @param id the unit's key in hexadecimal
  * @param reason the exception or the limit
+ * @param stackTrace the exception with its frames and causes, or empty. It is stored last, if at
+ *     all
  */
 public record DeadLetter(
-    String id, Instant failureTime, String target, String method, String reason) {
+    String id,
+    Instant failureTime,
+    String target,
+    String method,
+    String reason,
+    String stackTrace) {
+  /** The target, the method and the reason. */
+  private static final int DESCRIPTION_STRING_COUNT = 3;
+
   public static DeadLetter decode(Unit unit) {
-    return readDescription(unit.key(), new ByteReader(unit.value()));
+    ByteReader reader = new ByteReader(unit.value());
+    Instant failureTime = Instant.ofEpochMilli(reader.readLong());
+    String target = reader.readString();
+    String method = reader.readString();
+    String reason = reader.readString();
+    reader.skipBytes(reader.readVarInt());
+    String stackTrace = reader.hasRemaining() ? reader.readString() : "";
+    return new DeadLetter(
+        HexFormat.of().formatHex(unit.key()), failureTime, target, method, reason, stackTrace);
   }
 
   /** Returns the follow-up in the stored {@code unit}. */
   public static FollowUp decodeFollowUp(Unit unit) {
     ByteReader reader = new ByteReader(unit.value());
-    readDescription(unit.key(), reader);
+    reader.skipBytes(Long.BYTES);
+    for (int index = 0; index < DESCRIPTION_STRING_COUNT; index++) {
+      reader.skipBytes(reader.readVarInt());
+    }
     return FollowUp.decode(reader.readBytes());
   }
 
@@ -35,15 +56,9 @@ public record DeadLetter(
             .writeString(method)
             .writeString(reason)
             .writeBytes(followUp);
+    if (!stackTrace.isEmpty()) {
+      value.writeString(stackTrace);
+    }
     return new Unit(HexFormat.of().parseHex(id), value.toByteArray());
-  }
-
-  private static DeadLetter readDescription(byte[] key, ByteReader reader) {
-    return new DeadLetter(
-        HexFormat.of().formatHex(key),
-        Instant.ofEpochMilli(reader.readLong()),
-        reader.readString(),
-        reader.readString(),
-        reader.readString());
   }
 }

@@ -10,13 +10,16 @@ import dev.tenure.core.hook.RunHandler;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.value.StackTraces;
 import dev.tenure.spi.CurrentEvent;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,14 @@ final class EventRun implements RunHandler {
   private byte[] result = {};
   private boolean isRejected;
   private String rejectionReason = "";
+
+  /** That of a follow-up's rejection. */
+  private String stackTrace = "";
+
+  /** Set once the event's own method is called. */
+  private @Nullable MethodModel enteredMethod;
+
+  private RunReport.@Nullable UndeclaredException undeclaredException;
 
   /** Opens the run's scope on this thread. {@link #executeEvent} closes it. */
   EventRun(
@@ -113,6 +124,12 @@ final class EventRun implements RunHandler {
     catalog.getIdentityCheck().checkComparison(first, second, table);
   }
 
+  @Override
+  public boolean tryAcquireTrace(Class<?> type) {
+    return invocation != null
+        && catalog.getRejections().tryAcquireTrace(type, invocation.methodId(), input.timeUs());
+  }
+
   private void runCode() {
     try {
       Invocation event = isFollowUp() ? takeFollowUp() : Invocation.decode(input.payload());
@@ -173,6 +190,7 @@ final class EventRun implements RunHandler {
             event.arguments(), isFollowUp() ? new FollowUpResolver(table) : table);
     // The target and every context among the arguments must exist.
     table.openInstances();
+    enteredMethod = method;
     Object returned = method.invoke(target, arguments);
     if (method.isConstructor()) {
       returned = Tenure.getRef(Objects.requireNonNull(returned));
@@ -192,9 +210,31 @@ final class EventRun implements RunHandler {
     isRejected = true;
     if (isFollowUp()) {
       rejectionReason = String.valueOf(thrown.toString());
+      stackTrace = StackTraces.formatChain(thrown);
     } else {
-      result = catalog.getSchema().encodeException(thrown, table);
+      result =
+          StackTraces.encodeChain(
+              thrown, each -> catalog.getSchema().encodeException(each, table), this::hasFrames);
     }
+    if (enteredMethod != null && !catalog.getRejections().isDeclared(thrown, enteredMethod)) {
+      undeclaredException = Rejections.describeUndeclared(thrown, result, stackTrace);
+    }
+  }
+
+  private boolean hasFrames(Throwable exception) {
+    return catalog.getRejections().hasApplicationClass(exception)
+        ? exception.getStackTrace().length > 0
+        : tryAcquireTrace(exception.getClass());
+  }
+
+  private RunReport createReport(boolean isDeadLetter) {
+    List<RunReport.Line> lines = scope.getLogLines();
+    return invocation == null
+            || invocation.kind() == Invocation.Kind.SYSTEM_EVENT
+            || (!isFollowUp() && lines.isEmpty() && undeclaredException == null)
+        ? RunReport.EMPTY
+        : new RunReport(
+            invocation.methodId(), invocation.target(), isDeadLetter, lines, undeclaredException);
   }
 
   private RunResult createResult() {
@@ -220,7 +260,11 @@ final class EventRun implements RunHandler {
       return new RunResult.LimitExceeded(
           transaction.buildFootprint(false), cause.createRefusal(scope.getAbortMessage()));
     }
-    return new RunResult.Planned(transaction.buildFootprint(!isRejected), isRejected, result);
+    return new RunResult.Planned(
+        transaction.buildFootprint(!isRejected),
+        isRejected,
+        result,
+        createReport(/* isDeadLetter= */ false));
   }
 
   private RunResult planDeadLetter(String reason) {
@@ -229,8 +273,12 @@ final class EventRun implements RunHandler {
       // This run changes nothing, so under its guards an equal call would take the same steps.
       outbox.storeRepetitionsAsDeadLetters(input.payload(), reason);
     }
-    outbox.storeDeadLetter(input.payload(), reason);
-    return new RunResult.Planned(transaction.buildFootprint(true), false, new byte[0]);
+    outbox.storeDeadLetter(input.payload(), reason, stackTrace);
+    return new RunResult.Planned(
+        transaction.buildFootprint(true),
+        false,
+        new byte[0],
+        createReport(/* isDeadLetter= */ true));
   }
 
   private boolean isFollowUp() {

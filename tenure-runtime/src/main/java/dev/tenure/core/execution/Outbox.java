@@ -217,6 +217,10 @@ final class Outbox implements SharedRefreshes.FollowUps {
    * coordinator's shard.
    */
   void storeDeadLetter(byte[] key, String reason) {
+    storeDeadLetter(key, reason, /* stackTrace= */ "");
+  }
+
+  void storeDeadLetter(byte[] key, String reason, String stackTrace) {
     FollowUp followUp = takeFollowUp(key);
     if (followUp != null) {
       byte[] letterKey = OutboxKeys.removeShard(key);
@@ -226,7 +230,8 @@ final class Outbox implements SharedRefreshes.FollowUps {
               input.getTime(),
               catalog.describeContext(followUp.invocation().target()),
               catalog.getMethods().describeMethod(followUp.invocation()),
-              reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+              reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
+              stackTrace);
       openLocalContext(SystemContexts.DEAD_LETTERS)
           .writeUnit(letterKey, letter.encode(followUp.encode()).value());
     }

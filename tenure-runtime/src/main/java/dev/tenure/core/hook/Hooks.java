@@ -83,6 +83,11 @@ public final class Hooks {
     scope.enterHandler(thrown, isDeclared);
   }
 
+  /** Returns whether {@code exception}, of an application's class, records its stack frames. */
+  public static boolean recordsStackTrace(Throwable exception) {
+    return RunScope.getCurrent().getHandler().tryAcquireTrace(exception.getClass());
+  }
+
   /** Precedes {@code Object.clone}, whose copy of a context would share the original's state. */
   public static void checkClone(Object original) {
     if (original instanceof ContextObject && original instanceof Cloneable) {

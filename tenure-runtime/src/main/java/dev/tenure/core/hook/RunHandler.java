@@ -24,6 +24,11 @@ public interface RunHandler {
   /** Rejects the event if the distinct operands of a {@code ==} may be copies of one object. */
   default void checkIdentityComparison(Object first, Object second) {}
 
+  /** Returns whether an exception of {@code type} may record its stack frames now. */
+  default boolean tryAcquireTrace(Class<?> type) {
+    return false;
+  }
+
   default RegionalRulesListener getRulesListener() {
     return RegionalRulesListener.NONE;
   }

@@ -5,6 +5,7 @@ import dev.tenure.OwnershipException;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.escrow.TagChannel;
 import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.RunReport;
 import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ConstantAliases;
 import dev.tenure.core.value.ContainerOrigin;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
 
 /**
  * Binds one run to the current thread, and holds its step budget and its abort flag.
@@ -67,6 +69,7 @@ public final class RunScope implements AutoCloseable {
   private String abortMessage = "";
   private @Nullable Object unaliasedValue;
   private @Nullable RuntimeException rejection;
+  private @Nullable RunLog log;
 
   /** The API's exceptions that handlers have received, none of which names their class. */
   private @Nullable List<RuntimeException> undeclaredExceptions;
@@ -131,6 +134,18 @@ public final class RunScope implements AutoCloseable {
   /** Returns the methods of contexts that the run is inside, outermost first. */
   public String describeCallChain() {
     return callChain.toString();
+  }
+
+  public List<RunReport.Line> getLogLines() {
+    return log == null ? List.of() : log.getLines();
+  }
+
+  /** Keeps a line for {@link #getLogLines}, unless the code runs outside any run. */
+  void addLogLine(Level level, String loggerName, String message) {
+    if (enclosingScope != null) {
+      log = log == null ? new RunLog() : log;
+      log.addLine(level, loggerName, message);
+    }
   }
 
   /** Returns why the run was aborted, or null. It overrides whatever the code returned or threw. */

@@ -70,6 +70,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // Invalid input is reported once, and before any file or process exists.
     options.parseTracingSettings();
+    options.getSlowEventThreshold();
     options.getLoopCount();
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);

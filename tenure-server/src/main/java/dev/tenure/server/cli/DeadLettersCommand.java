@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 /** {@code tenure dead-letters}. */
 @Command(
     name = "dead-letters",
-    description = "Lists, retries or discards follow-up events that were rejected.")
+    description = "Lists, shows, retries or discards follow-up events that were rejected.")
 final class DeadLettersCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -56,6 +56,17 @@ final class DeadLettersCommand {
     System.out.print(table);
   }
 
+  @Command(name = "show", description = "Prints a dead letter with its stack trace.")
+  void showLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters parameters)
+      throws IOException {
+    try (AdminSession session = cluster.openAdminSession()) {
+      DeadLetter letter = fetchLetter(session, parameters);
+      System.out.println(
+          letter.method() + " on " + letter.target() + " at " + letter.failureTime());
+      System.out.println(letter.stackTrace().isEmpty() ? letter.reason() : letter.stackTrace());
+    }
+  }
+
   @Command(name = "retry", description = "Sends the follow-up event of a dead letter again.")
   void retryLetter(@Mixin ClusterOption cluster, @Mixin LetterParameters letter)
       throws IOException {
@@ -79,6 +90,11 @@ final class DeadLettersCommand {
    */
   private static void resolveLetter(AdminSession session, LetterParameters letter, String name)
       throws IOException {
+    runCommand(session, letter.shard, name, fetchLetter(session, letter).id());
+  }
+
+  private static DeadLetter fetchLetter(AdminSession session, LetterParameters letter)
+      throws IOException {
     String id = letter.id.toLowerCase(Locale.ROOT);
     // Only ids that differ in the last byte lie between this prefix and the letter.
     List<DeadLetter> page =
@@ -86,10 +102,11 @@ final class DeadLettersCommand {
     while (!page.isEmpty() && page.getLast().id().compareTo(id) < 0) {
       page = fetchPage(session, letter.shard, page.getLast().id());
     }
-    if (page.stream().noneMatch(listed -> listed.id().equals(id))) {
-      throw new IOException("shard " + letter.shard + " has no dead letter " + letter.id);
-    }
-    runCommand(session, letter.shard, name, id);
+    return page.stream()
+        .filter(listed -> listed.id().equals(id))
+        .findFirst()
+        .orElseThrow(
+            () -> new IOException("shard " + letter.shard + " has no dead letter " + letter.id));
   }
 
   private static List<DeadLetter> fetchPage(AdminSession session, int shard, String previousId)

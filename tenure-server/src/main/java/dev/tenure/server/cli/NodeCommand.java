@@ -150,6 +150,7 @@ final class NodeCommand implements Callable<Integer> {
         options.applicationJar,
         credentialsDirectory,
         options.parseTracingSettings(),
+        options.getSlowEventThreshold(),
         options.isFaultInjectionEnabled,
         options
             .createConfigBuilder(

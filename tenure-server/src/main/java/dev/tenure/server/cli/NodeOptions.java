@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.server.monitor.TracingSettings;
@@ -108,6 +109,13 @@ final class NodeOptions {
   double traceSampleRatio = 0.001;
 
   @Option(
+      names = "--slow-event-ms",
+      paramLabel = "MILLISECONDS",
+      description =
+          "The duration from which an event is logged, or 0 for none. Default: ${DEFAULT-VALUE}.")
+  int slowEventMs = (int) EventLog.DEFAULT_SLOW_EVENT_THRESHOLD.toMillis();
+
+  @Option(
       names = "--fault-injection",
       arity = "1",
       paramLabel = "true|false",
@@ -143,6 +151,14 @@ final class NodeOptions {
           "--loops must be from 1 to " + Address.MAX_LOOP_COUNT + ", got " + loopCount);
     }
     return loopCount == null ? 0 : loopCount;
+  }
+
+  Duration getSlowEventThreshold() {
+    if (slowEventMs < 0) {
+      throw new IllegalArgumentException(
+          "--slow-event-ms must not be negative, got " + slowEventMs);
+    }
+    return Duration.ofMillis(slowEventMs);
   }
 
   /** Returns null if tracing is off. */

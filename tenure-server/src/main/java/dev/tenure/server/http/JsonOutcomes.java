@@ -7,6 +7,7 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.value.ExceptionCodec;
+import dev.tenure.core.value.StackTraces;
 import dev.tenure.core.value.TreeDecoder;
 import dev.tenure.core.value.TreeWriter;
 import dev.tenure.core.value.ValueType;
@@ -39,6 +40,10 @@ final class JsonOutcomes {
 
   private final RouteRequest request;
   private final boolean quotesLongs;
+
+  /** Off unless requested, since services often pass a response on to their own users. */
+  private final boolean showsStackTrace;
+
   private volatile boolean isValueDropped;
 
   /** What remains of a rejection whose value was dropped. Its message has a bounded length. */
@@ -50,6 +55,12 @@ final class JsonOutcomes {
     if (longs != null && !longs.equals("string") && !longs.equals("number")) {
       throw new IllegalArgumentException("expected longs=string or longs=number, got " + longs);
     }
+    String stackTrace = request.findQueryParameter("stack_trace");
+    if (stackTrace != null && !stackTrace.equals("true") && !stackTrace.equals("false")) {
+      throw new IllegalArgumentException(
+          "expected stack_trace=true or stack_trace=false, got " + stackTrace);
+    }
+    this.showsStackTrace = "true".equals(stackTrace);
     this.request = request;
     this.quotesLongs = "string".equals(longs);
   }
@@ -183,8 +194,7 @@ final class JsonOutcomes {
     };
   }
 
-  private static void writeValue(
-      Schema schema, int resultId, Completion completion, TreeWriter output) {
+  private void writeValue(Schema schema, int resultId, Completion completion, TreeWriter output) {
     if (completion.status() == Completion.Status.REJECTED) {
       writeException(schema, completion.body(), output);
       return;
@@ -198,8 +208,11 @@ final class JsonOutcomes {
     TreeDecoder.decodeResult(schema.getCodecs(), resultType, completion.body(), output);
   }
 
-  private static void writeException(Schema schema, byte[] bytes, TreeWriter output) {
+  private void writeException(Schema schema, byte[] bytes, TreeWriter output) {
     beginException(ExceptionCodec.readSummary(bytes), output);
+    if (showsStackTrace) {
+      writeMember(output, "stack_trace", StackTraces.formatEncodedChain(bytes));
+    }
     output.writeName("fields");
     TreeDecoder.decodeExceptionFields(schema.getCodecs(), bytes, output);
     output.endMap();

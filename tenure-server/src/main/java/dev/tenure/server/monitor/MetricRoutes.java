@@ -1,13 +1,20 @@
 package dev.tenure.server.monitor;
 
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteResponse;
+import dev.tenure.server.loop.NodeLoop;
 import dev.tenure.server.loop.NodeLoops;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -15,6 +22,13 @@ import java.util.function.BooleanSupplier;
 /** The routes that machines poll: liveness, readiness and Prometheus metrics of one node. */
 public final class MetricRoutes {
   private static final long LOOP_TIMEOUT_SECONDS = 5;
+
+  private record LoopMetrics(NodeStatus status, Map<String, MethodMetrics.Snapshot> methods) {
+    static LoopMetrics readFrom(NodeLoop loop) {
+      return new LoopMetrics(
+          loop.node().getStatus(), loop.node().getMethodMetrics().takeSnapshots());
+    }
+  }
 
   private MetricRoutes() {}
 
@@ -52,12 +66,9 @@ public final class MetricRoutes {
         Access.METRICS,
         _ -> {
           // Counters that lack a loop would seem to have been reset.
-          NodeStatus status =
-              limitWait(loops.callOnLoops(loop -> loop.node().getStatus()))
-                  .join()
-                  .map(NodeStatus::mergeLoops)
-                  .orElse(null);
-          return status == null ? createTimeoutResponse() : PrometheusEncoder.encodeStatus(status);
+          List<LoopMetrics> metrics =
+              limitWait(loops.callOnLoops(LoopMetrics::readFrom)).join().orElse(null);
+          return metrics == null ? createTimeoutResponse() : encodeMetrics(metrics);
         });
   }
 
@@ -65,6 +76,16 @@ public final class MetricRoutes {
     Runtime runtime = Runtime.getRuntime();
     counters.registerGauge("heap.used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
     counters.registerGauge("heap.max_bytes", runtime::maxMemory);
+  }
+
+  private static RouteResponse encodeMetrics(List<LoopMetrics> loops) throws IOException {
+    SortedMap<String, MethodMetrics.Snapshot> methods = new TreeMap<>();
+    for (LoopMetrics loop : loops) {
+      loop.methods.forEach(
+          (name, method) -> methods.merge(name, method, MethodMetrics.Snapshot::addSnapshot));
+    }
+    return PrometheusEncoder.encodeStatus(
+        NodeStatus.mergeLoops(loops.stream().map(LoopMetrics::status).toList()), methods);
   }
 
   private static CompletableFuture<RouteResponse> awaitResponse(

@@ -1,6 +1,7 @@
 package dev.tenure.server.monitor;
 
 import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteResponse;
@@ -12,12 +13,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 
 /** Encodes one node's status in the Prometheus text format. Loaded by the first scrape. */
 final class PrometheusEncoder {
@@ -27,7 +30,8 @@ final class PrometheusEncoder {
 
   private PrometheusEncoder() {}
 
-  static RouteResponse encodeStatus(NodeStatus status) throws IOException {
+  static RouteResponse encodeStatus(
+      NodeStatus status, SortedMap<String, MethodMetrics.Snapshot> methods) throws IOException {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
     status
         .counters()
@@ -39,7 +43,13 @@ final class PrometheusEncoder {
             .reduce(0L, Math::max);
     metrics.metricSnapshot(createGauge("replication.max_lag_entries", maxLagEntries));
     metrics.metricSnapshot(createGauge("node.ready", status.isReady() ? 1 : 0));
-    metrics.metricSnapshot(createHistogram(status.requestLatency()));
+    metrics.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(formatName("request.duration_seconds"))
+            .help("Time from a request's arrival at its shard's leader to its outcome.")
+            .dataPoint(createHistogramPoint(status.requestLatency(), Labels.EMPTY))
+            .build());
+    addMethodMetrics(methods, metrics);
 
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -69,18 +79,48 @@ final class PrometheusEncoder {
         .build();
   }
 
-  private static HistogramSnapshot createHistogram(LatencyHistogram.Snapshot latency) {
+  private static void addMethodMetrics(
+      SortedMap<String, MethodMetrics.Snapshot> methods, MetricSnapshots.Builder metrics) {
+    CounterSnapshot.Builder events =
+        CounterSnapshot.builder()
+            .name(formatName("method.events"))
+            .help("Outcomes of requests and follow-up events.");
+    CounterSnapshot.Builder exceptions =
+        CounterSnapshot.builder()
+            .name(formatName("method.undeclared_exceptions"))
+            .help("Rejections by exceptions that the application does not declare.");
+    HistogramSnapshot.Builder durations =
+        HistogramSnapshot.builder()
+            .name(formatName("method.duration_seconds"))
+            .help("Time from a request's arrival, or a follow-up event's start, to its outcome.");
+    methods.forEach((name, method) -> {
+      Labels labels = Labels.of("method", name);
+      events
+          .dataPoint(
+              createCounterPoint(method.committedCount(), labels.add("outcome", "committed")))
+          .dataPoint(createCounterPoint(method.rejectedCount(), labels.add("outcome", "rejected")))
+          .dataPoint(createCounterPoint(method.refusedCount(), labels.add("outcome", "refused")));
+      exceptions.dataPoint(createCounterPoint(method.undeclaredExceptionCount(), labels));
+      durations.dataPoint(createHistogramPoint(method.latency(), labels));
+    });
+    metrics
+        .metricSnapshot(events.build())
+        .metricSnapshot(exceptions.build())
+        .metricSnapshot(durations.build());
+  }
+
+  private static CounterDataPointSnapshot createCounterPoint(long count, Labels labels) {
+    return CounterDataPointSnapshot.builder().value((double) count).labels(labels).build();
+  }
+
+  private static HistogramDataPointSnapshot createHistogramPoint(
+      LatencyHistogram.Snapshot latency, Labels labels) {
     List<Double> upperBounds = new ArrayList<>(LatencyHistogram.getUpperBoundsSeconds());
     upperBounds.add(Double.POSITIVE_INFINITY);
-    return HistogramSnapshot.builder()
-        .name(formatName("request.duration_seconds"))
-        .help("Time from a request's arrival at its shard's leader to its outcome.")
-        .dataPoint(
-            HistogramDataPointSnapshot.builder()
-                .classicHistogramBuckets(
-                    ClassicHistogramBuckets.of(upperBounds, latency.bucketCounts()))
-                .sum(latency.sumUs() / 1e6)
-                .build())
+    return HistogramDataPointSnapshot.builder()
+        .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, latency.bucketCounts()))
+        .sum(latency.sumUs() / 1e6)
+        .labels(labels)
         .build();
   }
 

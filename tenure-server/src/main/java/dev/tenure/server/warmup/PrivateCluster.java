@@ -113,6 +113,7 @@ final class PrivateCluster implements Closeable {
         jarFile,
         credentialsDirectory,
         /* tracing= */ null,
+        /* slowEventThreshold= */ Duration.ZERO,
         /* isFaultInjectionEnabled= */ false,
         NodeConfig.builder(List.of(addresses.getFirst()))
             .setInitialNodeCount(NODE_COUNT)

@@ -395,6 +395,7 @@ public final class RequestAdmission {
             pending.declineCount < MAX_DECLINES && !isStorageAt(StorageLevel.OUTCOMES_FULL),
             null),
         pending.trace,
+        pending.arrivalNs,
         end -> handleEventEnd(pending, end));
   }
 
@@ -545,11 +546,9 @@ public final class RequestAdmission {
       return;
     }
     removeRequest(pending);
-    leader
-        .getEnvironment()
-        .counters()
-        .getRequestLatency()
-        .recordDuration(leader.getNowNs() - pending.arrivalNs);
+    long durationNs = leader.getNowNs() - pending.arrivalNs;
+    leader.getEnvironment().counters().getRequestLatency().recordDuration(durationNs);
+    events.getDiagnostics().countRequest(pending.request.payload(), outcome.status(), durationNs);
     pending.trace.endTrace(outcome.status().name());
     sendReply(pending, outcome, isLogged, routingShard == leader.getShard() ? -1 : routingShard);
     if (isLogged) {

@@ -14,6 +14,7 @@ import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -57,7 +58,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private final LeaderTerm leader;
   private final EventSpec spec;
   private final Consumer<EventEnd> onEnd;
-  private final EventTrace trace;
+  private final EventTimeline timeline;
   private final EventMemory memory;
   private final long startedNs;
   private EventState state = EventState.CREATED;
@@ -82,11 +83,16 @@ final class Event implements Attempt.Listener, RunningEvent {
   /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
   private boolean mayBeStaged;
 
-  Event(EventCoordinator events, EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
+  Event(
+      EventCoordinator events,
+      EventSpec spec,
+      EventTrace trace,
+      long arrivalNs,
+      Consumer<EventEnd> onEnd) {
     this.events = events;
     this.leader = events.leader;
     this.spec = spec;
-    this.trace = trace;
+    this.timeline = new EventTimeline(leader.getEnvironment().scheduler(), trace, arrivalNs);
     this.memory = new EventMemory(leader);
     this.startedNs = leader.getNowNs();
     this.deadlineNs = spec.deadlineNs();
@@ -248,7 +254,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   @Override
   public void onWaiting(Wait wait) {
-    trace.enterPhase(Phase.WAITING);
+    timeline.enterPhase(Phase.WAITING);
     if (events.anchors.recordRemoteWait(spec, wait, canHandDown(), startedNs)) {
       handDownEvent(wait.position().shard(), wait.position().context());
     }
@@ -256,7 +262,7 @@ final class Event implements Attempt.Listener, RunningEvent {
 
   @Override
   public void onWaitingLocally(Wait wait) {
-    trace.enterPhase(Phase.WAITING);
+    timeline.enterPhase(Phase.WAITING);
     events.anchors.recordLocalWait(wait);
   }
 
@@ -330,7 +336,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     state = next;
     Phase phase = next.getPhase();
     if (phase != null) {
-      trace.enterPhase(phase);
+      timeline.enterPhase(phase);
     }
   }
 
@@ -599,7 +605,7 @@ final class Event implements Attempt.Listener, RunningEvent {
         getEncodedOutcome(),
         () -> {
           memory.releaseMemory();
-          onEnd.accept(new EventEnd.Completed(getOutcome(), true, planner.getRoutingShard()));
+          reportEnd(new EventEnd.Completed(getOutcome(), true, planner.getRoutingShard()));
         });
     for (int index = 0; index < plan.contexts().size(); index++) {
       ContextClaims claims = plan.contexts().get(index);
@@ -618,10 +624,16 @@ final class Event implements Attempt.Listener, RunningEvent {
     memory.releaseMemory();
     attempt.abortAttempt();
     if (!mayBeStaged) {
-      onEnd.accept(end);
+      reportEnd(end);
     } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
-      leader.getLog().runAfterCommit(() -> onEnd.accept(end));
+      leader.getLog().runAfterCommit(() -> reportEnd(end));
     }
+  }
+
+  private void reportEnd(EventEnd end) {
+    RunReport report = proposal == null ? RunReport.EMPTY : proposal.getReport();
+    events.diagnostics.reportEnd(spec, timeline, report, end);
+    onEnd.accept(end);
   }
 
   private void endConfirmedEvent() {

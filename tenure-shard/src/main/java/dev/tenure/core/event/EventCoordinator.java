@@ -36,6 +36,7 @@ public final class EventCoordinator {
   final Colocation colocation = new Colocation(this);
   final Anchors anchors = new Anchors(this);
   final Counters.Counter runCounter;
+  final EventDiagnostics diagnostics;
 
   private final LoadSpreading spreading;
   private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
@@ -59,6 +60,11 @@ public final class EventCoordinator {
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
     this.spreading = new LoadSpreading(this);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
+    this.diagnostics = new EventDiagnostics(leader, runner);
+  }
+
+  public EventDiagnostics getDiagnostics() {
+    return diagnostics;
   }
 
   /**
@@ -70,6 +76,7 @@ public final class EventCoordinator {
     return startEvent(
         spec,
         trace,
+        leader.getNowNs(),
         end -> {
           trace.endTrace(
               end instanceof EventEnd.Completed completed
@@ -79,9 +86,13 @@ public final class EventCoordinator {
         });
   }
 
-  /** Coordinates an event as a part of {@code trace}, which the caller ends. */
-  public RunningEvent startEvent(EventSpec spec, EventTrace trace, Consumer<EventEnd> onEnd) {
-    Event event = new Event(this, spec, trace, onEnd);
+  /**
+   * Coordinates an event that has queued since {@code arrivalNs}, as a part of {@code trace}, which
+   * the caller ends.
+   */
+  public RunningEvent startEvent(
+      EventSpec spec, EventTrace trace, long arrivalNs, Consumer<EventEnd> onEnd) {
+    Event event = new Event(this, spec, trace, arrivalNs, onEnd);
     event.start();
     return event;
   }

@@ -366,7 +366,8 @@ final class Planner implements Fetcher.Listener {
     }
     List<ContextClaims> contexts = new ArrayList<>(planned.footprint().contexts());
     contexts.sort(OwnershipOrder.CLAIM_ORDER);
-    return new RunResult.Planned(new Footprint(contexts), planned.isRejected(), planned.result());
+    return new RunResult.Planned(
+        new Footprint(contexts), planned.isRejected(), planned.result(), planned.report());
   }
 
   private PlanningView createView() {

@@ -6,6 +6,7 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.unit.ClaimCursor;
@@ -48,6 +49,10 @@ final class Proposal {
 
   boolean hasRefusalCause(RefusalCause cause) {
     return refusal != null && refusal.cause() == cause;
+  }
+
+  RunReport getReport() {
+    return run == null ? RunReport.EMPTY : run.report();
   }
 
   int getResultBytes() {

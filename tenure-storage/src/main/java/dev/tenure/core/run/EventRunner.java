@@ -26,4 +26,14 @@ public interface EventRunner {
       byte[] payload, BiFunction<ContextKey, byte[], byte @Nullable []> units) {
     return null;
   }
+
+  /** Returns a name such as {@code Course.enroll}, or null if the application lacks the method. */
+  default @Nullable String findMethodName(int methodId) {
+    return null;
+  }
+
+  /** Returns a name such as {@code Course/CS101}. */
+  default String describeContext(ContextKey context) {
+    return context.toString();
+  }
 }

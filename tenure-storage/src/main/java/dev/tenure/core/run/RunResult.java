@@ -12,7 +12,12 @@ public sealed interface RunResult {
    * @param isRejected whether an exception left the target, in which case no claim has an effect
    * @param result the encoded return value or exception
    */
-  record Planned(Footprint footprint, boolean isRejected, byte[] result) implements RunResult {}
+  record Planned(Footprint footprint, boolean isRejected, byte[] result, RunReport report)
+      implements RunResult {
+    public Planned(Footprint footprint, boolean isRejected, byte[] result) {
+      this(footprint, isRejected, result, RunReport.EMPTY);
+    }
+  }
 
   /** The run was aborted and has to be repeated. */
   enum Incomplete implements RunResult {

@@ -31,6 +31,7 @@ public final class Counters {
   private final Map<String, Counter> counters = new HashMap<>();
   private final Map<String, LongSupplier> gauges = new HashMap<>();
   private final LatencyHistogram requestLatency = new LatencyHistogram();
+  private final MethodMetrics methodMetrics = new MethodMetrics();
 
   /** Returns the counter with {@code name}, which has the form {@code area.snake_case}. */
   public Counter getCounter(String name) {
@@ -61,5 +62,9 @@ public final class Counters {
   /** Returns the times from a request's arrival at its shard's leader to its outcome. */
   public LatencyHistogram getRequestLatency() {
     return requestLatency;
+  }
+
+  public MethodMetrics getMethodMetrics() {
+    return methodMetrics;
   }
 }

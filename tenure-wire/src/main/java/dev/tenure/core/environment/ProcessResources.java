@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * What the event loops of one node process have in common: the counts of their memory. Thread-safe.
+ * What the event loops of one node process have in common: the counts of their memory, and the log
+ * of their events. Thread-safe.
  */
 public final class ProcessResources {
   /** A use of memory that has one limit for the whole process. */
@@ -19,9 +20,20 @@ public final class ProcessResources {
   private final int loopCount;
   private final List<AtomicLong> totalsBytes =
       Stream.generate(AtomicLong::new).limit(MemoryUse.values().length).toList();
+  private final EventLog eventLog;
 
+  /** Creates the resources of a process that logs nothing about its events. */
   public ProcessResources(int loopCount) {
+    this(loopCount, EventLog.createDisabled());
+  }
+
+  public ProcessResources(int loopCount, EventLog eventLog) {
     this.loopCount = loopCount;
+    this.eventLog = eventLog;
+  }
+
+  public EventLog getEventLog() {
+    return eventLog;
   }
 
   public int getLoopCount() {

@@ -3,6 +3,7 @@ package dev.tenure.core.request;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** The unit keys of stored outcomes: a prefix, the session, and the sequence number. */
 @SuppressWarnings("MutablePublicArray")
@@ -27,6 +28,13 @@ public final class OutcomeKeys {
         .writeLong(id.session().getLeastSignificantBits())
         .writeLong(sequence)
         .getBuffer();
+  }
+
+  /** Returns the id, without its epoch, of the request whose key is at {@code keyOffset}. */
+  public static RequestId readRequestId(int shard, byte[] keyData, int keyOffset) {
+    ByteReader reader = new ByteReader(keyData, keyOffset + SESSIONS.length, 3 * Long.BYTES);
+    return new RequestId(
+        shard, new UUID(reader.readLong(), reader.readLong()), reader.readLong(), /* epoch= */ 0);
   }
 
   public static byte[] getSessionKey(byte[] outcomeKey) {

@@ -88,14 +88,22 @@ public record RequestId(
     }
   }
 
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writer
+  /** Returns the start of {@link #toString} that identifies the request, as logs show it. */
+  public String formatPrefix() {
+    return HexFormat.of().formatHex(writePrefix(new ByteWriter()).toByteArray());
+  }
+
+  private ByteWriter writePrefix(ByteWriter writer) {
+    return writer
         .writeVarInt(shard)
         .writeLong(session.getMostSignificantBits())
         .writeLong(session.getLeastSignificantBits())
-        .writeVarLong(sequence)
-        .writeVarLong(epoch);
+        .writeVarLong(sequence);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writePrefix(writer).writeVarLong(epoch);
     if (isKeyed()) {
       fingerprint.writeTo(writer);
     }

@@ -3,6 +3,7 @@ package dev.tenure.core.schema;
 import dev.tenure.Ref;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.Members;
@@ -110,6 +111,29 @@ public record Invocation(
         reader.readRaw(reader.getRemaining()),
         typesHash,
         resultTypeHash);
+  }
+
+  /**
+   * Returns the method of a call or creation, and 0 for any other {@code payload}. It allocates
+   * nothing for a valid one, and resets {@code reader}.
+   */
+  public static int readMethodId(byte[] payload, ByteReader reader) {
+    int pinLength = VersionPin.getLength(payload);
+    if (pinLength == payload.length) {
+      return 0;
+    }
+    reader.reset(payload, pinLength, payload.length - pinLength);
+    try {
+      reader.skipBytes(skipMarker(reader, payload, TYPES_MARKER) ? Integer.BYTES : 0);
+      reader.skipBytes(skipMarker(reader, payload, RESULT_TYPE_MARKER) ? Long.BYTES : 0);
+      reader.readFormatVersion("invocation", FORMAT_VERSION);
+      Kind kind = reader.readEnum(KINDS);
+      reader.skipBytes(Integer.BYTES); // The target's class and id.
+      reader.skipBytes(reader.readVarInt());
+      return kind == Kind.SYSTEM_EVENT ? 0 : reader.readInt();
+    } catch (MalformedDataException _) {
+      return 0;
+    }
   }
 
   /** Skips the next byte of {@code reader} if it is {@code marker}, and returns whether it is. */

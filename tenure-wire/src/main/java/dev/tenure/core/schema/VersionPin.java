@@ -37,7 +37,8 @@ public record VersionPin(long digestPrefix) {
     return payload.length == LENGTH && payload[0] == MARKER;
   }
 
-  private static int getLength(byte[] payload) {
+  /** Returns the length of the pin in {@code payload}, which is 0 if it has none. */
+  static int getLength(byte[] payload) {
     return payload.length >= LENGTH && payload[0] == MARKER ? LENGTH : 0;
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * fields that the application declares with value types. If the application overrides {@code
  * getMessage}, the message that the override started from follows, and then any {@link
  * JdkExceptionFields}. The client instantiates the first of those classes that it has and can give
- * that message. Causes and stack traces stay on the node.
+ * that message. {@link StackTraces} adds frames and causes.
  */
 public final class ExceptionCodec {
   private static final int MAX_MESSAGE_LENGTH = 16_384;
@@ -37,6 +37,7 @@ public final class ExceptionCodec {
    */
   public record Summary(List<String> classNames, @Nullable String message) {
     static Summary readFrom(ByteReader reader) {
+      StackTraces.skipChain(reader);
       List<String> classNames = reader.readList(ByteReader::readString);
       String message = readMessage(reader);
       if (classNames.isEmpty()) {

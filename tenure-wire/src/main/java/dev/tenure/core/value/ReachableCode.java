@@ -168,12 +168,13 @@ public final class ReachableCode {
     return method;
   }
 
-  /** Returns null for an array, and for a class of the JDK or the API. */
+  /** Returns null for an array, and for a class of the JDK, SLF4J or the API. */
   private static byte @Nullable [] findApplicationClass(
       ClassDesc type, Function<String, byte @Nullable []> classFileFinder) {
     String descriptor = type.descriptorString();
     return type.isArray()
             || descriptor.startsWith("Ljava/")
+            || descriptor.startsWith("Lorg/slf4j/")
             || type.packageName().equals(Ref.class.getPackageName())
         ? null
         : classFileFinder.apply(descriptor.substring(1, descriptor.length() - 1));
