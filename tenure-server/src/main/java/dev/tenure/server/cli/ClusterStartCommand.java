@@ -7,6 +7,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.FoundingPlan;
 import dev.tenure.server.LoopCount;
+import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
@@ -75,6 +76,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     LaunchSettings initialSettings = createInitialSettings();
     CodeBundle bundle = Deployments.readBundle(options.applicationJar);
     Path directory = data.directory;
+    if (LocalCluster.readSettings(directory).isEmpty()) {
+      JacksonAnnotations.checkJar(options.applicationJar);
+    }
     Files.createDirectories(directory);
     try (Closeable _ = data.lockDirectory()) {
       Optional<LaunchSettings> saved = LocalCluster.readSettings(directory);

@@ -2,6 +2,7 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Confirmations;
+import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CodeBundle bundle = Deployments.readBundle(applicationJar);
+    JacksonAnnotations.checkJar(applicationJar);
     try (AdminSession session = cluster.openAdminSession()) {
       deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames));
     }

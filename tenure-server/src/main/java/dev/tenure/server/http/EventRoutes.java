@@ -85,7 +85,7 @@ public final class EventRoutes {
         (invocations, arguments) ->
             invocations.createCall(
                 request.getPathParameter("class"),
-                request.getPathParameter("id"),
+                request.getContextId(),
                 request.getPathParameter("method"),
                 arguments));
   }

@@ -103,10 +103,12 @@ final class JsonArguments {
   }
 
   /** {@code resolvedTypes} are the parameter types of {@code method} in the target's class. */
-  byte[] encodeArguments(MethodModel method, List<ValueType> resolvedTypes, ValueCodecs codecs) {
+  TreeEncoder encodeArguments(
+      MethodModel method, List<ValueType> resolvedTypes, ValueCodecs codecs) {
     List<?> arguments = listArguments(method);
     List<String> names = listParameterNames(method);
-    TreeEncoder encoder = new TreeEncoder(codecs, JsonScalars::parseScalar);
+    TreeEncoder encoder =
+        new TreeEncoder(codecs, JsonScalars::parseScalar, JacksonAnnotations::getMembers);
     for (int index = 0; index < names.size(); index++) {
       encoder.appendValue(
           names.get(index),
@@ -114,7 +116,7 @@ final class JsonArguments {
           resolvedTypes.get(index),
           arguments.get(index));
     }
-    return encoder.toByteArray();
+    return encoder;
   }
 
   static List<String> listParameterNames(MethodModel method) {

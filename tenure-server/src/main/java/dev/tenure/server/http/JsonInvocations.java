@@ -5,6 +5,7 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.TreeEncoder;
 import dev.tenure.core.value.ValueType;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
 
 /** Turns the names in a path and the JSON in a body into an {@link Invocation}. */
 final class JsonInvocations {
-  private record EncodedCall(MethodModel method, List<ValueType> types, byte[] arguments) {}
+  private record EncodedCall(
+      MethodModel method, List<ValueType> types, byte[] arguments, boolean hasOmittedMembers) {}
 
   private final Schema schema;
 
@@ -105,15 +107,18 @@ final class JsonInvocations {
     for (MethodModel method : overloads) {
       try {
         List<ValueType> types = findParameterTypes(model, method);
+        TreeEncoder encoder = arguments.encodeArguments(method, types, schema.getCodecs());
         calls.add(
-            new EncodedCall(
-                method, types, arguments.encodeArguments(method, types, schema.getCodecs())));
+            new EncodedCall(method, types, encoder.toByteArray(), encoder.hasOmittedMembers()));
       } catch (IllegalArgumentException e) {
         problems.add(formatSignature(method) + ": " + e.getMessage());
       }
     }
     if (calls.isEmpty()) {
       throw new IllegalArgumentException(String.join("; ", problems));
+    }
+    if (!calls.stream().allMatch(EncodedCall::hasOmittedMembers)) {
+      calls.removeIf(EncodedCall::hasOmittedMembers);
     }
     if (calls.size() > 1) {
       throw new IllegalArgumentException(

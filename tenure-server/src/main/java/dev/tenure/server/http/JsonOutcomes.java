@@ -205,7 +205,8 @@ final class JsonOutcomes {
           "the request id names no method of the application, or one whose result type has changed");
     }
     output.writeName("result");
-    TreeDecoder.decodeResult(schema.getCodecs(), resultType, completion.body(), output);
+    TreeDecoder.decodeResult(
+        schema.getCodecs(), JacksonAnnotations::getMembers, resultType, completion.body(), output);
   }
 
   private void writeException(Schema schema, byte[] bytes, TreeWriter output) {
@@ -214,7 +215,8 @@ final class JsonOutcomes {
       writeMember(output, "stack_trace", StackTraces.formatEncodedChain(bytes));
     }
     output.writeName("fields");
-    TreeDecoder.decodeExceptionFields(schema.getCodecs(), bytes, output);
+    TreeDecoder.decodeExceptionFields(
+        schema.getCodecs(), JacksonAnnotations::getMembers, bytes, output);
     output.endMap();
   }
 

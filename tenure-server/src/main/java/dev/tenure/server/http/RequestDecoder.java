@@ -20,7 +20,9 @@ import java.util.Objects;
  * socket is not read beyond the buffer in which that request starts.
  */
 final class RequestDecoder extends HttpRequestDecoder {
-  static final int MAX_LINE_BYTES = 8 << 10;
+  /** An id of 1,024 characters takes up to 9 KiB once it is percent-encoded. */
+  static final int MAX_LINE_BYTES = 12 << 10;
+
   static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** A parsed header takes over a hundred bytes, however short it is. */

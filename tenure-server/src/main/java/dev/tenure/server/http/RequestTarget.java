@@ -1,11 +1,9 @@
 package dev.tenure.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tenure.core.codec.Wtf8;
 import java.net.URLDecoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The path and query of a request. Text that is not UTF-8 is an {@link IllegalArgumentException},
- * because a replacement character would make it name another context.
+ * because a replacement character would make it name another context. An id may have an unpaired
+ * surrogate, so that is accepted as in {@link Wtf8}.
  */
 record RequestTarget(List<String> segments, String rawQuery) {
   /** More than any route has. The rest of a longer path stays one segment. */
@@ -42,12 +41,20 @@ record RequestTarget(List<String> segments, String rawQuery) {
   }
 
   private static String decodeComponent(String component) {
+    byte[] bytes;
     try {
-      byte[] bytes = URLDecoder.decode(component, ISO_8859_1).getBytes(ISO_8859_1);
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "'" + component + "' in the URL is not percent-encoded UTF-8", e);
+      bytes = URLDecoder.decode(component, ISO_8859_1).getBytes(ISO_8859_1);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(describeMalformed(component), e);
     }
+    String text = Wtf8.decode(bytes, 0, bytes.length);
+    if (!Arrays.equals(Wtf8.encode(text), bytes)) {
+      throw new IllegalArgumentException(describeMalformed(component));
+    }
+    return text;
+  }
+
+  private static String describeMalformed(String component) {
+    return "'" + component + "' in the URL is not percent-encoded UTF-8";
   }
 }

@@ -6,6 +6,7 @@ import dev.tenure.core.unit.Digests;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,30 @@ public final class RouteRequest {
     return body;
   }
 
-  /** Returns a hash of the path and the body, which no version of the application changes. */
+  /**
+   * Returns the id of the target context. The query can hold it, because HTTP clients and proxies
+   * remove the path segments "." and "..".
+   */
+  String getContextId() {
+    String pathId = getPathParameter("id");
+    String queryId = findQueryParameter("id");
+    if (queryId != null && !pathId.equals("-")) {
+      throw new IllegalArgumentException(
+          "the id in the path must be '-' if the query has one, got '" + pathId + "'");
+    }
+    return queryId == null ? pathId : queryId;
+  }
+
+  /** Returns a hash of the target and the body, which no version of the application changes. */
   long computeSourceHash() {
+    List<String> segments = new ArrayList<>(target.segments());
+    if (template.contains("{id}")) {
+      segments.set(template.indexOf("{id}"), getContextId());
+    }
     MessageDigest digest = Digests.createDigest();
     digest.update(
         new ByteWriter()
-            .writeList(target.segments(), (segment, output) -> output.writeString(segment))
+            .writeList(segments, (segment, output) -> output.writeString(segment))
             .toByteArray());
     return new ByteReader(digest.digest(body)).readLong();
   }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Internal;
@@ -32,6 +35,7 @@ import dev.tenure.transport.Role;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -67,6 +71,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs HTTP requests against a connection that invokes the methods of {@link Echo} directly. */
@@ -97,6 +103,10 @@ class EventRoutesTest {
               Party.class,
               Vendor.class,
               Secret.class,
+              User.class,
+              Session.class,
+              Length.class,
+              SnakeCase.class,
               LimitException.class));
 
   interface Shape {}
@@ -145,6 +155,28 @@ class EventRoutesTest {
     }
   }
 
+  record User(
+      @JsonProperty(value = "user_id", required = true) String userId,
+      @JsonIgnore String ssn,
+      @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String password,
+      @JsonProperty(access = JsonProperty.Access.READ_ONLY) int rank) {}
+
+  @JsonIgnoreProperties(value = "token", ignoreUnknown = true)
+  static final class Session {
+    String userName;
+    String token;
+
+    @JsonProperty("user_name")
+    String getUserName() {
+      return userName;
+    }
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record SnakeCase(String firstName) {}
+
+  record Length(int value, String unit) {}
+
   record Periods(Year year, YearMonth month) {}
 
   record Sample(
@@ -160,6 +192,7 @@ class EventRoutesTest {
 
   static final class LimitException extends RuntimeException {
     final int limit;
+    @JsonIgnore final String secret = "hidden";
 
     LimitException(int limit) {
       super("over the limit");
@@ -398,6 +431,34 @@ class EventRoutesTest {
       return value;
     }
 
+    public User echoUser(User user) {
+      return user;
+    }
+
+    public String revealUser(User user) {
+      return user.toString();
+    }
+
+    public Object createUser() {
+      return new User("u", "123-45-6789", "secret", 1);
+    }
+
+    public Session echoSession(Session session) {
+      return session;
+    }
+
+    public SnakeCase createSnakeCase() {
+      return new SnakeCase("Ada");
+    }
+
+    public String describe(Percentage percentage) {
+      return "percentage";
+    }
+
+    public String describe(Length length) {
+      return "length";
+    }
+
     @Internal
     public void expireState() {}
 
@@ -604,6 +665,19 @@ class EventRoutesTest {
           Echo                 | {"id": "e3"}                    | "e3"
           Echo/e1/subtract     | {"subtrahend": 2, "minuend": 9} | 7
           Echo/a%2Fb+%C3%A9/getId | ''                           | "a/b+é"
+          Echo//getId          | ''                              | ""
+          Echo/-/getId         | ''                              | "-"
+          Echo/-/getId?id=..   | ''                              | ".."
+          Echo/-/getId?id=a+%2B%26 | ''                          | "a +&"
+          Echo/a%ED%A0%BD/getId | ''                             | "a\\uD83D"
+          Echo/e1/echoShapes   | [[{"@type": "Circle"}]]         | [{"@type":"Circle","radius":0}]
+          Echo/e1/echoSample   | [{"level": 3}]                  | {"count":0,"level":3,"isOpen":false,"price":null,"note":null,"data":null,"weights":null}
+          Echo/e1/describe     | [{"value": 1}]                  | "percentage"
+          Echo/e1/describe     | [{"unit": "m"}]                 | "length"
+          Echo/e1/echoUser     | [{"user_id": "u", "password": "p", "rank": 9}] | {"user_id":"u","rank":0}
+          Echo/e1/revealUser   | [{"user_id": "u", "password": "p"}] | "User[userId=u, ssn=null, password=p, rank=0]"
+          Echo/e1/createUser   | ''                              | {"@type":"User","user_id":"u","rank":1}
+          Echo/e1/echoSession  | [{"user_name": "u", "token": "t", "other": 1}] | {"user_name":"u"}
           Echo/e1/echoDouble   | [-0]                            | -0.0
           Echo/e1/subtract     | [1, -0]                         | 1
           Echo/e1/echoDecimal  | [-0.00]                         | 0.00
@@ -652,9 +726,14 @@ class EventRoutesTest {
           Echo/e1/describeKey | ["five"]                              | 400 | expected Long
           Echo/e1/echoToken  | [{"text": "unchecked"}]                | 400 | cannot be built from input
           Echo/caf%E9/getId  | []                                     | 400 | not percent-encoded UTF-8
-          Echo/a%ED%A0%BD/getId | []                                  | 400 | not percent-encoded UTF-8
+          Echo/a%ED%A0/getId | []                                     | 400 | not percent-encoded UTF-8
+          Echo/a%ED%A0%BD%ED%B8%80/getId | []                         | 400 | not percent-encoded UTF-8
+          Echo/e1/getId?id=e2 | []                                    | 400 | must be '-'
           Echo/e1/echoMap    | [{"1": ["BLUE"]}]                      | 400 | value.1[0]: expected one of [RED, GREEN]
-          Echo/e1/echoShapes | [[{"@type": "Circle"}]]                | 400 | is missing
+          Echo/e1/echoUser   | [{}]                                   | 400 | member 'user_id' is missing
+          Echo/e1/echoUser   | [{"user_id": "u", "ssn": "1"}]         | 400 | only the members
+          Echo/e1/echoUser   | [{"userId": "u"}]                      | 400 | only the members
+          Echo/e1/describe   | [{}]                                   | 400 | several overloads
           Echo/e1/echoShapes | [[{"@type": "Circle", "radios": 1}]]   | 400 | only the members [radius]
           Echo/e1/echoObject | [{"@type": "java.lang.StringBuilder"}] | 400 | expected @type to name one of
           Echo/e1/resetState | []                                     | 404 | has no public method
@@ -867,6 +946,31 @@ class EventRoutesTest {
     deployedSchema = schema;
 
     assertResponse(postKeyed("Echo/e1/getId", ""), 200, "committed");
+  }
+
+  @Test
+  void callsContextWithTheLongestId() throws Exception {
+    String id = "学".repeat(1024);
+    assertResponse(postJson("Echo/" + URLEncoder.encode(id, UTF_8) + "/getId", ""), 200, id);
+  }
+
+  @Test
+  void idInTheQueryIsPartOfAKeyedRequest() throws Exception {
+    for (String id : List.of(".", "..")) {
+      assertResponse(postKeyed("Echo/-/getId?id=" + id, ""), 200, "committed");
+    }
+    assertThat(submissions)
+        .extracting(
+            submission -> CallFingerprint.computeFingerprint(submission.payload()).sourceHash())
+        .doesNotHaveDuplicates();
+  }
+
+  /** A stored application is not checked again, so it can have such an annotation. */
+  @Test
+  void withholdsResultWithAnUnsupportedJacksonAnnotation() throws Exception {
+    HttpResponse<String> response = postJson("Echo/e1/createSnakeCase", "");
+    assertResponse(response, 200, "decoding_error");
+    assertThat(response.body()).contains("@JsonNaming").doesNotContain("Ada");
   }
 
   @Test

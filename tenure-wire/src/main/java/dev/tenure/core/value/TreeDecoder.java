@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,36 +17,51 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TreeDecoder {
   private final ValueCodecs codecs;
+  private final Function<Class<?>, TreeMembers> membersByClass;
   private final byte[] bytes;
   private final TreeWriter output;
 
   /** The results of {@link #selectName} by its arguments, since it visits every class. */
   private final Map<List<Class<?>>, String> typeNames = new HashMap<>();
 
-  private TreeDecoder(ValueCodecs codecs, byte[] bytes, TreeWriter output) {
+  private TreeDecoder(
+      ValueCodecs codecs,
+      Function<Class<?>, TreeMembers> membersByClass,
+      byte[] bytes,
+      TreeWriter output) {
     this.codecs = codecs;
+    this.membersByClass = membersByClass;
     this.bytes = bytes;
     this.output = output;
   }
 
   public static void decodeResult(
-      ValueCodecs codecs, ValueType type, byte[] bytes, TreeWriter output) {
-    TreeDecoder decoder = new TreeDecoder(codecs, bytes, output);
+      ValueCodecs codecs,
+      Function<Class<?>, TreeMembers> membersByClass,
+      ValueType type,
+      byte[] bytes,
+      TreeWriter output) {
+    TreeDecoder decoder = new TreeDecoder(codecs, membersByClass, bytes, output);
     ValueReader reader = decoder.openReader(0);
     decoder.copyTree(codecs.getCodec(type), reader);
     reader.requireEnd();
   }
 
   /** Writes a map of the fields that the application declares in an encoded exception's class. */
-  public static void decodeExceptionFields(ValueCodecs codecs, byte[] bytes, TreeWriter output) {
-    TreeDecoder decoder = new TreeDecoder(codecs, bytes, output);
+  public static void decodeExceptionFields(
+      ValueCodecs codecs,
+      Function<Class<?>, TreeMembers> membersByClass,
+      byte[] bytes,
+      TreeWriter output) {
+    TreeDecoder decoder = new TreeDecoder(codecs, membersByClass, bytes, output);
     ValueReader reader = decoder.openReader(0);
     String className = ExceptionCodec.Summary.readFrom(reader.input).classNames().getFirst();
     Class<?> exceptionClass = decoder.findClass(className);
     boolean hasFields = reader.input.hasRemaining() && reader.input.readByte() == Tag.STRUCT;
     output.beginMap();
     if (exceptionClass != null && hasFields) {
-      decoder.copyMembers(new ExceptionCodec(codecs).getMembers(exceptionClass), reader);
+      decoder.copyMembers(
+          exceptionClass, new ExceptionCodec(codecs).getMembers(exceptionClass), reader);
     }
     output.endMap();
   }
@@ -83,7 +99,7 @@ public final class TreeDecoder {
           copyEntries(type, reader);
       case StructCodec struct when tag == Tag.STRUCT -> {
         output.beginMap();
-        copyMembers(struct.getMembers(), reader);
+        copyMembers(struct.getType().rawClass(), struct.getMembers(), reader);
         output.endMap();
       }
       case ContextCodec _, PolymorphicCodec _ when tag == Tag.CONTEXT ->
@@ -169,7 +185,7 @@ public final class TreeDecoder {
   }
 
   /** The encoding has the members in order of id, and the tree in order of declaration. */
-  private void copyMembers(StructMembers struct, ValueReader reader) {
+  private void copyMembers(Class<?> type, StructMembers struct, ValueReader reader) {
     record EncodedMember(ValueCodec codec, int offset) {}
     @Nullable Object[] values =
         struct.readMembers(
@@ -179,9 +195,13 @@ public final class TreeDecoder {
               Members.skipValue(reader.input);
               return member;
             });
-    List<String> names = struct.listNames();
+    Map<String, String> namesByField = membersByClass.apply(type).outputNames();
     for (int index = 0; index < values.length; index++) {
-      output.writeName(names.get(index));
+      String name = namesByField.get(struct.listNames().get(index));
+      if (name == null) {
+        continue;
+      }
+      output.writeName(name);
       if (values[index] instanceof EncodedMember member) {
         copyTree(member.codec(), openReader(member.offset()));
       } else {
@@ -232,7 +252,7 @@ public final class TreeDecoder {
     beginTypedMap(type.rawClass(), subtype);
     if (codec instanceof StructCodec struct) {
       struct.requireTag(reader.input.readByte(), Tag.STRUCT);
-      copyMembers(struct.getMembers(), reader);
+      copyMembers(struct.getType().rawClass(), struct.getMembers(), reader);
     } else {
       output.writeName(Trees.VALUE_MEMBER);
       copyTree(codec, reader);

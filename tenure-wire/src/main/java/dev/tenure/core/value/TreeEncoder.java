@@ -21,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class TreeEncoder {
 
   private final ValueCodecs codecs;
   private final ScalarParser scalarParser;
+  private final Function<Class<?>, TreeMembers> membersByClass;
   private final ValueWriter writer = new ValueWriter(Trees.NO_CONTEXTS, ValueWriter.Purpose.VALUE);
 
   /** The member names and list indexes that lead to the current tree. */
@@ -65,7 +67,13 @@ public final class TreeEncoder {
 
   private final Map<StructKey, List<InputMember>> membersByStruct = new HashMap<>();
 
-  public TreeEncoder(ValueCodecs codecs, ScalarParser scalarParser) {
+  private boolean hasOmittedMembers;
+
+  public TreeEncoder(
+      ValueCodecs codecs,
+      ScalarParser scalarParser,
+      Function<Class<?>, TreeMembers> membersByClass) {
+    this.membersByClass = membersByClass;
     this.codecs = codecs;
     this.scalarParser = scalarParser;
   }
@@ -83,6 +91,11 @@ public final class TreeEncoder {
 
   public byte[] toByteArray() {
     return writer.toByteArray();
+  }
+
+  /** Returns whether a tree lacked a member that is neither an {@link Optional} nor derived. */
+  public boolean hasOmittedMembers() {
+    return hasOmittedMembers;
   }
 
   private void writeChild(
@@ -226,10 +239,10 @@ public final class TreeEncoder {
   }
 
   private void writeMembers(StructCodec codec, ValueType type, Map<?, ?> tree) {
-    List<String> names = codec.getMembers().listNames();
+    TreeMembers names = membersByClass.apply(codec.getType().rawClass());
     for (Object name : tree.keySet()) {
-      if (!names.contains(name)) {
-        throw createMismatch("only the members " + names, name);
+      if (!names.acceptsMember(name)) {
+        throw createMismatch("only the members " + names.inputNames().values(), name);
       }
     }
     List<InputMember> members =
@@ -238,18 +251,23 @@ public final class TreeEncoder {
     int writtenCount = 0;
     for (InputMember input : members) {
       StructMembers.Member member = input.member();
-      String name = member.field().getName();
-      Object value = tree.get(name);
-      if (value == null && !tree.containsKey(name)) {
-        if (input.isDerived()) {
-          continue;
-        } else if (input.type().rawClass() != Optional.class) {
+      String name = names.inputNames().get(member.field().getName());
+      if (name == null || !tree.containsKey(name)) {
+        if (name != null && names.requiredFields().contains(member.field().getName())) {
           throw createException("the member '" + name + "' is missing");
         }
+        // It gets its default value, as from a Java client whose class predates the member.
+        hasOmittedMembers |=
+            name != null && !input.isDerived() && input.type().rawClass() != Optional.class;
+        if (input.isDerived() || input.type().rawClass() != Optional.class) {
+          continue;
+        }
       }
+      Object value = name == null ? null : tree.get(name);
       int memberOffset = writer.output.getSize();
       int valueOffset = writer.output.writeInt(member.id()).getSize();
-      writeChild(name, member.codec(), input.type(), value);
+      writeChild(
+          name == null ? member.field().getName() : name, member.codec(), input.type(), value);
       // A Java client omits defaults too, so an idempotency key sees the same call from both.
       if (!input.isDerived() && isOutputEqual(valueOffset, input.defaultValue())) {
         writer.output.truncate(memberOffset);

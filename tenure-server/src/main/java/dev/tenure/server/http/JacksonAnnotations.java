@@ -1,0 +1,232 @@
+package dev.tenure.server.http;
+
+import dev.tenure.Context;
+import dev.tenure.core.value.TreeMembers;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.server.http.AnnotatedClass.Target;
+import dev.tenure.server.http.AnnotatedClass.Use;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the annotations of Jackson 2 and 3 by which a class hides or renames its fields. Any
+ * other that could do so is an {@link IllegalArgumentException}, so none is ignored.
+ */
+public final class JacksonAnnotations {
+  /** Matches a class name or a descriptor. */
+  private static final Pattern JACKSON_CLASS =
+      Pattern.compile("L?(com.fasterxml|tools).jackson[./].*");
+
+  /** These neither hide nor rename data. They have no effect. */
+  private static final Set<String> HARMLESS_NAMES =
+      Set.of(
+          "JsonClassDescription",
+          "JsonCreator",
+          "JsonDeserialize",
+          "JsonFormat",
+          "JsonInclude",
+          "JsonPOJOBuilder",
+          "JsonPropertyDescription",
+          "JsonPropertyOrder");
+
+  private static final ClassValue<TreeMembers> MEMBERS =
+      new ClassValue<>() {
+        @Override
+        protected TreeMembers computeValue(Class<?> type) {
+          AnnotatedClass annotated =
+              new AnnotatedClass(type.getName(), name -> readClassFile(type, name));
+          return new JacksonAnnotations(type.getName(), annotated).createMembers();
+        }
+      };
+
+  private final String className;
+  private final AnnotatedClass annotated;
+  private final Map<String, String> newNamesByField = new HashMap<>();
+  private final Set<String> requiredFields = new HashSet<>();
+
+  // Each of these has names of fields or of members.
+  private final Set<String> hiddenFromInput = new HashSet<>();
+  private final Set<String> hiddenFromOutput = new HashSet<>();
+
+  /** The uses of {@code JsonProperty} that belong to no field by their target's name. */
+  private final List<Use> unmatchedProperties = new ArrayList<>();
+
+  private boolean ignoresUnknownMembers;
+
+  private JacksonAnnotations(String className, AnnotatedClass annotated) {
+    this.className = className;
+    this.annotated = annotated;
+  }
+
+  /**
+   * Checks a new version of the application. A stored version must still load, so its classes are
+   * checked only when a request converts them.
+   */
+  public static void checkJar(Path jarFile) {
+    checkClasses(ApplicationLoader.selectClassFiles(jarFile));
+  }
+
+  /** {@code classFiles} are keyed by binary name. */
+  static void checkClasses(Map<String, byte[]> classFiles) {
+    Set<String> problems = new TreeSet<>();
+    for (String name : classFiles.keySet()) {
+      AnnotatedClass annotated = new AnnotatedClass(name, classFiles::get);
+      // A context appears as its id, whatever its fields are.
+      boolean isContext =
+          annotated.getUses().stream()
+              .anyMatch(use -> use.getDescriptor().equals(Context.class.descriptorString()));
+      if (!isContext && !JACKSON_CLASS.matcher(name).matches()) {
+        try {
+          new JacksonAnnotations(name, annotated).createMembers();
+        } catch (IllegalArgumentException e) {
+          problems.add(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    if (!problems.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", problems));
+    }
+  }
+
+  static TreeMembers getMembers(Class<?> type) {
+    return MEMBERS.get(type);
+  }
+
+  private TreeMembers createMembers() {
+    annotated.getUses().stream()
+        .filter(use -> JACKSON_CLASS.matcher(use.getDescriptor()).matches())
+        .forEach(this::applyAnnotation);
+    Map<String, String> inputNames = new LinkedHashMap<>();
+    Map<String, String> outputNames = new HashMap<>();
+    Set<String> names = new HashSet<>();
+    for (String field : annotated.getFieldNames()) {
+      String name = newNamesByField.getOrDefault(field, field);
+      boolean isInput = !hiddenFromInput.contains(field) && !hiddenFromInput.contains(name);
+      boolean isOutput = !hiddenFromOutput.contains(field) && !hiddenFromOutput.contains(name);
+      if ((isInput || isOutput) && !names.add(name)) {
+        throw new IllegalArgumentException(
+            className + " has two fields with the JSON name '" + name + "'; rename one");
+      }
+      if (isInput) {
+        inputNames.put(field, name);
+      }
+      if (isOutput) {
+        outputNames.put(field, name);
+      }
+    }
+    for (Use use : unmatchedProperties) {
+      // A creator's parameter may repeat a member's name, and a subclass may add the field.
+      boolean isRedundant =
+          use.target() == Target.PARAMETER
+              && use.listValues("access").isEmpty()
+              && names.containsAll(use.listValues("value"));
+      if (!isRedundant && (!annotated.isAbstract() || use.target() == Target.FIELD)) {
+        throw createException(use, "it except on an instance field or its accessor");
+      }
+    }
+    return new TreeMembers(inputNames, outputNames, requiredFields, ignoresUnknownMembers);
+  }
+
+  private void applyAnnotation(Use use) {
+    String field = findField(use);
+    switch (use.getSimpleName()) {
+      case "JsonIgnore" -> {
+        // The result of any other method is not converted anyway.
+        if (field != null && !use.hasValue("value", "false")) {
+          hiddenFromInput.add(field);
+          hiddenFromOutput.add(field);
+        }
+      }
+      case "JsonProperty" -> {
+        if (field == null) {
+          unmatchedProperties.add(use);
+        } else {
+          applyProperty(use, field);
+        }
+      }
+      case "JsonIgnoreProperties" -> applyIgnoredProperties(use);
+      default -> {
+        if (!HARMLESS_NAMES.contains(use.getSimpleName())) {
+          throw createException(use, "it");
+        }
+      }
+    }
+  }
+
+  private void applyProperty(Use use, String field) {
+    for (String name : use.listValues("value")) {
+      if (!name.isEmpty() && !newNamesByField.computeIfAbsent(field, _ -> name).equals(name)) {
+        throw createException(use, "a second name for the field " + field);
+      }
+    }
+    if (use.hasValue("access", "READ_ONLY")) {
+      hiddenFromInput.add(field);
+    } else if (use.hasValue("access", "WRITE_ONLY")) {
+      hiddenFromOutput.add(field);
+    }
+    if (use.hasValue("required", "true") || use.hasValue("isRequired", "TRUE")) {
+      requiredFields.add(field);
+    }
+  }
+
+  private void applyIgnoredProperties(Use use) {
+    if (use.target() != Target.CLASS) {
+      throw createException(use, "it except on a class");
+    }
+    ignoresUnknownMembers |= use.hasValue("ignoreUnknown", "true");
+    if (!use.hasValue("allowSetters", "true")) {
+      hiddenFromInput.addAll(use.listValues("value"));
+    }
+    if (!use.hasValue("allowGetters", "true")) {
+      hiddenFromOutput.addAll(use.listValues("value"));
+    }
+  }
+
+  /** Returns the field that is the target of {@code use}, or whose accessor or parameter is. */
+  private @Nullable String findField(Use use) {
+    String name = use.targetName();
+    if (annotated.getFieldNames().contains(name)) {
+      return name;
+    } else if (use.target() != Target.METHOD) {
+      return null;
+    }
+    return annotated.getFieldNames().stream()
+        .filter(field ->
+            Stream.of("get", "is", "set").anyMatch(prefix -> name.equalsIgnoreCase(prefix + field)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private IllegalArgumentException createException(Use use, String unsupportedUse) {
+    String location = use.target() == Target.CLASS ? "" : " on '" + use.targetName() + "'";
+    return new IllegalArgumentException(
+        ("%s has @%s%s, and HTTP does not support %s; hide or rename fields with @JsonIgnore or"
+                + " @JsonProperty, or use a class without the annotation")
+            .formatted(className, use.getSimpleName(), location, unsupportedUse));
+  }
+
+  private static byte @Nullable [] readClassFile(Class<?> referrer, String className) {
+    if (className.startsWith("java.")) {
+      return null;
+    }
+    try (InputStream input =
+        referrer.getResourceAsStream("/" + className.replace('.', '/') + ".class")) {
+      return input == null ? null : input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the class file of " + className, e);
+    }
+  }
+}

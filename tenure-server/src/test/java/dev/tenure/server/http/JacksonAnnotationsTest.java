@@ -1,0 +1,138 @@
+package dev.tenure.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.JsonView;
+import dev.tenure.Context;
+import dev.tenure.core.value.TreeMembers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JacksonAnnotationsTest {
+  interface Confidential {
+    @JsonIgnore
+    String getSSN();
+  }
+
+  @JsonIgnoreProperties(value = "created", allowGetters = true)
+  static class Entity {
+    long created;
+
+    @JsonIgnore(false)
+    int version;
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Person extends Entity implements Confidential {
+    final String fullName;
+    String ssn;
+
+    @JsonCreator
+    Person(@JsonProperty("full_name") String fullName) {
+      this.fullName = fullName;
+    }
+
+    @Override
+    public String getSSN() {
+      return ssn;
+    }
+
+    @JsonIgnore
+    boolean isAnonymous() {
+      return fullName == null;
+    }
+  }
+
+  @Context
+  static class Account {
+    @JsonView(Object.class)
+    long balance;
+  }
+
+  record Viewed(@JsonView(Object.class) String salary) {}
+
+  record Nested(@JsonIgnoreProperties("ssn") Person person) {}
+
+  record Clashing(@JsonProperty("second") int first, int second) {}
+
+  record Computed(int first) {
+    @JsonProperty
+    int getTwice() {
+      return 2 * first;
+    }
+  }
+
+  record Wrapped(@JsonValue String text) {}
+
+  enum Status {
+    @JsonProperty("open")
+    OPEN
+  }
+
+  @JacksonAnnotationsInside
+  @JsonIgnore
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Hidden {}
+
+  @Test
+  void appliesAnnotationsOfSupertypesAccessorsAndParameters() {
+    TreeMembers members = JacksonAnnotations.getMembers(Person.class);
+    assertThat(members.inputNames().values()).containsExactly("version", "full_name");
+    assertThat(members.outputNames().values())
+        .containsExactlyInAnyOrder("created", "version", "full_name");
+  }
+
+  @Test
+  void acceptsSupportedAnnotationsAndAnyOnAContext() throws IOException {
+    Map<String, byte[]> classFiles =
+        readClassFiles(
+            Person.class, Entity.class, Confidential.class, Account.class, JsonIgnore.class);
+    assertThatCode(() -> JacksonAnnotations.checkClasses(classFiles)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Viewed, @JsonView on 'salary'",
+    "Nested, @JsonIgnoreProperties on 'person'",
+    "Clashing, two fields with the JSON name 'second'",
+    "Computed, @JsonProperty on 'getTwice'",
+    "Wrapped, @JsonValue on 'text'",
+    "Status, @JsonProperty on 'OPEN'",
+    "Hidden, @JacksonAnnotationsInside"
+  })
+  void refusesOtherAnnotationsThatHideOrRename(String simpleName, String expectedProblem)
+      throws Exception {
+    Map<String, byte[]> classFiles =
+        readClassFiles(Class.forName(getClass().getName() + "$" + simpleName));
+    assertThatThrownBy(() -> JacksonAnnotations.checkClasses(classFiles))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(simpleName + " has " + expectedProblem);
+  }
+
+  private static Map<String, byte[]> readClassFiles(Class<?>... classes) throws IOException {
+    Map<String, byte[]> classFiles = new HashMap<>();
+    for (Class<?> type : classes) {
+      try (InputStream input =
+          type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+        classFiles.put(type.getName(), input.readAllBytes());
+      }
+    }
+    return classFiles;
+  }
+}
