@@ -8,6 +8,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +19,11 @@ import java.util.Set;
 
 /** The work that follows a run's last ownership change: deletions, dominators and placement. */
 final class GraphCompletion {
+  /**
+   * A deletion of more bytes stays on its shard, since an owner's shard would have to fetch them.
+   */
+  private static final long MAX_HANDED_DOWN_BYTES = 1 << 20;
+
   private final ApplicationCatalog catalog;
   private final ContextTable table;
   private final Transaction transaction;
@@ -46,7 +52,8 @@ final class GraphCompletion {
     Map<ContextUnits, List<Unit>> contents = new LinkedHashMap<>();
     transaction.forEachBatchingMisses(
         deleted, context -> contents.put(context, releaseMembers(context)));
-    listRecordedOwners(contents).forEach(this::requireStaleEdges);
+    listRecordedOwners(contents)
+        .forEach((owner, members) -> requireStaleEdges(owner, members, contents.values()));
     SystemEvents.sendDominatorTasks(
         new DominatorRefresh(graph, outbox).refreshChangedMembers(deleted), outbox);
     contents.forEach(this::deleteUnits);
@@ -80,15 +87,26 @@ final class GraphCompletion {
   }
 
   /** Rejects the event unless no field of {@code ownerKey} holds any of {@code members}. */
-  private void requireStaleEdges(ContextKey ownerKey, SequencedSet<ContextKey> members) {
+  private void requireStaleEdges(
+      ContextKey ownerKey, SequencedSet<ContextKey> members, Collection<List<Unit>> deletedUnits) {
     if (!transaction.getView().mayHaveStaleEdges()) {
       throw catalog.createStillOwnedException(members.getFirst(), ownerKey);
     }
     ContextUnits owner = transaction.openContext(ownerKey);
     owner.claimHeader();
     if (owner.isResident() && !deleted.contains(owner)) {
+      if (countBytes(deletedUnits) <= MAX_HANDED_DOWN_BYTES) {
+        transaction.getView().announceFullScan(owner.getShard(), ownerKey);
+      }
       new EdgeVerifier(table, owner, members).requireNoReference();
     }
+  }
+
+  private static long countBytes(Collection<List<Unit>> units) {
+    return units.stream()
+        .flatMap(List::stream)
+        .mapToLong(unit -> (long) unit.key().length + unit.value().length)
+        .sum();
   }
 
   private void deleteUnits(ContextUnits context, List<Unit> units) {

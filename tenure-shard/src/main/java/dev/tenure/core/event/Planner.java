@@ -440,7 +440,10 @@ final class Planner implements Fetcher.Listener {
     Map<Integer, List<RangeRead>> reads = runView.collectMisses();
     fetchedShards = reads.keySet();
     int homeShard = runView.getRoutingShard();
-    if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
+    PlanningView.FullScan scan = runView.getFullScan();
+    if (scan != null && reads.containsKey(scan.shard())) {
+      listener.requestHandDown(scan.shard(), scan.context());
+    } else if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
       listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
     } else if (spec.isFollowUp() && reads.size() == 1 && ++fetchCount > MAX_FOLLOW_UP_FETCHES) {
       reads.forEach(

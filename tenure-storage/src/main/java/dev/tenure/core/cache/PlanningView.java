@@ -28,12 +28,16 @@ public final class PlanningView implements StateView {
 
   private record Miss(int shard, RangeRead read) {}
 
+  /** See {@link #announceFullScan}. */
+  public record FullScan(int shard, ContextKey context) {}
+
   private final NodeState state;
   private final int coordinatorShard;
   private final List<Miss> misses = new ArrayList<>();
   private final List<ContextKey> prefetches = new ArrayList<>();
   private int routingShard = -1;
   private @Nullable ContextKey routingContext;
+  private @Nullable FullScan fullScan;
   private int scannedUnitCount;
   private boolean hasReadTime;
   private boolean missesLargeValues;
@@ -85,6 +89,16 @@ public final class PlanningView implements StateView {
   @Override
   public boolean hasReadTime() {
     return hasReadTime;
+  }
+
+  @Override
+  public void announceFullScan(int shard, ContextKey context) {
+    fullScan = new FullScan(shard, context);
+  }
+
+  /** Returns the last scan that the run announced, or null. */
+  public @Nullable FullScan getFullScan() {
+    return fullScan;
   }
 
   /**

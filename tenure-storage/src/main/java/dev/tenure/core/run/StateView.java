@@ -39,6 +39,12 @@ public interface StateView {
   }
 
   /**
+   * Announces that the run may read all of {@code context}, which lives on {@code shard}. If it
+   * then misses there, the event moves to that shard instead of fetching.
+   */
+  default void announceFullScan(int shard, ContextKey context) {}
+
+  /**
    * Returns the home shard of {@code context}, or its hash shard if it does not exist. Validating
    * the header there validates the answer, so a forward takes no claim. If the header that is then
    * read is a forward, or is absent anywhere but at the hash shard, the run returns {@link

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.OwnershipException;
 import dev.tenure.client.Outcome;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.system.backup.SimulatedBackups;
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.simulation.Packet;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,11 @@ class UnrecoveredMemberTest {
       public int copyCard() { copy = card; return 0; }
       public int addCard(String cardId) { card = new Card(cardId); return 0; }
       public boolean hasCard() { return card != null; }
+      """;
+  private static final String LARGE_OWNER_MEMBERS =
+      """
+      final List<Card> cards = new ArrayList<>();
+      public int addCard(String cardId) { while (cards.size() < 50_000) { cards.add(null); } cards.add(new Card(cardId)); return 0; }
       """;
 
   @Test
@@ -95,36 +103,55 @@ class UnrecoveredMemberTest {
   @Test
   void rejectionAfterAPlainRestoreDoesNotReadTheOwnersFields(@TempDir Path directory)
       throws IOException {
-    checkRejectionAfterRestore(directory, /* isRecovered= */ false);
+    SimulatedCluster restored = checkRejectionAfterRestore(directory, /* isRecovered= */ false);
+
+    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L)).isLessThan(3);
   }
 
   @Test
-  @ExpectedFailure(message = "fetches of the rejected deletion")
   void rejectionAfterARecoveryDoesNotFetchTheOwnersFields(@TempDir Path directory)
       throws IOException {
     checkRejectionAfterRestore(directory, /* isRecovered= */ true);
   }
 
-  private static void checkRejectionAfterRestore(Path directory, boolean isRecovered)
+  /** At the owner's shard, it would have to fetch the member's 2 MB. */
+  @Test
+  void deletionOfALargeMemberStaysOnItsShard(@TempDir Path directory) {
+    String card =
+        CARD.replace(
+            "Card(String id) {", "final byte[] image = new byte[2_000_000]; Card(String id) {");
+    CompiledVersion version = new CompiledVersion(directory, "", LARGE_OWNER_MEMBERS, card);
+    SimulatedCluster cluster = startCluster(version);
+    callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
+    ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+
+    assertThatThrownBy(deleteCard(version, cluster)::getOrThrow)
+        .isInstanceOf(OwnershipException.class);
+    assertThat(cluster.getCounters().getOrDefault("admission.hand_downs", 0L)).isZero();
+  }
+
+  private static SimulatedCluster checkRejectionAfterRestore(Path directory, boolean isRecovered)
       throws IOException {
-    String members =
-        """
-        final List<Card> cards = new ArrayList<>();
-        public int addCard(String cardId) { while (cards.size() < 50_000) { cards.add(null); } cards.add(new Card(cardId)); return 0; }
-        """;
-    CompiledVersion version = new CompiledVersion(directory, "", members, CARD);
+    CompiledVersion version = new CompiledVersion(directory, "", LARGE_OWNER_MEMBERS, CARD);
     SimulatedCluster cluster = startCluster(version);
     callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
     if (isRecovered) {
       ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
     }
     SimulatedCluster restored = restoreIntoNewCluster(version, cluster);
+    PacketFilter entryFetches =
+        restored.getNetwork().copyPackets(UnrecoveredMemberTest::isFetchOfEntries);
 
     assertThatThrownBy(deleteCard(version, restored)::getOrThrow)
         .isInstanceOf(OwnershipException.class);
-    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L))
-        .as("fetches of the rejected deletion")
-        .isLessThan(3);
+    assertThat(entryFetches.getPackets()).as("fetches of the owner's list").isEmpty();
+    return restored;
+  }
+
+  private static boolean isFetchOfEntries(Packet packet) {
+    return packet.findShardMessage() instanceof ShardMessage.Fetch fetch
+        && fetch.reads().stream()
+            .anyMatch(read -> UnitKeys.hasPrefix(read.from(), UnitKeys.ENTRIES));
   }
 
   private static SimulatedCluster restoreIntoNewCluster(
