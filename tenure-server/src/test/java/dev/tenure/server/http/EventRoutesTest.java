@@ -327,6 +327,10 @@ class EventRoutesTest {
       return value;
     }
 
+    public Map<Party, Party> echoParties(Map<Party, Party> value) {
+      return value;
+    }
+
     public List<Shape> echoShapes(List<Shape> value) {
       return value;
     }
@@ -641,6 +645,7 @@ class EventRoutesTest {
           echoShapes  | [{"@type":"Circle","radius":2},{"@type":"Color","@value":"GREEN"},{"@type":"Circle","radius":3}]
           echoShapes  | [{"@type":"dev.tenure.server.http.EventRoutesTest$Payment$Created","cents":5},{"@type":"dev.tenure.server.http.EventRoutesTest$Refund$Created","cents":5}]
           echoShapes  | [{"@type":"Party","@value":"v"}]
+          echoParties | {"v":"w"}
           echoPeriods | {"year":"2027","month":"2027-01"}
           echoPeriods | {"year":"-5","month":"+10000-01"}
           echoObject  | -0.0
