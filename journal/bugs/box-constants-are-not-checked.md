@@ -1,5 +1,7 @@
 # `deploy` did not check a constant of a box class
 
+Its deployment rule is superseded by [lost identity](../lost-identity.md).
+
 **Found by** an independent tester. After a changed or renamed `static final Long`, its stored values were no longer `==` to it.
 
 **Cause.** `StoredConstant` omitted boxes, and computed strings too. `StaticConstants` boxed primitive fields such as `Long.MAX_VALUE`.

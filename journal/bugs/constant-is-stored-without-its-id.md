@@ -1,5 +1,7 @@
 # A record constant was a copy once a deployment added the first `==`
 
+Its deployment rule is superseded by [lost identity](../lost-identity.md).
+
 **Found by** an independent tester. `status == Status.FROZEN` was false for a status that the previous version had stored.
 
 **Cause.** A version that could not observe the identity of a class did not store the ids of its constants.

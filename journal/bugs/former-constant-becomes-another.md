@@ -1,5 +1,7 @@
 # A stored constant becomes another one two deployments later
 
+Its deployment rule is superseded by [lost identity](../lost-identity.md).
+
 **Found by** an independent tester. A version added `HIGH = new Level(2)`, and was rolled back. The next added `MEDIUM = new Level(2)`. No deployment needed confirmation, and a stored `HIGH` was `== MEDIUM`.
 Renumbering `HIGH` in a version of its own did the same.
 

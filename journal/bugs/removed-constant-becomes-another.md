@@ -1,5 +1,7 @@
 # A removed constant was read as a renumbered one
 
+Its deployment rule is superseded by [lost identity](../lost-identity.md).
+
 **Found by** an independent tester. `MEDIUM(2), HIGH(3)` became `HIGH(2)` without confirmation, and every stored `MEDIUM` was `== HIGH`.
 
 **Cause.** The [earlier fix](renumbered-constant-becomes-another.md) accepted a rename if the old name was gone, without requiring a new name. It accepted any move of a part, also from one constant to another.

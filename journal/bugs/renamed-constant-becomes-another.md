@@ -1,5 +1,7 @@
 # Renaming a static constant made its stored values another constant
 
+Its deployment rule is superseded by [lost identity](../lost-identity.md).
+
 **Found by** an independent tester. `OPEN` and `CLOSED` had equal content. After a deployment renamed `CLOSED`, every closed account was `== OPEN`.
 Adding a field to their class made every stored state equal to neither.
 

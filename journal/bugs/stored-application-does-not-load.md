@@ -1,5 +1,7 @@
 # An application that 0.1.0 stored did not load, and could not be replaced
 
+`TimeCallOutliner` was [deleted later](../oversized-stored-methods.md).
+
 **Found by** an independent tester. A method with 1,700 `new BigDecimal(...)`, or a static initializer with a large `modPow`, made the upgraded
 cluster refuse every event and every deployment.
 

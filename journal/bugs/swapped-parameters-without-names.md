@@ -1,5 +1,7 @@
 # Swapped parameters went undetected without their names
 
+Its comparison of types is superseded by [a simpler rule](../parameter-order-by-type.md).
+
 **Found by** a developer, from a caveat in the manual. If a jar had no parameter names, `transfer(from, to)` could become `transfer(to, from)`, and pending timers and older clients ran with swapped arguments.
 So did a swap that renamed both parameters, and a client without names whose cluster had them.
 
