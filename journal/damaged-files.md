@@ -1,5 +1,7 @@
 # Damage is not a torn tail
 
+The end of the log now has a [witness](log-end-witness.md), which supersedes the choice below for the last frame.
+
 ## Problem
 The log reader stopped at the first invalid frame and called the rest a torn tail. That is safe for one replica, since
 [the others repair it](old-disk-rule.md). Probes on real nodes showed what it costs otherwise:

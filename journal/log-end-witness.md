@@ -34,7 +34,7 @@ A discarded tail cannot always be recognized. Segments are reused without being 
 Each start therefore logs where the log ends, and warns about each later frame whose header survived.
 
 ## Cost
-At most ten syncs of 25 bytes a second for each loop that writes, none when idle, and one thread for each loop. The effect on commit latency was not measured.
+At most ten syncs of 25 bytes a second for each loop that writes, none when idle, and one thread for each loop. A real node made 28 in 3 s of writing. The effect on commit latency was not measured.
 About 210 lines were added and none removed, apart from the exception in the test.
 
 A copy of a *running* node's directory can have a witness that is newer than its log. It counts as damaged, which is true, and is repaired from the others.
