@@ -208,20 +208,26 @@ final class EventRun implements RunHandler {
 
   private void rejectEvent(Throwable thrown) {
     isRejected = true;
+    boolean hasFrames = isFollowUp() || acquireFrames(thrown);
     if (isFollowUp()) {
       rejectionReason = String.valueOf(thrown.toString());
       stackTrace = StackTraces.formatChain(thrown);
     } else {
       result =
           StackTraces.encodeChain(
-              thrown, each -> catalog.getSchema().encodeException(each, table), this::hasFrames);
+              thrown,
+              each -> catalog.getSchema().encodeException(each, table),
+              hasFrames,
+              this::acquireFrames);
     }
-    if (enteredMethod != null && !catalog.getRejections().isDeclared(thrown, enteredMethod)) {
-      undeclaredException = Rejections.describeUndeclared(thrown, result, stackTrace);
+    if (enteredMethod != null
+        && !catalog.getRejections().isDeclared(thrown, hasFrames, enteredMethod)) {
+      undeclaredException = Rejections.describeUndeclared(thrown, hasFrames, result, stackTrace);
     }
   }
 
-  private boolean hasFrames(Throwable exception) {
+  /** Returns whether the frames of {@code exception} may be read. */
+  private boolean acquireFrames(Throwable exception) {
     return catalog.getRejections().hasApplicationClass(exception)
         ? exception.getStackTrace().length > 0
         : tryAcquireTrace(exception.getClass());

@@ -8,6 +8,7 @@ import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.value.StackTraces;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -45,11 +46,24 @@ final class Rejections {
     return applicationLoader.equals(exception.getClass().getClassLoader());
   }
 
-  /** Returns whether {@code exception} is an expected way for {@code method} to reject an event. */
-  boolean isDeclared(Throwable exception, MethodModel method) {
+  /**
+   * Returns whether {@code exception} is an expected way for {@code method} to reject an event.
+   *
+   * @param hasFrames whether its frames may be read
+   */
+  boolean isDeclared(Throwable exception, boolean hasFrames, MethodModel method) {
     if (hasApplicationClass(exception)
         || exception instanceof ContextNotFoundException
         || exception instanceof DuplicateContextException) {
+      return true;
+    }
+    // Applications reject with these two by design. One that is too frequent for frames is taken
+    // for
+    // such a rejection.
+    Class<?> exceptionClass = exception.getClass();
+    if ((exceptionClass == IllegalStateException.class
+            || exceptionClass == IllegalArgumentException.class)
+        && (!hasFrames || StackTraces.isCreatedByApplication(exception))) {
       return true;
     }
     for (Class<?> type : method.getExecutable().getExceptionTypes()) {
@@ -66,14 +80,11 @@ final class Rejections {
    * follow-up, which is otherwise empty.
    */
   static RunReport.UndeclaredException describeUndeclared(
-      Throwable exception, byte[] encoding, String stackTrace) {
-    String className = exception.getClass().getName();
-    if (!stackTrace.isEmpty()) {
-      return new RunReport.UndeclaredException(className, () -> stackTrace);
-    }
+      Throwable exception, boolean hasFrames, byte[] encoding, String stackTrace) {
+    Supplier<String> text =
+        () -> stackTrace.isEmpty() ? StackTraces.formatEncodedChain(encoding) : stackTrace;
     return new RunReport.UndeclaredException(
-        className,
-        StackTraces.hasChain(encoding) ? () -> StackTraces.formatEncodedChain(encoding) : null);
+        exception.getClass().getName(), hasFrames ? text : null);
   }
 
   private static TokenBucket[] createBudgets() {

@@ -4,6 +4,7 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Tenure;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +57,16 @@ public class Course {
     throw new FullException("full");
   }
 
-  public void rejectAsClosed() throws IllegalStateException {
+  public void rejectAsClosed() {
     throw new IllegalStateException("closed");
+  }
+
+  public int rejectAsMalformed(String text) throws NumberFormatException {
+    return Integer.parseInt(text);
+  }
+
+  public int countNames(List<String> names) {
+    return names.stream().collect(Collectors.toMap(name -> name, String::length)).size();
   }
 
   public int getGrade(int index) {

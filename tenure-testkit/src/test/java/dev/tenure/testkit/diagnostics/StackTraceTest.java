@@ -66,14 +66,27 @@ class StackTraceTest {
   @Test
   void declaredExceptionsHaveFramesAndAreNotLogged() {
     Throwable ownClass = catchThrowable(() -> client.call(course, Course::rejectAsFull));
-    Throwable inClause = catchThrowable(() -> client.call(course, Course::rejectAsClosed));
+    Throwable byDesign = catchThrowable(() -> client.call(course, Course::rejectAsClosed));
+    Throwable inClause = catchThrowable(() -> client.call(course, Course::rejectAsMalformed, "x"));
     Throwable missingTarget =
         catchThrowable(() -> client.call(Ref.of(Course.class, "absent"), Course::takeSeat));
 
     assertThat(listMethodNames(ownClass)).startsWith("rejectAsFull", "request");
-    assertThat(listMethodNames(inClause)).startsWith("rejectAsClosed", "request");
+    assertThat(listMethodNames(byDesign)).startsWith("rejectAsClosed", "request");
+    assertThat(listMethodNames(inClause)).containsSequence("rejectAsMalformed", "request");
     assertThat(listMethodNames(missingTarget)).startsWith("request");
     assertThat(listErrors()).isEmpty();
+  }
+
+  @Test
+  void illegalStateExceptionOfALibraryIsABug() {
+    var _ = catchThrowable(() -> client.call(course, Course::countNames, List.of("a", "a")));
+
+    assertThat(listErrors())
+        .singleElement()
+        .extracting(LogLine::message)
+        .asString()
+        .contains("IllegalStateException: duplicate key: a", "Course.countNames(");
   }
 
   @Test

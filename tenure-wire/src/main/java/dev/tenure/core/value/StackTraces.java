@@ -43,14 +43,15 @@ public final class StackTraces {
   /**
    * Encodes {@code exception} and its causes with {@code encoder}.
    *
-   * @param includesFrames selects the exceptions whose frames are included
+   * @param hasFrames whether the frames of {@code exception} are included
+   * @param includesFrames selects the causes whose frames are included
    */
   public static byte[] encodeChain(
       Throwable exception,
       Function<Throwable, byte[]> encoder,
+      boolean hasFrames,
       Predicate<Throwable> includesFrames) {
     byte[] encoded = encoder.apply(exception);
-    boolean hasFrames = includesFrames.test(exception);
     if (!hasFrames && exception.getCause() == null) {
       return encoded;
     }
@@ -74,6 +75,14 @@ public final class StackTraces {
         .writeBytes(block.toByteArray())
         .writeRaw(encoded)
         .toByteArray();
+  }
+
+  /** Returns whether the application's code constructed {@code exception}, and not a library. */
+  public static boolean isCreatedByApplication(Throwable exception) {
+    StackTraceElement[] frames = exception.getStackTrace();
+    return frames.length > 0
+        && !RUNTIME_CLASSES.matcher(frames[0].getClassName()).matches()
+        && !LIBRARY_CLASSES.matcher(frames[0].getClassName()).matches();
   }
 
   /** Returns whether {@code encoded} has frames or causes. */
