@@ -22,7 +22,7 @@ One pass suffices beside running events, because a raise keeps every ordered edg
 | Count a cycle among the problems that `cluster restart` waits for | A rolling restart would wait for an application's event |
 
 ## Cost
-About 350 lines were added, and none removed. An application without recursive classes runs one read-only event for each shard. Otherwise a leader runs one event at a time for 32 contexts,
+364 lines of the product were added, and 0 removed. An application without recursive classes runs one read-only event for each shard. Otherwise a leader runs one event at a time for 32 contexts,
 and holds their keys in memory. A change of leader restarts an unfinished pass, and one that left a cycle. Contexts with a cycle are checked again every 30 s. The pass was not timed.
 
 Until the pass reaches a misordered edge, a cycle through it can still commit. The pass then reports it.

@@ -17,7 +17,7 @@ its loops as draining. `drain` waits until each drained node that answers has in
 | `drain` waits for the flag without a limit | A node with a failed disk answers, cannot store it, and is the usual reason for a drain. After 10 s the command says so, and succeeds |
 
 ## Cost
-About 80 lines were added, and none removed: a node that was down for its drain, and first sees a later generation, still needs the comparison with the recovered map's version.
+126 lines of the product were added, and 32 removed. A node that was down for its drain, and first sees a later generation, still needs the comparison with the recovered map's version.
 The map file has version 3. The node is listed as active from the recovery until its first report.
 
 **Test.** `DrainedNodeRejoinTest.drainThatTheSurvivorMissedIsNotUndone`.

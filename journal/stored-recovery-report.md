@@ -22,7 +22,7 @@ The command that ends a shard's fence deletes its copy.
 **Wrong guess:** that printing the stored report in every attempt is harmless. One run makes up to three attempts, and two equal lines read as two events. A run prints each finding once.
 
 ## Cost
-About 170 lines were added, and none removed. A fenced shard holds up to about 600 bytes for each finding until it serves, and each 256 findings take a read and a write on each fenced shard.
+236 lines of the product were added, and 34 removed. A fenced shard holds up to about 600 bytes for each finding until it serves, and each 256 findings take a read and a write on each fenced shard.
 
 ## Limits
 If a further forced recovery comes between the interruption and the repetition, its rings are compared with partly overwritten ones, and the report can include an event that is lost whole.

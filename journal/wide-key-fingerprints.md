@@ -22,12 +22,13 @@ Each of the three hashes has 64 bits of SHA-256. The order of a set or map count
 | A flag in the shape that may precede any container | Chosen. Every decoder already accepts a shape, and only the fingerprint reads the flag |
 
 The shard that stores an outcome has no classes, so the caller sends the hash of its result type, and marks the declared order. A parameter of a type variable has no declared order.
+The id of an HTTP look-up names the result type too, with or without a key. It had 16 bits of its hash, and now has 32.
 
 ## Cost
 - A keyed outcome and a keyed request id have 24 more bytes. A keyed Java call and every HTTP call have 9 more, a version pin 4, and an argument with a declared order 5.
 - The arguments of a keyed call are canonicalized and hashed twice, the second time for the old hash. That was not timed.
 - A Java call without a key has no more bytes, unless it has such an argument.
 - A caller that rebuilds a `LinkedHashMap` argument in another order for a repetition now gets `IdempotencyKeyException`.
-- No lines were removed: about 130 were added.
+- 278 lines of the product were added, and 102 removed.
 
 **Tests.** `CallFingerprintTest` has the colliding pair, and an id that the previous build computed. `IdempotencyKeyTest.orderDistinguishesCallsIfTheDeclaredTypeHasOne`, `EventRoutesTest.declaredOrderDistinguishesCalls`.

@@ -1,5 +1,7 @@
 # A multi-release jar ran its base classes
 
+The fix of the regression is superseded by [`cluster start` never deploys](../start-never-deploys.md).
+
 **Found by** an independent tester. `java -cp` ran other code than the nodes.
 
 **Cause.** `JarReader` skipped `META-INF/versions`.

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.jar.JarFile;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Type;
 
@@ -39,15 +38,7 @@ public final class ApplicationLoader {
    * name.
    */
   public static Map<String, byte[]> selectClassFiles(Path jarFile) {
-    return retainUsedClasses(JarReader.readClassFiles(jarFile));
-  }
-
-  /** Like {@link #selectClassFiles}, but ignores {@code META-INF/versions}, as 0.1.0 did. */
-  public static Map<String, byte[]> selectBaseClassFiles(Path jarFile) {
-    return retainUsedClasses(JarReader.readClassFiles(jarFile, JarFile.baseVersion()));
-  }
-
-  private static Map<String, byte[]> retainUsedClasses(Map<String, byte[]> classFiles) {
+    Map<String, byte[]> classFiles = JarReader.readClassFiles(jarFile);
     Set<String> selectedNames = createSelector(classFiles).selectClasses().keySet();
     classFiles.keySet().removeIf(name -> !selectedNames.contains(name.replace('.', '/')));
     return classFiles;

@@ -29,14 +29,9 @@ final class JarReader {
    * them. Only the central directory, at the end of the file, says which entries a jar has.
    */
   static Map<String, byte[]> readClassFiles(Path jarFile) {
-    return readClassFiles(jarFile, JAVA_VERSION);
-  }
-
-  /** Returns the class files that a JVM of {@code javaVersion} would find. */
-  static Map<String, byte[]> readClassFiles(Path jarFile, Runtime.Version javaVersion) {
     Map<String, byte[]> classFiles = new TreeMap<>();
     int remainingBytes = MAX_TOTAL_CLASS_MIB << 20;
-    try (JarFile jar = new JarFile(jarFile.toFile(), false, JarFile.OPEN_READ, javaVersion)) {
+    try (JarFile jar = new JarFile(jarFile.toFile(), false, JarFile.OPEN_READ, JAVA_VERSION)) {
       for (JarEntry entry : jar.versionedStream().toList()) {
         if (isClassFile(entry.getName())) {
           byte[] classFile = readEntry(jar, entry, remainingBytes);

@@ -10,10 +10,13 @@ import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedLoop;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovered map must distinguish a node that it has removed from one that it never had. */
 class DrainedNodeRejoinTest {
@@ -30,9 +33,10 @@ class DrainedNodeRejoinTest {
     }
   }
 
-  @Test
-  void drainThatTheSurvivorMissedIsNotUndone() {
-    SimulatedCluster cluster = startCluster(/* seed= */ 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void drainThatTheSurvivorMissedIsNotUndone(int loopCount) {
+    SimulatedCluster cluster = startCluster(/* seed= */ 1, loopCount);
     SimulatedNode survivor = listMetadataNodes(cluster).getLast();
     SimulatedNode drainedNode = findNodeWithoutMetadata(cluster);
     List<SimulatedNode> otherNodes =
@@ -51,15 +55,16 @@ class DrainedNodeRejoinTest {
         .as("active members after the recovery")
         .doesNotContain(drainedNode.getAddress());
     cluster.runUntil(
-        () -> survivor.getNode().getMap().findMember(drainedNode.getAddress()) == null,
+        () -> survivor.getNode().getMap().getLoops(drainedNode.getAddress()).isEmpty(),
         "the drained node has left again");
   }
 
-  private static SimulatedCluster startCluster(long seed) {
+  private static SimulatedCluster startCluster(long seed, int loopCount) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Vertex.class))
             .setSeed(seed)
             .setNodeCount(6)
+            .setLoopCount(loopCount)
             .configureNodes(config -> config.setShardCount(2).setBalancerEnabled(false))
             .start();
     cluster.runFor(Duration.ofSeconds(3));
@@ -83,8 +88,10 @@ class DrainedNodeRejoinTest {
   private static void recoverShards(
       SimulatedCluster cluster, SimulatedNode survivor, List<SimulatedNode> lostNodes) {
     cluster.runFor(Duration.ofSeconds(3));
-    ReplicationHost replication = survivor.getNode().getReplicationHost();
-    survivor.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));
+    for (SimulatedLoop loop : survivor.getLoops()) {
+      ReplicationHost replication = loop.getNode().getReplicationHost();
+      loop.execute(() -> replication.getGroups().forEach(replication::forceSoleMembership));
+    }
     cluster.runFor(Duration.ofSeconds(3));
     lostNodes.forEach(SimulatedNode::restart);
     cluster.runFor(Duration.ofSeconds(10));
@@ -101,7 +108,7 @@ class DrainedNodeRejoinTest {
   }
 
   private static void assertDrainedNodeStaysRemoved(long seed, boolean isAssignmentLost) {
-    SimulatedCluster cluster = startCluster(seed);
+    SimulatedCluster cluster = startCluster(seed, /* loopCount= */ 1);
     List<SimulatedNode> metadataNodes = listMetadataNodes(cluster);
     SimulatedNode survivor = metadataNodes.getLast();
     SimulatedNode drainedNode = findNodeWithoutMetadata(cluster);

@@ -54,6 +54,16 @@ public final class Deployer {
     return deployBundle(bundle, Confirmations.ofDrops(droppedNames));
   }
 
+  /** Returns the version that the cluster runs. */
+  public CompletableFuture<ApplicationVersion> fetchVersion() {
+    // An installation changes nothing on a shard that has a version.
+    return runEvent(
+            ApplicationKeys.PRIMARY_SHARD,
+            DeploymentEvents.encodeInstall(),
+            "cannot read the version of the application")
+        .thenApply(DeploymentStatus::version);
+  }
+
   private CompletableFuture<Void> stageOnOtherShards(byte[] payload) {
     CompletableFuture<?>[] chains =
         new CompletableFuture<?>[Math.clamp(MAX_STAGING_BYTES / payload.length, 1, shardCount)];

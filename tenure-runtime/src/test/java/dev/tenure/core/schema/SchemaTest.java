@@ -136,6 +136,20 @@ class SchemaTest {
     }
   }
 
+  /** The fingerprint has the same 16 bits for this name as for {@code long}. */
+  @StoredAs("Reading114304")
+  record Reading(long value) {}
+
+  @Context
+  @StoredAs("Meter")
+  static class RecordMeter {
+    @Id final String id = "";
+
+    public Reading read() {
+      return new Reading(12);
+    }
+  }
+
   @Test
   void resultIdDoesNotFindAnotherResultType() {
     Schema before = Schema.of(List.of(LongMeter.class));
@@ -143,10 +157,16 @@ class SchemaTest {
     int resultId =
         Invocation.ofCall(
                 StoredNames.getContextKey(Ref.of(LongMeter.class, "m")), read, new byte[0])
+            .withResultTypeHash(read)
             .computeResultId();
 
     assertThat(before.findResultType(resultId)).isEqualTo(ValueType.of(long.class));
     assertThat(Schema.of(List.of(DoubleMeter.class)).findResultType(resultId)).isNull();
+    Schema colliding = Schema.of(List.of(RecordMeter.class, Reading.class));
+    assertThat(colliding.findResultType(resultId)).isNull();
+    int shortResultId = Fingerprints.computeShortResultId(read.getId(), read.getFingerprint());
+    assertThat(before.findResultType(shortResultId)).isEqualTo(ValueType.of(long.class));
+    assertThat(colliding.findResultType(shortResultId)).isEqualTo(ValueType.of(Reading.class));
   }
 
   @Test

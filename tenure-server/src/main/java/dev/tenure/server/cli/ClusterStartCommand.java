@@ -1,7 +1,6 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.deployment.CodeBundle;
-import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
@@ -89,15 +88,6 @@ final class ClusterStartCommand implements Callable<Integer> {
         LoopCount.requireStoredLoops(
             options.getLoopCount(), LoopDirectories.countDirectories(node.getDataDirectory()));
       }
-      StartedJars jars = new StartedJars(directory);
-      if (saved.isEmpty()) {
-        jars.recordSuccess(bundle.getDigest());
-      } else {
-        jars.migrateDigest(options.applicationJar, bundle.getDigest());
-      }
-      if (jars.needsDeployment(bundle.getDigest())) {
-        jars.recordAttempt(bundle.getDigest());
-      }
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {
         // The default depends on the loops that the nodes have chosen, so only the map has it.
@@ -105,9 +95,8 @@ final class ClusterStartCommand implements Callable<Integer> {
         LocalCluster.open(directory, settings.withNodeOption("--shards", shardCount))
             .saveConfiguration();
       }
-      deployIfChanged(cluster, bundle, jars);
-      // Only now, since the deployment may replace an application that running nodes cannot load.
       cluster.awaitAllNodes();
+      StartedJar.verifyJar(cluster, options.applicationJar, bundle);
     }
     return ExitCode.OK;
   }
@@ -141,22 +130,6 @@ final class ClusterStartCommand implements Callable<Integer> {
         (System.nanoTime() - startNs) / 1e9,
         cluster.getDescriptorFile());
     return map;
-  }
-
-  /**
-   * Deploys a jar that differs from the previous call's. Repeating a call thus undoes no {@code
-   * tenure deploy}.
-   */
-  private static void deployIfChanged(LocalCluster cluster, CodeBundle bundle, StartedJars jars)
-      throws IOException {
-    if (!jars.needsDeployment(bundle.getDigest())) {
-      jars.recordSkippedStart(bundle.getDigest());
-      return;
-    }
-    try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      DeployCommand.deployBundle(session, bundle, Confirmations.ofDrops(List.of()));
-    }
-    jars.recordSuccess(bundle.getDigest());
   }
 
   /** Returns the founding options and the defaults of a new cluster. */

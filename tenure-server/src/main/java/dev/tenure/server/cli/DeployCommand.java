@@ -51,17 +51,10 @@ final class DeployCommand implements Callable<Integer> {
     CodeBundle bundle = Deployments.readBundle(applicationJar);
     JacksonAnnotations.checkJar(applicationJar);
     try (AdminSession session = cluster.openAdminSession()) {
-      deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames));
+      System.out.printf(
+          "The cluster runs application %s.%n",
+          Deployments.deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames)));
     }
-    new StartedJars(cluster.descriptorFile.resolveSibling("."))
-        .recordDeployCommand(bundle.getDigest());
     return ExitCode.OK;
-  }
-
-  static void deployBundle(AdminSession session, CodeBundle bundle, Confirmations confirmations)
-      throws IOException {
-    System.out.printf(
-        "The cluster runs application %s.%n",
-        Deployments.deployBundle(session, bundle, confirmations));
   }
 }

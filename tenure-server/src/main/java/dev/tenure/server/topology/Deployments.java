@@ -8,7 +8,6 @@ import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
-import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
@@ -47,18 +46,15 @@ public final class Deployments {
   /** Runs {@link Deployer#deployBundle} to its end. */
   public static ApplicationVersion deployBundle(
       AdminSession session, CodeBundle bundle, Confirmations confirmations) throws IOException {
-    ClusterMap map = session.awaitMap();
-    Deployer deployer =
-        new Deployer(
-            (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
-            map.getShardCount());
-    try {
-      ApplicationVersion version = deployer.deployBundle(bundle, confirmations).join();
-      loadStoredVersion(session);
-      return version;
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-    }
+    ApplicationVersion version =
+        awaitVersion(createDeployer(session).deployBundle(bundle, confirmations));
+    loadStoredVersion(session);
+    return version;
+  }
+
+  /** Returns the version that the cluster runs. */
+  public static ApplicationVersion fetchVersion(AdminSession session) throws IOException {
+    return awaitVersion(createDeployer(session).fetchVersion());
   }
 
   /**
@@ -71,6 +67,21 @@ public final class Deployments {
         DeploymentService.LOAD_COMMAND,
         AdminClient.NO_ARGUMENTS,
         LOAD_TIMEOUT);
+  }
+
+  private static Deployer createDeployer(AdminSession session) throws IOException {
+    return new Deployer(
+        (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
+        session.awaitMap().getShardCount());
+  }
+
+  private static ApplicationVersion awaitVersion(CompletableFuture<ApplicationVersion> version)
+      throws IOException {
+    try {
+      return version.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
   }
 
   private static CompletableFuture<AdminResult> sendToLeader(

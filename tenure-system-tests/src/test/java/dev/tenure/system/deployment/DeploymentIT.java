@@ -51,17 +51,20 @@ class DeploymentIT {
   }
 
   @Test
-  void restartWithAnotherJarDeploysItOnlyIfItIsCompatible() throws Exception {
+  void restartWithAnotherJarKeepsTheStoredVersion() throws Exception {
     startCluster(Journal.class, 0);
     JournalHistory history;
     try (TenureClient client = TenureClient.connect(getDescriptorFile())) {
       history = new JournalHistory(client, new SplittableRandom(1));
     }
     stopCluster();
-    assertThat(startCluster(Scrapbook.class, 1))
+    assertThat(startCluster(Logbook.class, 1))
+        .contains("serves application version 1", "tenure deploy");
+    checkVersion(history, 1);
+    assertThat(awaitExit(startDeployment(Scrapbook.class), 1))
         .contains("Scrapbook.sheets changed from List<", "Sheet was removed");
     checkVersion(history, 1);
-    assertThat(startCluster(Logbook.class, 0)).contains("runs application version 2");
+    assertThat(awaitExit(startDeployment(Logbook.class), 0)).contains("runs application version 2");
     checkVersion(history, 2);
   }
 

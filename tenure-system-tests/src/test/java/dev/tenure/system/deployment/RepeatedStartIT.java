@@ -3,13 +3,14 @@ package dev.tenure.system.deployment;
 import static dev.tenure.system.Commands.runTenure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code cluster start} with a jar that only {@code deploy --drop} can deploy. */
+/** {@code cluster start} never deploys. */
 class RepeatedStartIT {
   @TempDir Path directory;
 
@@ -19,33 +20,24 @@ class RepeatedStartIT {
   }
 
   @Test
-  void repeatedStartUndoesNoDeploymentAndAllowsARollback() throws IOException {
+  void startAcceptsOnlyTheRunningJarAndThatOfTheLastSuccessfulStart() throws IOException {
     Path firstJar = writeJar("int balance;");
-    Path secondJar = writeJar("int credit;");
-    Path descriptorFile = directory.resolve("cluster/cluster.json");
-    startCluster(firstJar, 0);
-    assertThat(startCluster(secondJar, 1)).contains("Account.balance");
-    runTenure(
-        0, "deploy", "--cluster", descriptorFile, "--app", secondJar, "--drop", "Account.balance");
-    runTenure(0, "deploy", "--cluster", descriptorFile, "--app", writeJar("int credit, limit;"));
-
-    assertThat(startCluster(secondJar, 0)).doesNotContain("runs application version");
-    // The rollback is attempted, and needs a confirmation too.
-    assertThat(startCluster(firstJar, 1)).contains("Account.credit");
-  }
-
-  @Test
-  void repeatedStartUndoesNoDeploymentIfItFirstFailedBeforeDeploying() throws IOException {
     Path secondJar = writeJar("int balance, credit;");
-    Path descriptorFile = directory.resolve("cluster/cluster.json");
-    startCluster(writeJar("int balance;"), /* nodeCount= */ 2, 0);
-    assertThat(startCluster(secondJar, /* nodeCount= */ 1, 1)).contains("--nodes is 1");
-    runTenure(0, "deploy", "--cluster", descriptorFile, "--app", secondJar);
-    runTenure(
-        0, "deploy", "--cluster", descriptorFile, "--app", writeJar("int balance, credit, limit;"));
+    Path thirdJar = writeJar("int balance, credit, limit;");
+    startCluster(firstJar, 0);
+    assertThat(startCluster(secondJar, 1))
+        .contains("serves application version 1", "tenure deploy");
 
-    assertThat(startCluster(secondJar, /* nodeCount= */ 2, 0))
-        .doesNotContain("runs application version");
+    // The start command knows nothing of a deployment through a copy of the descriptor.
+    Path descriptorCopy = directory.resolve("cluster.json");
+    ClusterDescriptor.read(directory.resolve("cluster/cluster.json")).write(descriptorCopy);
+    runTenure(0, "deploy", "--cluster", descriptorCopy, "--app", secondJar);
+    runTenure(0, "deploy", "--cluster", descriptorCopy, "--app", thirdJar);
+
+    startCluster(firstJar, 0);
+    assertThat(startCluster(secondJar, 1)).contains("serves application version 3");
+    startCluster(thirdJar, 0);
+    assertThat(startCluster(firstJar, 1)).contains("serves application version 3");
   }
 
   private Path writeJar(String members) {
@@ -53,20 +45,8 @@ class RepeatedStartIT {
   }
 
   private String startCluster(Path jar, int expectedExitCode) throws IOException {
-    return startCluster(jar, /* nodeCount= */ 1, expectedExitCode);
-  }
-
-  private String startCluster(Path jar, int nodeCount, int expectedExitCode) throws IOException {
     Path dataDirectory = directory.resolve("cluster");
     return runTenure(
-        expectedExitCode,
-        "cluster",
-        "start",
-        "--nodes",
-        nodeCount,
-        "--data",
-        dataDirectory,
-        "--app",
-        jar);
+        expectedExitCode, "cluster", "start", "--nodes", 1, "--data", dataDirectory, "--app", jar);
   }
 }

@@ -36,7 +36,14 @@ public final class Fingerprints {
   }
 
   /** Returns an id of a method that changes with its declared result type. */
-  static int computeResultId(int methodId, long fingerprint) {
+  static int computeResultId(int methodId, long resultTypeHash) {
+    return methodId ^ (int) resultTypeHash;
+  }
+
+  /**
+   * Returns the result id of formats 2 to 4, which depends on 16 bits of the result type's hash.
+   */
+  static int computeShortResultId(int methodId, long fingerprint) {
     return methodId ^ getShortResultTypeHash(fingerprint);
   }
 

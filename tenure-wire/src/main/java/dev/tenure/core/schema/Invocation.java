@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param typesHash {@link MethodModel#hashParameterTypes} for the class that the caller took the
  *     target to have, if converting the arguments depended on it; else 0
  * @param resultTypeHash of the result type that the caller expects, or 0. Only a call with an
- *     idempotency key needs it
+ *     idempotency key or from HTTP needs it
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Invocation(
@@ -168,9 +168,12 @@ public record Invocation(
     return writer.writeInt(methodId).writeLong(fingerprint).writeRaw(arguments).toByteArray();
   }
 
-  /** Returns the id by which {@link Schema#findResultType} finds the type of the result later. */
+  /**
+   * Returns the id by which {@link Schema#findResultType} finds the type of the result later. It
+   * needs {@link #withResultTypeHash}.
+   */
   public int computeResultId() {
-    return Fingerprints.computeResultId(methodId, fingerprint);
+    return Fingerprints.computeResultId(methodId, resultTypeHash);
   }
 
   /** Returns the first context among the arguments of a call, else the target. */

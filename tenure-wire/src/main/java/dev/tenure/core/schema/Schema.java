@@ -33,8 +33,10 @@ public final class Schema {
     this.methodsById = new IdTable<>(methodsById);
     // An outcome that release 0.1.0 stored is looked up with the method's own id.
     this.methodsByResultId = new HashMap<>(methodsById);
-    methodsById.forEach((id, method) ->
-        methodsByResultId.put(Fingerprints.computeResultId(id, method.getFingerprint()), method));
+    methodsById.forEach((id, method) -> {
+      methodsByResultId.put(Fingerprints.computeShortResultId(id, method.getFingerprint()), method);
+      methodsByResultId.put(Fingerprints.computeResultId(id, method.getResultTypeHash()), method);
+    });
     this.codecs = codecs;
     this.exceptionCodec = new ExceptionCodec(codecs);
   }
