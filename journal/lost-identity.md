@@ -10,7 +10,7 @@ Three known issues gave a silently false `==`:
 - Release 0.1.0 stored no ids. On real processes, `state == State.CLOSED` was false for a stored `CLOSED`.
 - The check of constants skipped literals, `Byte` and `Boolean`, and took a constant that left its list for a harmless removal.
 
-That check had a detector of moves and seven kinds of report, most of them added for one bug each.
+That check had a detector of moves and eight kinds of report, most of them added for one bug each.
 
 Two tests showed that no decoding can be right. `status = Status.FROZEN` and `status = new Status("frozen")` store the
 same bytes without ids, and expected true and false.
