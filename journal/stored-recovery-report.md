@@ -25,7 +25,7 @@ The command that ends a shard's fence deletes its copy.
 236 lines of the product were added, and 34 removed. A fenced shard holds up to about 600 bytes for each finding until it serves, and each 256 findings take a read and a write on each fenced shard.
 
 ## Limits
-If a further forced recovery comes between the interruption and the repetition, its rings are compared with partly overwritten ones, and the report can include an event that is lost whole.
+If a further forced recovery comes between the interruption and the repetition, its rings are compared with partly overwritten ones, so a new finding can be an event that is lost whole. A stored report of other recoveries shows that case exactly, and each new finding then says that the other shards may have lost their parts too (`PARTIAL_OR_LOST_EVENT`).
 Lost and outdated contexts and removed edges are not stored: each is printed before it is repaired.
 
 **Tests.** `PartialEventTest.repetitionOfAnInterruptedRecoveryReportsExactlyThePartialEvents` interrupts before each of the first 20 writes, and `attemptThatFailsAfterItsReportDoesNotRepeatIt`.

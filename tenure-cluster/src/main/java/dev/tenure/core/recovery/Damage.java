@@ -21,7 +21,13 @@ public enum Damage {
   EARLIER_PARTIAL_EVENTS(
       "Shard %d lost its part of %d earlier events, whose contexts are no longer recorded."),
   /** Like {@link #PARTIAL_EVENT}, but the shard may have applied it and overwritten its record. */
-  UNCONFIRMED_EVENT("Shard %d may or may not have its part of an event that wrote %s.");
+  UNCONFIRMED_EVENT("Shard %d may or may not have its part of an event that wrote %s."),
+  /**
+   * Like {@link #PARTIAL_EVENT}, but an interrupted recovery may have overwritten the evidence of a
+   * whole loss.
+   */
+  PARTIAL_OR_LOST_EVENT(
+      "Shard %d lost its part of an event that wrote %s, and the other shards may have lost theirs.");
 
   /** Receives damage before it is repaired, so a repeated attempt may report it again. */
   @FunctionalInterface
@@ -50,7 +56,7 @@ public enum Damage {
               .gather(Gatherers.windowFixed(2))
               .map(names -> template.formatted(names.getFirst(), names.getLast()))
               .toList();
-      case PARTIAL_EVENT, UNCONFIRMED_EVENT ->
+      case PARTIAL_EVENT, UNCONFIRMED_EVENT, PARTIAL_OR_LOST_EVENT ->
           List.of(template.formatted(shard, joinNames(contextNames, omittedCount)));
       case EARLIER_PARTIAL_EVENTS -> List.of(template.formatted(shard, omittedCount));
     };

@@ -94,8 +94,21 @@ final class PartialEventReport {
     return storedReports.values().stream().anyMatch(stored -> stored.fences().containsAll(fences));
   }
 
+  /** Weakens a new finding if an earlier attempt may have overwritten some of the rings. */
   void addFinding(Finding finding) {
-    findings.add(finding);
+    boolean isAmbiguous =
+        finding.damage() == Damage.PARTIAL_EVENT
+            && !findings.contains(finding)
+            && storedReports.values().stream().anyMatch(stored -> !stored.fences().isEmpty());
+    findings.add(
+        isAmbiguous
+            ? new Finding(
+                Damage.PARTIAL_OR_LOST_EVENT,
+                finding.contexts(),
+                finding.shard(),
+                finding.omittedCount(),
+                finding.source())
+            : finding);
   }
 
   /** Returns once every fenced shard has the whole report durably. */

@@ -238,6 +238,41 @@ class PartialEventTest {
         /* isTargetWritten= */ false, (cluster, seed) -> interruptRecovery(cluster, seed % 20));
   }
 
+  /** The shard stays fenced after the interruption, and is then recovered a second time. */
+  @Test
+  void secondForcedRecoveryCallsNoWhollyLostEventPartial() {
+    int ambiguousCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SimulatedCluster cluster = createBuilder(4).setSeed(seed).start();
+      Map<ContextKey, Ref<Purse>> owners = createOwners(cluster, /* isTargetWritten= */ false);
+      rollBackToDifferentInstants(
+          cluster, List.copyOf(owners.values()), false, new SplittableRandom(seed));
+      interruptRecovery(cluster, seed % 20);
+      int shard = seed % 4;
+      SimulatedNode survivor = cluster.awaitLeader(shard);
+      survivor.execute(() -> survivor.getNode().getReplicationHost().forceSoleMembership(shard));
+      cluster.runFor(Duration.ofSeconds(5));
+
+      Map<ContextKey, Damage> damages = new HashMap<>();
+      new AdminConnection(cluster)
+          .reconcileShards((damage, contexts, _, _) ->
+              contexts.forEach(context -> damages.put(context, damage)));
+
+      for (Map.Entry<ContextKey, Ref<Purse>> owner : owners.entrySet()) {
+        Damage damage = damages.get(owner.getKey());
+        if (cluster.getClient().call(owner.getValue(), Purse::sumBalances) != 0) {
+          assertThat(damage).as("seed %d, %s", seed, owner.getKey()).isNotNull();
+        } else if (damage != null) {
+          assertThat(damage)
+              .as("seed %d, %s", seed, owner.getKey())
+              .isEqualTo(Damage.PARTIAL_OR_LOST_EVENT);
+          ambiguousCount++;
+        }
+      }
+    }
+    assertThat(ambiguousCount).isPositive();
+  }
+
   @Test
   void attemptThatFailsAfterItsReportDoesNotRepeatIt() {
     SimulatedCluster cluster = createBuilder(2).start();
@@ -287,15 +322,7 @@ class PartialEventTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedCluster cluster = createBuilder(4).setSeed(seed).start();
       TenureClient client = cluster.getClient();
-      Map<ContextKey, Ref<Purse>> owners = new TreeMap<>();
-      for (int index = 0; index < 60; index++) {
-        Ref<Purse> owner = createPurses(client, "owner" + index, "member" + index);
-        owners.put(createKey((isTargetWritten ? "owner" : "member") + index), owner);
-        if (!isTargetWritten) {
-          client.call(owner, Purse::createIndirectMember, "leaf" + index);
-        }
-      }
-      cluster.runUntilSettled();
+      Map<ContextKey, Ref<Purse>> owners = createOwners(cluster, isTargetWritten);
       rollBackToDifferentInstants(
           cluster, List.copyOf(owners.values()), isTargetWritten, new SplittableRandom(seed));
       beforeRecovery.accept(cluster, seed);
@@ -314,6 +341,22 @@ class PartialEventTest {
       }
     }
     assertThat(partialCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Returns 60 owners, each by a context that its transfer writes. */
+  private static Map<ContextKey, Ref<Purse>> createOwners(
+      SimulatedCluster cluster, boolean isTargetWritten) {
+    TenureClient client = cluster.getClient();
+    Map<ContextKey, Ref<Purse>> owners = new TreeMap<>();
+    for (int index = 0; index < 60; index++) {
+      Ref<Purse> owner = createPurses(client, "owner" + index, "member" + index);
+      owners.put(createKey((isTargetWritten ? "owner" : "member") + index), owner);
+      if (!isTargetWritten) {
+        client.call(owner, Purse::createIndirectMember, "leaf" + index);
+      }
+    }
+    cluster.runUntilSettled();
+    return owners;
   }
 
   /** Copies each disk during one transfer of each owner, and recovers every group from a copy. */

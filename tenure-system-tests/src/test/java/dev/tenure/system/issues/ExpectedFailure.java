@@ -7,8 +7,9 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of one of the README's known issues. The test runs, and is reported as skipped if
- * it fails with {@link #message}. Any other result fails the build.
+ * Marks the test of one of the README's known issues, or of a limit in docs/fault-model.md. The
+ * test runs, and is reported as skipped if it fails with {@link #message}. Any other result fails
+ * the build.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
