@@ -1,11 +1,15 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Gives the current application to a node that stores no replica, or missed a deployment. */
 public final class ApplicationDownload {
@@ -34,6 +38,12 @@ public final class ApplicationDownload {
    */
   public static Application loadApplication(VersionedRunner runner, byte[] bundle) {
     return runner.loadApplication(new CodeBundle(bundle));
+  }
+
+  /** Like {@link #loadApplication}, in a process that runs no events. */
+  public static Schema loadSchema(
+      byte[] bundle, Function<Map<String, byte[]>, ApplicationCode> loader) {
+    return new ApplicationCache(loader).loadApplication(new CodeBundle(bundle)).code().getSchema();
   }
 
   private static AdminResult readBundle(Node node, int shard, VersionPin pin) {

@@ -1,7 +1,6 @@
 package dev.tenure.core.node;
 
 import dev.tenure.core.admin.AdminRegistry;
-import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.execution.SystemEvents;
 import java.util.function.Function;
 
@@ -37,17 +36,7 @@ public final class DeadLetterCommands {
       NodeServices services,
       String name,
       Function<String, byte[]> encoder) {
-    registry.registerCommand(
-        name,
-        (arguments, callback) -> {
-          int shard = arguments.readInt();
-          services.getMap().requireShard(shard);
-          services
-              .getShards()
-              .submitSystemEvent(
-                  shard,
-                  encoder.apply(arguments.readString()),
-                  reply -> callback.accept(AdminResult.ofReply(reply)));
-        });
+    services.registerSystemEvent(
+        registry, name, arguments -> encoder.apply(arguments.readString()));
   }
 }

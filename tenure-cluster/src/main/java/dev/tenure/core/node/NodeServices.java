@@ -1,6 +1,9 @@
 package dev.tenure.core.node;
 
+import dev.tenure.core.admin.AdminRegistry;
+import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.BackupService;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +121,25 @@ final class NodeServices implements ReplicationHost.Listener {
         : shardsByProblem.entrySet().stream()
             .map(entry -> "each replica of shards " + entry.getValue() + " " + entry.getKey())
             .collect(Collectors.joining("; "));
+  }
+
+  /**
+   * Registers a command that runs an idempotent system event on the shard in its first four bytes.
+   * {@code encoder} converts the other arguments to the event's payload.
+   */
+  void registerSystemEvent(
+      AdminRegistry registry, String name, Function<ByteReader, byte[]> encoder) {
+    registry.registerCommand(
+        name,
+        (arguments, callback) -> {
+          int shard = arguments.readInt();
+          getMap().requireShard(shard);
+          getShards()
+              .submitSystemEvent(
+                  shard,
+                  encoder.apply(arguments),
+                  reply -> callback.accept(AdminResult.ofReply(reply)));
+        });
   }
 
   ShardHost getShards() {

@@ -5,12 +5,14 @@ import dev.tenure.OwnershipException;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.ownership.ContextCatalog;
+import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.FieldTrees;
 import dev.tenure.core.value.IdTable;
 import dev.tenure.core.value.InvalidValueException;
 import java.lang.reflect.Modifier;
@@ -35,6 +37,7 @@ final class ApplicationCatalog implements ContextCatalog {
   private final IdTable<ContextClass> classesById;
   private final RegionalRulesListener rulesListener;
   private final Rejections rejections;
+  private final FieldTrees fieldTrees;
   private final String[] initializerRuleIds;
   private final LostIdentityCheck identityCheck;
 
@@ -44,6 +47,7 @@ final class ApplicationCatalog implements ContextCatalog {
     this.rejections = new Rejections(code.getClassLoader());
     this.initializerRuleIds = code.getInitializerRuleIds().toArray(String[]::new);
     this.schema = code.getSchema();
+    this.fieldTrees = new FieldTrees(schema.getCodecs());
     this.identityCheck =
         new LostIdentityCheck(schema.getCodecs(), history.classesWithLostIdentity());
     this.methods = new MethodLookup(this, history.formerCalls());
@@ -64,6 +68,10 @@ final class ApplicationCatalog implements ContextCatalog {
 
   MethodLookup getMethods() {
     return methods;
+  }
+
+  FieldTrees getFieldTrees() {
+    return fieldTrees;
   }
 
   Rejections getRejections() {

@@ -31,6 +31,7 @@ public final class SystemEvents {
   private static final int PURGE = 7;
   private static final int LIST_RECURSIVE_CLASSES = 8;
   private static final int REPAIR_EDGE_ORDER = 9;
+  private static final int INSPECT = 10;
 
   private SystemEvents() {}
 
@@ -96,6 +97,13 @@ public final class SystemEvents {
     return new ByteReader(result).readList(reader -> DeadLetter.decode(Unit.readFrom(reader)));
   }
 
+  /** Returns the payload of a {@link FieldInspection}. */
+  public static byte[] encodeInspect(ContextKey context, FieldInspection.Extent extent) {
+    return Invocation.ofSystemEvent(
+            context, INSPECT, new ByteWriter().writeEnum(extent).toByteArray())
+        .encode();
+  }
+
   /** Returns the payload of a {@link StatePurge} event. */
   public static byte[] encodePurge(List<StatePurge.Task> tasks) {
     return Invocation.ofSystemEvent(
@@ -153,6 +161,10 @@ public final class SystemEvents {
       case MOVE -> moveContexts(arguments, table, graph);
       case DESCRIBE ->
           Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
+      case INSPECT ->
+          new FieldInspection(
+                  table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
+              .recordFields();
       case REFRESH_DOMINATORS -> {
         sendDominatorTasks(
             new DominatorRefresh(graph, outbox)

@@ -19,7 +19,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tenure backup}. */
@@ -32,12 +31,7 @@ final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BACKUP", description = "The file to create.")
   Path backupFile;
 
-  @Option(
-      names = "--max-pause-ms",
-      paramLabel = "MILLISECONDS",
-      description =
-          "How long commits may be delayed. It must exceed a round trip to the nodes. Default: ${DEFAULT-VALUE}.")
-  int maxPauseMs = BackupClient.DEFAULT_MAX_PAUSE_MS;
+  @Mixin PauseOption pause = new PauseOption();
 
   @Override
   public Integer call() throws IOException {
@@ -50,9 +44,7 @@ final class BackupCommand implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     try (AdminSession session = cluster.openAdminSession()) {
-      ClusterMap map = session.awaitMap();
-      BackupHeader header =
-          new BackupHeader(map.clusterId(), map.getShardCount(), map.policy(), Instant.now());
+      BackupHeader header = createHeader(session);
       int attemptCount = writeFile(new SessionConnection(session), header, directory);
       System.out.printf(
           "Wrote %d bytes of cluster %s to %s in %.1f s (pauses: %d). It has every event acknowledged before %s.%n",
@@ -65,6 +57,12 @@ final class BackupCommand implements Callable<Integer> {
       RestoreCommand.printRequirements(header);
     }
     return ExitCode.OK;
+  }
+
+  /** Returns the header of a backup that starts now. */
+  static BackupHeader createHeader(AdminSession session) throws IOException {
+    ClusterMap map = session.awaitMap();
+    return new BackupHeader(map.clusterId(), map.getShardCount(), map.policy(), Instant.now());
   }
 
   /** The file gets its name only when it is durable and verified. Only its owner can read it. */
@@ -80,7 +78,7 @@ final class BackupCommand implements Callable<Integer> {
               header,
               Channels.newOutputStream(file),
               new SecureRandom().nextLong(),
-              maxPauseMs);
+              pause.maxPauseMs);
       int attemptCount = client.writeBackup();
       file.force(true);
       BackupFile _ = new BackupFile(() -> Files.newInputStream(partialFile));

@@ -30,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       ChangeAddressCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ExportCommand.class,
+      InspectCommand.class,
       TrainCommand.class,
     })
 public final class TenureCommand {

@@ -22,7 +22,7 @@ import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a tree as JSON. */
-final class JsonTreeWriter implements TreeWriter {
+public final class JsonTreeWriter implements TreeWriter {
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(16)).build())
@@ -48,8 +48,8 @@ final class JsonTreeWriter implements TreeWriter {
    *
    * @param quotesLongs whether to write as strings the classes of numbers that a double would round
    */
-  static void writeLine(OutputStream output, boolean quotesLongs, Consumer<TreeWriter> content)
-      throws IOException {
+  public static void writeLine(
+      OutputStream output, boolean quotesLongs, Consumer<TreeWriter> content) throws IOException {
     try (JsonGenerator generator = MAPPER.createGenerator(output)) {
       content.accept(new JsonTreeWriter(generator, quotesLongs));
       generator.writeRaw('\n');

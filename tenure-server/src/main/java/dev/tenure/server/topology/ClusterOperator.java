@@ -4,11 +4,13 @@ import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.execution.FieldInspection;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Generations;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.node.ContextMoveRequest;
+import dev.tenure.core.node.DataCommands;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.unit.ContextKey;
@@ -133,18 +135,23 @@ public final class ClusterOperator {
    * to {@code shard}. Returns how many contexts moved.
    */
   public int moveContext(String name, int shard, int maxDescendants) throws IOException {
-    byte[] key =
-        awaitSuccess(
-            session.sendToLeader(
-                shard,
-                ContextMoveRequest.PARSE_COMMAND,
-                writer -> writer.writeString(name),
-                COMMAND_TIMEOUT));
     ContextMoveRequest request =
-        new ContextMoveRequest(ContextKey.readFrom(new ByteReader(key)), shard, maxDescendants);
+        new ContextMoveRequest(parseContextName(shard, name), shard, maxDescendants);
     return SystemEvents.decodeMovedCount(
         awaitSuccess(
             session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
+  }
+
+  /** Returns the result of a {@link FieldInspection} of the context {@code name}. */
+  public byte[] inspectContext(String name, boolean isComplete) throws IOException {
+    ContextKey context = parseContextName(/* shard= */ 0, name);
+    int shard = context.getHashShard(session.awaitMap().getShardCount());
+    return awaitSuccess(
+        session.sendToLeader(
+            shard,
+            DataCommands.INSPECT,
+            DataCommands.encodeInspect(shard, context, isComplete),
+            COMMAND_TIMEOUT));
   }
 
   /** Returns the names of {@code contexts}, such as {@code Course/CS101}. */
@@ -195,6 +202,17 @@ public final class ClusterOperator {
             ClusterCommands.DECLARE_INTACT,
             writer -> writer.writeInt(shard),
             COMMAND_TIMEOUT));
+  }
+
+  private ContextKey parseContextName(int shard, String name) throws IOException {
+    byte[] key =
+        awaitSuccess(
+            session.sendToLeader(
+                shard,
+                ContextMoveRequest.PARSE_COMMAND,
+                writer -> writer.writeString(name),
+                COMMAND_TIMEOUT));
+    return ContextKey.readFrom(new ByteReader(key));
   }
 
   private Map<Address, NodeStatus> queryNodes(List<Address> addresses) {

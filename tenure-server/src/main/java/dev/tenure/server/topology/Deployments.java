@@ -2,6 +2,7 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.deployment.ApplicationDownload;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Confirmations;
@@ -9,6 +10,7 @@ import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Member;
+import dev.tenure.core.schema.Schema;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +69,18 @@ public final class Deployments {
         DeploymentService.LOAD_COMMAND,
         AdminClient.NO_ARGUMENTS,
         LOAD_TIMEOUT);
+  }
+
+  /** Loads the schema of the application that the cluster runs. */
+  public static Schema downloadSchema(AdminSession session) throws IOException {
+    // No application has this pin, so only the leader answers.
+    Message arguments = writer -> writer.writeInt(0).writeLong(0);
+    byte[] bundle =
+        session
+            .sendToLeader(0, ApplicationDownload.COMMAND, arguments, EVENT_TIMEOUT)
+            .join()
+            .getBodyOrThrow();
+    return ApplicationDownload.loadSchema(bundle, ApplicationLoader::loadClassFiles);
   }
 
   private static Deployer createDeployer(AdminSession session) throws IOException {

@@ -1,8 +1,10 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.LoggedDemand;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -62,6 +64,34 @@ public final class RestoredAttempts {
       writes.add(new Write(key.shard(), key.context(), new Unit(attempt.toKey(), record)));
     });
     return writes;
+  }
+
+  /**
+   * Returns the claims whose effects a restored cluster would apply first: those of the grants that
+   * a decision names. It would release every other grant.
+   */
+  public List<ContextClaims> listDecidedClaims() {
+    List<ContextClaims> claims = new ArrayList<>();
+    records.forEach((key, value) -> {
+      if (key.context().equals(SystemContexts.DECISIONS)) {
+        for (DecisionLog.Notice notice : DecisionLog.StoredDecision.decode(value).notices()) {
+          claims.addAll(listGrantedClaims(key.attempt(), notice));
+        }
+      }
+    });
+    return claims;
+  }
+
+  /** Returns none if the participant has applied {@code notice}, as {@link Participant} does. */
+  private List<ContextClaims> listGrantedClaims(AttemptId attempt, DecisionLog.Notice notice) {
+    byte[] record = records.get(new RecordKey(notice.shard(), SystemContexts.PREPARES, attempt));
+    if (record == null) {
+      return List.of();
+    }
+    ByteReader reader = new ByteReader(record);
+    Demand demand = LoggedDemand.readDemand(reader, notice.shard());
+    reader.readVarInt(); // The sequence number.
+    return GrantId.readFrom(reader).equals(notice.grant()) ? demand.contexts() : List.of();
   }
 
   private byte[] renumberPrepare(int shard, byte[] record) {

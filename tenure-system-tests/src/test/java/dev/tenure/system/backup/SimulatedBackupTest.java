@@ -323,8 +323,7 @@ class SimulatedBackupTest {
   }
 
   /** Injects faults shortly after commands are sent, so that they occur in every phase. */
-  private static ClusterConnection connectWithFaults(
-      SimulatedCluster cluster, FaultInjector faults) {
+  static ClusterConnection connectWithFaults(SimulatedCluster cluster, FaultInjector faults) {
     SimulatedConnection connection = new SimulatedConnection(cluster);
     RandomGenerator random = cluster.getSimulation().splitRandom();
     return connection.withFilter((name, commands) -> {

@@ -1,0 +1,80 @@
+package dev.tenure.core.value;
+
+import dev.tenure.core.codec.ByteWriter;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the values of a context's fields to {@linkplain Trees trees}, like an event's result. A
+ * tree has every field of a value under its Java name, whatever annotations that has. Thread-safe.
+ */
+public final class FieldTrees {
+  private final ValueCodecs codecs;
+  private final Map<Class<?>, TreeMembers> membersByClass = new ConcurrentHashMap<>();
+
+  public FieldTrees(ValueCodecs codecs) {
+    this.codecs = codecs;
+  }
+
+  public void writeValue(
+      ValueCodec codec, @Nullable Object value, ContextResolver resolver, TreeWriter output) {
+    writeEncodedValue(codec, codec.encodeResult(value, resolver), output);
+  }
+
+  /**
+   * Writes the first {@code entryLimit} entries of {@code container}, a collection or map. They are
+   * encoded one by one, since they may together exceed the size limit of a value.
+   *
+   * @return whether {@code container} has further entries
+   */
+  public boolean writeEntries(
+      ValueCodec codec,
+      Object container,
+      int entryLimit,
+      ContextResolver resolver,
+      TreeWriter output) {
+    boolean isMap = codec instanceof MapCodec;
+    ValueCodec firstCodec = codecs.getCodec(codec.getType().getArgument(0));
+    ValueCodec lastCodec = isMap ? codecs.getCodec(codec.getType().getArgument(1)) : firstCodec;
+    Iterator<?> entries =
+        (isMap ? ((Map<?, ?>) container).entrySet() : (Collection<?>) container).iterator();
+    ByteWriter content = new ByteWriter();
+    int entryCount = 0;
+    for (; entryCount < entryLimit && entries.hasNext(); entryCount++) {
+      Object value = entries.next();
+      if (isMap && value instanceof Map.Entry<?, ?> entry) {
+        content.writeRaw(firstCodec.encodeResult(entry.getKey(), resolver));
+        value = entry.getValue();
+      }
+      content.writeRaw(lastCodec.encodeResult(value, resolver));
+    }
+    ByteWriter encoded =
+        new ByteWriter().writeByte(isMap ? Tag.LINKED_MAP : Tag.LIST).writeVarInt(entryCount);
+    writeEncodedValue(
+        codec, encoded.writeRaw(content.getBuffer(), 0, content.getSize()).toByteArray(), output);
+    return entries.hasNext();
+  }
+
+  private void writeEncodedValue(ValueCodec codec, byte[] bytes, TreeWriter output) {
+    TreeDecoder.decodeResult(
+        codecs,
+        type -> membersByClass.computeIfAbsent(type, this::listAllMembers),
+        codec.getType(),
+        bytes,
+        output);
+  }
+
+  private TreeMembers listAllMembers(Class<?> type) {
+    Map<String, String> names = new HashMap<>();
+    ((StructCodec) codecs.getExactCodec(ValueType.of(type)))
+        .getMembers()
+        .listNames()
+        .forEach(name -> names.put(name, name));
+    return new TreeMembers(names, names, Set.of(), /* ignoresUnknownMembers= */ false);
+  }
+}
