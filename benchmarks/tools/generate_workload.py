@@ -4,6 +4,7 @@
 import gc
 import json
 
+from hard_workloads.writer import HARD_WORKLOADS, write_hard_workload
 from workload.opening import create_opening_traffic
 from workload.options import create_parser
 from workload.real_shape import create_real_shape_traffic
@@ -11,7 +12,7 @@ from workload.trace_writer import write_workload
 
 
 def main() -> None:
-    parser = create_parser(__doc__, ["opening", "real-shape"])
+    parser = create_parser(__doc__, ["opening", "real-shape", *HARD_WORKLOADS])
     parser.add_argument(
         "--hot-share", type=float, default=0.3, help="share of the requests for opening's hot department"
     )
@@ -21,6 +22,9 @@ def main() -> None:
     if not options.warmup_seconds >= 0:
         parser.error(f"--warmup-seconds must not be negative, got {options.warmup_seconds}")
     gc.disable()  # Generation creates no cyclic garbage, and full collections dominate the run time.
+    if options.name in HARD_WORKLOADS:
+        print(json.dumps(write_hard_workload(options)))
+        return
     if options.name == "opening":
         traffic = create_opening_traffic(options.seed, options.scale, options.hot_share)
     else:

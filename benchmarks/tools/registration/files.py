@@ -112,3 +112,8 @@ def write_catalog(catalog: Catalog, directory: Path) -> None:
         ENROLLMENT_HEADER,
         ((student.id, section.id) for student in students for section in student.initial_sections),
     )
+
+
+def format_trace_row(time_us: int, operation: str, values: list[str]) -> str:
+    """Return a line of trace.csv. values are ids and integers, which need no quoting."""
+    return f"{time_us},{operation},{','.join(values)}{',' * (3 - len(values))}\n"

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 
 from registration import rules
+from registration.files import format_trace_row
 
 from .traffic import Traffic
 
@@ -56,9 +57,8 @@ def sample_round(
         for section in (source, target):
             if section is not None:
                 changed_indexes.update(section.counter_indexes)
-        ids = [argument.id for argument in arguments]
         result.times_us.append(time_us)
-        result.lines.append(f"{time_us},{operation},{','.join(ids)}{',' * (3 - len(ids))}\n")
+        result.lines.append(format_trace_row(time_us, operation, [argument.id for argument in arguments]))
         if time_us >= 0:
             result.outcomes[operation, reason] += 1
     result.count_changes = {index: counts[index] - initial_counts[index] for index in changed_indexes}

@@ -1,5 +1,6 @@
-"""Writing of a trace, which is the merge of independent Poisson processes, one for each group of students.
+"""Writing of a catalog and its trace.
 
+The trace of a Traffic is the merge of independent Poisson processes, one for each group of students.
 Groups share only the enrollment counters. Before each round, each group is allowed an equal part of every counter's
 free seats. So a request that is sampled to commit almost always does in the merged trace.
 """
@@ -9,14 +10,15 @@ import multiprocessing
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
-from registration.files import TRACE_HEADER, write_catalog
+from registration.files import TRACE_HEADER, format_trace_row, write_catalog
 
+from .request_sampler import RequestSampler
 from .student_group import Round, initialize_group, sample_round
-from .traffic import Traffic
+from .traffic import TimedRequest, Traffic
 
 # The groups depend on the catalog alone, so that a seed gives the same trace on every machine.
 MIN_GROUP_SIZE = 25_000
@@ -28,11 +30,9 @@ def write_workload(
     traffic: Traffic, rate: float, start_seconds: float, end_seconds: float, output_directory: Path
 ) -> dict[str, Any]:
     """Write catalog/ and trace.csv, and return statistics of the rows with time_us >= 0."""
-    write_catalog(traffic.sampler.catalog, output_directory / "catalog")
     outcomes: Counter[tuple[str, str | None]] = Counter()
     total_row_count = 0
-    with open(output_directory / "trace.csv", "w", encoding="utf-8", newline="") as file:
-        file.write(TRACE_HEADER + "\n")
+    with create_workload_files(traffic.sampler, output_directory) as file:
         for rounds in sample_rounds(traffic, rate, start_seconds, end_seconds):
             times_us: list[int] = []
             lines: list[str] = []
@@ -43,6 +43,35 @@ def write_workload(
             file.write("".join([lines[index] for index in sorted(range(len(lines)), key=times_us.__getitem__)]))
             total_row_count += len(lines)
     return summarize_outcomes(outcomes, total_row_count)
+
+
+def write_serial_workload(
+    sampler: RequestSampler, requests: Iterable[TimedRequest], output_directory: Path
+) -> dict[str, Any]:
+    """Like write_workload, in one process. Each of requests is executed on sampler before the next is sampled.
+
+    requests must be sorted by time. A str argument is an id that is not in the catalog.
+    """
+    outcomes: Counter[tuple[str, str | None]] = Counter()
+    total_row_count = 0
+    with create_workload_files(sampler, output_directory) as file:
+        for time_us, (operation, arguments) in requests:
+            reason = "NOT_FOUND" if str in map(type, arguments) else sampler.execute_request(operation, arguments)
+            values = [str(getattr(argument, "id", argument)) for argument in arguments]
+            file.write(format_trace_row(time_us, operation, values))
+            total_row_count += 1
+            if time_us >= 0:
+                outcomes[operation, reason] += 1
+    return summarize_outcomes(outcomes, total_row_count)
+
+
+@contextmanager
+def create_workload_files(sampler: RequestSampler, output_directory: Path) -> Iterator[TextIO]:
+    """Write catalog/, and yield trace.csv, positioned after its header."""
+    write_catalog(sampler.catalog, output_directory / "catalog")
+    with open(output_directory / "trace.csv", "w", encoding="utf-8", newline="") as file:
+        file.write(TRACE_HEADER + "\n")
+        yield file
 
 
 def sample_rounds(traffic: Traffic, rate: float, start_seconds: float, end_seconds: float) -> Iterator[list[Round]]:
