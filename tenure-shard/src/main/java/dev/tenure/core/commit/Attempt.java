@@ -33,9 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Other shards are asked in parallel. A plan that meets no contention takes the coordinator's
  * own units meanwhile, in a {@link Stage}. Otherwise they are taken last, at the instant of the
- * decision, so they are never held across a round trip. An attempt that keeps losing them falls
- * back to holding them like any others. {@link Parts} tracks what each shard has been asked, and
- * {@link WaitPolicy} decides how long to wait.
+ * decision, so they are never held across a round trip. {@link WaitPolicy} has the exceptions.
+ * {@link Parts} tracks what each shard has been asked, and has the waiting rule.
  */
 public final class Attempt extends AttemptTable.Entry<Attempt> {
   /** Receives an attempt's results. */
@@ -57,6 +56,11 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
     /** The part on this shard is queued. Must not call the attempt. */
     default void onWaitingLocally(Wait wait) {}
+
+    /**
+     * The waiting rule is about to take access from the plan. The listener may abort the attempt.
+     */
+    default void onYield() {}
 
     /**
      * Called periodically while a prepare waits for {@code shard}, which has no leader. The
@@ -93,9 +97,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     UP_TO_FRONTIER,
     NOTHING
   }
-
-  /** Whether a participant has reported that a request waits for its grant. */
-  boolean isAwaited;
 
   private final Coordinator coordinator;
   private final LeaderTerm leader;
@@ -229,7 +230,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         parts.getPlannedDemand(parts.local), outcome, true, parts.local::releaseAccess);
     endAttempt();
     Urgency urgency =
-        notices.isEmpty() || isAwaited || waitPolicy.hasWaitedRemotely() || isExclusive
+        notices.isEmpty() || parts.hasAwaitedPart() || waitPolicy.hasWaitedRemotely() || isExclusive
             ? Urgency.IMMEDIATE
             : plannedUrgency;
     if (stage != null && !parts.hasFencedGrant()) {
@@ -310,7 +311,16 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (part != null && inquiry.sequence() < part.sequence) {
       part.resendRequest();
     } else if (inquiry.isContended()) {
+      handleAwaited(shard);
       onContention();
+    }
+  }
+
+  void handleAwaited(int shard) {
+    RemotePart part = parts.findRemotePart(shard);
+    if (part != null) {
+      part.isAwaited = true;
+      startGraceIfNeeded();
     }
   }
 
@@ -396,7 +406,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       waitPolicy.recordProgress(part.lastContactNs);
     }
     part.queuedAt = wait;
-    waitPolicy.recordRemoteWait(wait);
+    waitPolicy.recordRemoteWait();
     listener.onWaiting(wait);
     advanceAttempt();
   }
@@ -410,10 +420,13 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         scope = Scope.EVERYTHING;
         requestAccess();
       } else if (parts.hasPartIn(Part.State.PENDING)) {
-        startGraceIfWaiting();
+        startGraceIfNeeded();
         return;
       } else if (parts.hasPartIn(Part.State.STALE)) {
         state = State.PLANNING;
+        if (parts.local.state == Part.State.STALE) {
+          waitPolicy.recordPlanStaleInOwnUnits();
+        }
         listener.onStale();
         return;
       } else if (sequentialCount < plan.contexts().size()) {
@@ -437,6 +450,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     Part frontier = parts.findFrontier();
     if (frontier != null) {
       if (frontier != parts.local) {
+        waitPolicy.recordLastingRemoteWait();
         releaseOwnUnits();
       }
       parts.yieldTo(frontier);
@@ -475,21 +489,22 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
   }
 
-  private void startGraceIfWaiting() {
-    Part frontier = graceTimer == null ? parts.findFrontier() : null;
-    if (frontier != null) {
-      long graceNs =
-          waitPolicy.startGrace(
-              plan, Objects.requireNonNull(frontier.queuedAt), frontier == parts.local);
-      graceTimer = leader.scheduleTask(graceNs, this::endGrace);
+  private boolean mustYield() {
+    return state == State.PREPARING && scope == Scope.EVERYTHING && parts.mustYield();
+  }
+
+  private void startGraceIfNeeded() {
+    if (graceTimer == null && mustYield()) {
+      graceTimer = leader.scheduleTask(WaitPolicy.GRACE_NS, this::endGrace);
     }
   }
 
   private void endGrace() {
     graceTimer = null;
-    if (state == State.PREPARING && scope == Scope.EVERYTHING && parts.findFrontier() != null) {
+    if (mustYield()) {
       leader.incrementCounter("coordinator.ordered_waits");
       scope = Scope.UP_TO_FRONTIER;
+      listener.onYield();
       advanceAttempt();
     }
   }

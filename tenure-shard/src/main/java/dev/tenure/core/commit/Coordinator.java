@@ -96,7 +96,7 @@ public final class Coordinator {
   public void handleAwaited(int shard, AttemptId id) {
     Attempt attempt = attempts.findEntry(id);
     if (attempt != null) {
-      attempt.isAwaited = true;
+      attempt.handleAwaited(shard);
     } else {
       decisions.hastenNotice(shard, id);
     }

@@ -1,6 +1,7 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
@@ -42,6 +43,9 @@ abstract sealed class Part permits LocalPart, RemotePart {
   /** Where the request is queued, if it is known to be. */
   @Nullable Wait queuedAt;
 
+  /** Whether another shard has reported that a request waits for this part's access. */
+  boolean isAwaited;
+
   Part(int shard) {
     this.shard = shard;
   }
@@ -53,6 +57,12 @@ abstract sealed class Part permits LocalPart, RemotePart {
     state = State.IDLE;
     contexts = List.of();
     queuedAt = null;
+    isAwaited = false;
+  }
+
+  /** Returns whether it holds or awaits a context that is later than {@code position}. */
+  boolean hasContextAfter(OwnershipOrder position) {
+    return !contexts.isEmpty() && OwnershipOrder.of(contexts.getLast()).compareTo(position) > 0;
   }
 
   boolean isAsked() {

@@ -74,6 +74,7 @@ public final class Participant {
     grant.withdrawAnswer();
     grant.sequence = prepare.sequence();
     grant.isLogged = prepare.isLogged();
+    grant.isAwaited = false;
     grant.demand = demand;
     grant.acquisition.requestAccessInSlices(demand);
     grant.onProgress();
@@ -233,8 +234,8 @@ public final class Participant {
     int sequence;
     boolean isLogged;
 
-    /** Whether the coordinator has been told of a wait, and so sends its decision at once. */
-    boolean hasReportedWait;
+    /** Whether a request has waited for the access of the current prepare. */
+    boolean isAwaited;
 
     @Nullable Address coordinator;
 
@@ -262,7 +263,6 @@ public final class Participant {
       }
       Wait wait = acquisition.getWait();
       if (wait != null) {
-        hasReportedWait = true;
         sendAnswer(new Waiting(attemptId, sequence, wait));
       } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
         validation = new SlicedValidation(leader, demand, false, this::answerPrepare);
@@ -273,6 +273,10 @@ public final class Participant {
 
     void answerPrepare(List<Correction> corrections) {
       if (acquisition.isTurnedBack() || !corrections.isEmpty()) {
+        if (sequence == 1 && demand.rank() == Demand.SHARED_RANK) {
+          // The outdated bounds of a first plan's escrow would block valid plans for a round trip.
+          acquisition.releaseAccess();
+        }
         List<Correction> sent = limitSize(corrections);
         sendAnswer(new Stale(attemptId, sequence, sent));
         // The answer is retained for resends until the next plan, and nothing reserves its memory.
@@ -295,9 +299,9 @@ public final class Participant {
 
     @Override
     public void onAwaited() {
-      if (isLogged && !hasReportedWait) {
-        hasReportedWait = true;
-        leader.sendMessage(attemptId.shard(), new Awaited(attemptId), Urgency.IMMEDIATE);
+      if (!isAwaited) {
+        isAwaited = true;
+        sendAwaited();
       }
     }
 
@@ -352,7 +356,15 @@ public final class Participant {
       }
     }
 
+    void sendAwaited() {
+      leader.sendMessage(attemptId.shard(), new Awaited(attemptId), Urgency.IMMEDIATE);
+    }
+
     void sendInquiry(boolean isContended) {
+      // Progress depends on the report, which may have been lost. A contended inquiry implies it.
+      if (isAwaited && !isContended) {
+        sendAwaited();
+      }
       lastInquiryNs = leader.getNowNs();
       leader.incrementCounter("participant.inquiries");
       leader.sendMessage(

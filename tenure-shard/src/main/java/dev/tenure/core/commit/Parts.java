@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parts of one attempt, and the waiting rule that says what each may hold.
  *
- * <p>An attempt asks for everything at once. If it has to wait beyond a short grace, it keeps only
- * what precedes its <em>frontier</em>, the earliest context for which it waits. Lasting waits thus
- * all point down the ownership order, and cannot form a cycle.
+ * <p>An attempt asks for everything at once. Its <em>frontier</em> is the earliest context for
+ * which it waits. It keeps what it holds until another request waits for a part that extends beyond
+ * the frontier. After a grace it then keeps only what precedes the frontier. Chains of lasting
+ * waits thus point down the ownership order, and cannot form a cycle.
  */
 final class Parts {
   private static final int INITIAL_PART_CAPACITY = 5;
@@ -148,6 +149,38 @@ final class Parts {
       }
     }
     return frontier;
+  }
+
+  /** Returns whether the attempt waits, and may hold access that keeps that wait from ending. */
+  boolean mustYield() {
+    Part frontier = findFrontier();
+    if (frontier == null) {
+      return false;
+    }
+    Wait wait = Objects.requireNonNull(frontier.queuedAt);
+    if (wait.isOutranked() && frontier.contexts.size() > 1) {
+      return true;
+    }
+    // The frontier's own shard grants in ownership order, and so holds only earlier contexts.
+    for (Part part = local; part != null; part = part.next) {
+      if (part != frontier
+          && part.state != Part.State.IDLE
+          && (wait.isOutranked()
+              || part == local
+              || (part.isAwaited && part.hasContextAfter(wait.position())))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasAwaitedPart() {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.isAwaited) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Asks {@code part} for its whole share of the plan. */

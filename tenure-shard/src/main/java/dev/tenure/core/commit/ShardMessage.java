@@ -50,7 +50,7 @@ public sealed interface ShardMessage {
   /** The prepare is queued, and another answer follows. */
   record Waiting(AttemptId attempt, int sequence, Wait queuedAt) implements Answer {}
 
-  /** The plan was stale. The access that could be granted is kept for the next plan. */
+  /** The plan was stale. Unless it was the first, its access is kept for the next plan. */
   record Stale(AttemptId attempt, int sequence, List<Correction> corrections) implements Answer {}
 
   /** Gives up the access of every prepare with a lower {@code sequence}. */
@@ -83,7 +83,10 @@ public sealed interface ShardMessage {
   /** Asks the coordinator about a grant that has grown old, or that others have long waited for. */
   record Inquire(AttemptId attempt, int sequence, boolean isContended) implements ShardMessage {}
 
-  /** A request waits for the attempt's grant, so the decision must not wait for a piggyback. */
+  /**
+   * A request waits for the attempt's grant. So the waiting rule applies, and the decision must not
+   * wait for a piggyback.
+   */
   record Awaited(AttemptId attempt) implements ShardMessage {}
 
   /** Reads units to plan on, without taking access. */

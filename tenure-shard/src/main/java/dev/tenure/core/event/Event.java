@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * call of the attempt.
  */
 final class Event implements Attempt.Listener, RunningEvent {
-  /** An event that writes moves to exclusive admission after this many stale plans. */
-  private static final int MAX_STALE_PLANS = 16;
+  /** An event that writes moves to exclusive admission after this many stale plans and yields. */
+  private static final int MAX_SHARED_RETRIES = 16;
 
   /** A long follow-up with this many stale plans lacks access, not time, and frees its slot. */
   private static final int MAX_STALE_PLANS_FOR_RENEWAL = 4;
@@ -74,6 +74,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   private @Nullable PrepareDeferral deferral;
 
   private int stalePlanCount;
+  private int yieldCount;
   private int rerouteCount;
   private boolean isOverrunConfirmed;
 
@@ -239,16 +240,20 @@ final class Event implements Attempt.Listener, RunningEvent {
       refuseEvent(EventRefusals.STALE_OVERRUN);
     } else if (shardRefusal != null) {
       refusePlan(shardRefusal);
-    } else if (priority != Priority.EXCLUSIVE
-        && stalePlanCount >= MAX_STALE_PLANS
-        && getPlan().hasEffect()) {
-      leader.incrementCounter("event.escalations");
-      priority = Priority.EXCLUSIVE;
-      restartEvent();
+    } else if (isStarving()) {
+      escalateEvent();
     } else if (stalePlanCount % MAX_NESTED_PLANS == 0) {
       scheduleStep(this::planEvent);
     } else {
       planEvent();
+    }
+  }
+
+  @Override
+  public void onYield() {
+    yieldCount++;
+    if (isStarving()) {
+      escalateEvent();
     }
   }
 
@@ -439,6 +444,18 @@ final class Event implements Attempt.Listener, RunningEvent {
   private void replaceAttempt() {
     attempt.abortAttempt();
     attempt = startAttempt();
+  }
+
+  private boolean isStarving() {
+    return priority != Priority.EXCLUSIVE
+        && stalePlanCount + yieldCount >= MAX_SHARED_RETRIES
+        && getPlan().hasEffect();
+  }
+
+  private void escalateEvent() {
+    leader.incrementCounter("event.escalations");
+    priority = Priority.EXCLUSIVE;
+    restartEvent();
   }
 
   private void restartEvent() {

@@ -123,8 +123,8 @@ class OverloadTest {
 
   @Test
   void handedEventsThatNeedASilentShardDelayNoOtherEventOfTheirContext() {
-    // The third mark lasts 16 s.
-    for (int expiryMs : List.of(1_100, 4_100, 0)) {
+    // The first two marks are renewed for 4 s, and the third lasts 16 s.
+    for (int expiryMs : List.of(4_100, 4_100, 0)) {
       makeContended(second);
       cluster.clock.runFor(expiryMs);
     }

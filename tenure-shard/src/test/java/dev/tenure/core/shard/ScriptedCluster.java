@@ -59,6 +59,9 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     private final List<Runnable> deliveries = new ArrayList<>();
     private Predicate<Envelope> filter;
 
+    /** If positive, each message is delivered this much later. */
+    private long delayNs;
+
     /** Lets later messages pass, and keeps those that it has. */
     void stopHolding() {
       assertThat(deliveries).as("held messages").isNotEmpty();
@@ -216,13 +219,25 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   Gate holdMessages(int fromShard, int toShard, Class<? extends ShardMessage> type) {
     Gate gate = new Gate();
-    gate.filter =
-        envelope ->
-            envelope.fromShard() == fromShard
-                && envelope.toShard() == toShard
-                && type.isInstance(envelope.message());
+    gate.filter = createFilter(fromShard, toShard, type);
     gates.add(gate);
     return gate;
+  }
+
+  void delayMessages(int fromShard, int toShard, Class<? extends ShardMessage> type, int delayMs) {
+    holdMessages(fromShard, toShard, type).delayNs = delayMs * 1_000_000L;
+  }
+
+  long countMessages(int fromShard, int toShard, Class<? extends ShardMessage> type) {
+    return sentEnvelopes.stream().filter(createFilter(fromShard, toShard, type)).count();
+  }
+
+  private static Predicate<Envelope> createFilter(
+      int fromShard, int toShard, Class<? extends ShardMessage> type) {
+    return envelope ->
+        envelope.fromShard() == fromShard
+            && envelope.toShard() == toShard
+            && type.isInstance(envelope.message());
   }
 
   ScriptedLeader getLeaderNode(int shard) {
@@ -276,7 +291,11 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
       sentEnvelopes.add(envelope);
       for (Gate gate : gates) {
         if (gate.filter.test(envelope)) {
-          gate.deliveries.add(delivery);
+          if (gate.delayNs > 0) {
+            clock.schedule(gate.delayNs, delivery);
+          } else {
+            gate.deliveries.add(delivery);
+          }
           return;
         }
       }

@@ -59,7 +59,7 @@ class StaleMessageTest {
     Gate release = cluster.holdMessages(0, 2, ShardMessage.Release.class);
     Gate decision = cluster.holdMessages(0, 2, ShardMessage.Commit.class);
     Call call = cluster.submitEvent(0, this::incrementBoth);
-    cluster.clock.runFor(15);
+    demandSecondContext();
     blocker.deliverMessages();
     call.awaitResult();
 
@@ -215,7 +215,7 @@ class StaleMessageTest {
     Gate blocker = holdExclusively(first);
     Gate answer = cluster.holdMessages(2, 0, ShardMessage.Granted.class);
     Call call = cluster.submitEvent(0, this::incrementBoth);
-    cluster.clock.runFor(15);
+    demandSecondContext();
     Gate prepare = cluster.holdMessages(0, 2, ShardMessage.Prepare.class);
     blocker.deliverMessages();
     cluster.clock.runFor(5);
@@ -285,6 +285,13 @@ class StaleMessageTest {
   private void makeCacheStale(ContextKey context) {
     cluster.submitEvent(0, run -> run.readField(context, 0)).awaitResult();
     cluster.submitEvent(3, run -> run.incrementField(context, 0)).awaitResult();
+  }
+
+  /** Makes a waiting holder of the second context give it up. */
+  private void demandSecondContext() {
+    cluster.clock.runFor(3);
+    cluster.submitEvent(2, run -> run.readField(second, 0));
+    cluster.clock.runFor(12);
   }
 
   private long incrementBoth(ScriptedRun run) {

@@ -7,11 +7,9 @@ import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
-import dev.tenure.core.shard.ScriptedCluster.Script;
 import dev.tenure.core.unit.ContextKey;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,12 +50,26 @@ class WaitingRuleTest {
 
   @Test
   void trap10_secondPlanUpgradesSharedAccessWhileAWriterIsQueued() {
-    assertUpgradeBehindWriterCommits(script -> cluster.submitEvent(0, script));
+    // A stale first plan keeps nothing, so the shared grant is valid and another part is stale.
+    cluster.submitEvent(0, run -> run.readField(member, 0)).awaitResult();
+    cluster.submitEvent(2, run -> run.incrementField(member, 0)).awaitResult();
+    cluster.submitEvent(1, run -> run.incrementField(owner, 0)).awaitResult();
+    assertUpgradeBehindWriterCommits(
+        cluster.holdMessages(2, 0, ShardMessage.Stale.class),
+        cluster.submitEvent(
+            0,
+            run ->
+                run.readField(member, 0) == 0
+                    ? run.readField(owner, 0)
+                    : run.incrementField(owner, 0)));
   }
 
   @Test
   void trap12_exclusiveEventWritesAUnitThatItReadWhileAWriterIsQueued() {
-    assertUpgradeBehindWriterCommits(script -> cluster.submitExclusiveEvent(0, member, script));
+    makeCachesStale();
+    assertUpgradeBehindWriterCommits(
+        cluster.holdMessages(1, 0, ShardMessage.Stale.class),
+        cluster.submitExclusiveEvent(0, member, this::upgradeIfSet));
   }
 
   @Test
@@ -128,10 +140,7 @@ class WaitingRuleTest {
     return List.of(first, second);
   }
 
-  private void assertUpgradeBehindWriterCommits(Function<Script, Call> submitter) {
-    makeCachesStale();
-    Gate stale = cluster.holdMessages(1, 0, ShardMessage.Stale.class);
-    Call upgrader = submitter.apply(this::upgradeIfSet);
+  private void assertUpgradeBehindWriterCommits(Gate stale, Call upgrader) {
     cluster.clock.runFor(2);
     Call writer = cluster.submitEvent(4, run -> run.incrementField(owner, 0));
     cluster.clock.runFor(5);
