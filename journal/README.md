@@ -37,6 +37,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The HTTP endpoint](http-endpoint.md)
 - [Truthful answers for idempotency keys](idempotency-keys.md)
 - [An independent check of the promises](independent-check.md)
+- [An independent trial of format 5](format-5-trial.md)
 - [JVM options of a node](jvm-options.md)
 - [Warm code before the first request](warm-up.md)
 - [Large plans in slices](large-plans-in-slices.md)

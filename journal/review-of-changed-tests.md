@@ -35,3 +35,26 @@ The rate of `FaultIT` and `ChaosCommandIT` is 100 requests/s again. The client's
 
 The tests that are expected to fail gave the same messages with other heaps, core counts and compilers. By reading, a spontaneous election can fail `ChainIT` and `AdmissionIT`,
 and a refusal just after a restart `RestoredVersionIT` and `LocalClusterIT`. Neither has been seen.
+
+## The changes of format 5
+
+A fourth reviewer, who had written none of them, read the differences from 174a0edb to 224a38ed. Most replaced tests assert a rule that was changed on purpose.
+Their verdict says whether the new rule is asserted as exactly as the old one was.
+
+| change | verdict |
+| --- | --- |
+| `UnrecoveredMemberTest`, after a recovery | Was weaker, and is tightened. The expected failure asked for under 3 fetches, and the hand-down needs 4. Its replacement forbids fetches that start at the owner's entries, and fails when the hand-down is disabled, which the reviewer repeated. A fetch from the context's first key would have passed it, so it now also asserts under 5 fetches. The original bound is not met |
+| `SharedDeletionKeyTest`, `TombstoneTest`, `TombstoneSizeTest`, the deletion times of `ReplicatedStoreTest` | As strict. All four expected failures are plain cases of `SilentRecipientTest`, which asserts the exact values and no dead letter. The rest tested deleted storage, whose erasure `SystemKeyMigrationTest` asserts |
+| `DeletedRecipientTest`, `RenewedDeadlineTest`, `ManySilentShardsTest` | As strict, for the new rule: a sender waits or is refused within 10 s. A timer of format 1 for an unused id is a dead letter now, and its retry must deliver it |
+| `FollowUpTest`, 5,000 events for an unavailable shard | The same assertions, but narrower: they are timers now, since a sender would be refused. Only `scripts/check-promises` and the failover tests leave plain follow-ups pending for such a shard, and not 5,000 |
+| `ChangedComparisonsTest`, `ChangedSharingTest`, `ChangedConstantsTest`, `StoredConstantContentTest`, `DroppedKeyComponentTest` | As strict, for the new rule. A silent `false` became an asserted rejection. Changed literals and renamed constants deployed freely, and now need a confirmation: users lose that, and the tests say so. `renamedOrExtractedPartNeedsConfirmation` no longer deploys back |
+| `ConstantPartsTest` | Asserts the same refusals, but not their reason, since the two texts were deleted |
+| `--reuse-stored` in `AddedCollectionTest`, `ChangedStateTest`, `DroppedStateTest`, `StoredViewTest`, `SchemaDescriptorTest` | The same assertions on state |
+| `ClientCopiesTest`, `ChangedComponentCodeTest`, `PlaceholderStateTest`, `ClientValuesTest`, `ComputedMessageTest`, `FormattingConstructorTest` | As strict, for the new rule. Accepted calls became rejections with an asserted message. Several expected failures ended by a rule and not by a fix: those programs are still refused |
+| `StepLimitTest.timeZoneHooksDoNotPushAMethodOverTheSizeLimit` | Deleted without a replacement, with the feature. Such a method is refused now, and has an upgrade step |
+| `RepeatedStartIT`, `DeploymentIT`, `StartedJarsTest`, `StartedJarsMigrationTest` | As strict. The compatibility refusal and the deployment are asserted through `deploy`, and the deleted tests had no other subject than the deleted class |
+| `AnswerChecker` | Looser by one case, which is bounded: a rejection without its fields must name the application's exception, and another answer to the request must have them |
+| `CatalogReaderTest`, `EventRoutesTest` | As strict. Each error that became a reading asserts the value, and each removed 400 has a counterpart that is still one |
+| `DamageTest`, `DrainedNodeRejoinTest`, `SilentShardReasonTest` | Stricter |
+| `ClassRulesTest`, `ArchitectureTest` | The first allows `lookup()` itself and still forbids its use. The second corrects an unescaped dot |
+| Removed `@ExpectedFailure` annotations, and tests that decode a refusal first | The same programs and assertions |

@@ -111,7 +111,10 @@ class UnrecoveredMemberTest {
   @Test
   void rejectionAfterARecoveryDoesNotFetchTheOwnersFields(@TempDir Path directory)
       throws IOException {
-    checkRejectionAfterRestore(directory, /* isRecovered= */ true);
+    SimulatedCluster restored = checkRejectionAfterRestore(directory, /* isRecovered= */ true);
+
+    // After the hand-down, the owner's shard fetches the member.
+    assertThat(restored.getCounters().getOrDefault("cache.fetches", 0L)).isLessThan(5);
   }
 
   /** At the owner's shard, it would have to fetch the member's 2 MB. */
