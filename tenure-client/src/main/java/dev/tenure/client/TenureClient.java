@@ -3,6 +3,7 @@ package dev.tenure.client;
 import dev.tenure.MethodReference;
 import dev.tenure.Ref;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +140,36 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     return lookUpAndDecode(requestId.split("-", 2)[0], OutcomeDecoder.UNTYPED);
   }
 
+  /**
+   * Returns the contexts of {@code type} and of its subclasses, in no particular order. The stream
+   * reads them page by page, and blocks meanwhile. It is no snapshot: it has each context that
+   * exists from its start to its end exactly once, and any other at most once.
+   *
+   * @throws RefusedException also from the stream, if a shard stays unavailable or overloaded
+   */
+  public <T> Stream<Ref<T>> listContexts(Class<T> type) {
+    return createLister(type, /* isUnownedOnly= */ false).streamIds().map(id -> Ref.of(type, id));
+  }
+
+  /**
+   * Returns one page of {@link #listContexts(Class)}.
+   *
+   * @param cursor null for the first page, and else the previous page's {@link
+   *     ContextPage#nextCursor}
+   * @param limit the most contexts to return, from 1 to 10,000
+   */
+  public <T> ContextPage<T> listContexts(Class<T> type, @Nullable String cursor, int limit) {
+    ContextLister.Page page =
+        createLister(type, /* isUnownedOnly= */ false).readPage(cursor, limit);
+    return new ContextPage<>(
+        page.ids().stream().map(id -> Ref.<T>of(type, id)).toList(), page.nextCursor());
+  }
+
+  /** Like {@link #listContexts(Class)}, for the contexts that no other context owns. */
+  public <T> Stream<Ref<T>> listUnownedContexts(Class<T> type) {
+    return createLister(type, /* isUnownedOnly= */ true).streamIds().map(id -> Ref.of(type, id));
+  }
+
   /** Closes this client and all its views. Pending requests complete as refused or unknown. */
   @Override
   public void close() {
@@ -165,6 +197,11 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     connection.requireBlockingAllowed();
     // A direct completion, so that a blocking call never waits behind another request's callback.
     return connection.await(request.apply(withDirectCallbacks())).getOrThrow();
+  }
+
+  private ContextLister createLister(Class<?> type, boolean isUnownedOnly) {
+    var _ = Ref.of(type, ""); // Rejects a class that is not a context class.
+    return ContextLister.of(connection, ContextFilter.of(type, isUnownedOnly));
   }
 
   private <R> CompletableFuture<Outcome<R>> submitInvocation(

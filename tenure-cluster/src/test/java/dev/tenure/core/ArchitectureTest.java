@@ -26,7 +26,7 @@ class ArchitectureTest {
           Set.of("environment", "refusal", "unit"),
           Set.of("escrow", "log", "map", "request", "run", "value"),
           Set.of("replication", "schema"),
-          Set.of("hook", "placement", "store"),
+          Set.of("hook", "listing", "placement", "store"),
           Set.of("access", "cache", "routing", "transaction"),
           Set.of("admin", "client", "collection", "commit", "ownership"),
           Set.of("backup", "execution"),

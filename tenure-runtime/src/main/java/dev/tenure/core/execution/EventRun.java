@@ -8,6 +8,7 @@ import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.hook.RunHandler;
 import dev.tenure.core.hook.RunScope;
+import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunReport;
@@ -168,7 +169,8 @@ final class EventRun implements RunHandler {
   }
 
   private byte[] runSystemEvent(Invocation event) {
-    if (input.origin() == EventInput.Origin.CLIENT) {
+    if (input.origin() == EventInput.Origin.CLIENT
+        && event.methodId() != ContextFilter.EVENT_NUMBER) {
       throw new IllegalArgumentException("a client cannot invoke system event " + event.methodId());
     }
     return SystemEvents.runEvent(event, table, outbox);

@@ -2,6 +2,7 @@ package dev.tenure.core.execution;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.ownership.DominatorRefresh;
 import dev.tenure.core.ownership.EdgeOrderRepair;
 import dev.tenure.core.ownership.Neighborhood;
@@ -18,7 +19,7 @@ import java.util.List;
 
 /**
  * The events that the runtime itself defines: their payloads, and their code. They commit like any
- * other event, but no client can invoke them.
+ * other event, but a client can invoke only a {@link ContextFilter}.
  */
 public final class SystemEvents {
   // Stored follow-ups depend on these numbers.
@@ -32,6 +33,7 @@ public final class SystemEvents {
   private static final int LIST_RECURSIVE_CLASSES = 8;
   private static final int REPAIR_EDGE_ORDER = 9;
   private static final int INSPECT = 10;
+  private static final int FILTER = ContextFilter.EVENT_NUMBER;
 
   private SystemEvents() {}
 
@@ -165,6 +167,7 @@ public final class SystemEvents {
           new FieldInspection(
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
               .recordFields();
+      case FILTER -> FilterEvent.selectIds(arguments, table, graph);
       case REFRESH_DOMINATORS -> {
         sendDominatorTasks(
             new DominatorRefresh(graph, outbox)

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       ExportCommand.class,
       InspectCommand.class,
+      ListCommand.class,
       TrainCommand.class,
     })
 public final class TenureCommand {

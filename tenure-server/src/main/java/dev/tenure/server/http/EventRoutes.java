@@ -61,6 +61,7 @@ public final class EventRoutes {
       HttpEndpoint endpoint, SchemaCache schemas, ConnectionOpener opener) {
     EventRoutes routes = new EventRoutes(schemas, new LazyConnection(opener));
     endpoint.addRoute("GET", "/v1/contexts", Access.CLIENT, routes::listClasses);
+    endpoint.addRoute("GET", "/v1/contexts/{class}", Access.CLIENT, routes::listContexts);
     endpoint.addRoute("POST", "/v1/contexts/{class}", Access.CLIENT, routes::createContext);
     endpoint.addRoute(
         "POST", "/v1/contexts/{class}/{id}/{method}", Access.CLIENT, routes::callMethod);
@@ -70,6 +71,21 @@ public final class EventRoutes {
   private RouteResponse listClasses(RouteRequest request) {
     return RouteResponse.ofJson(
         HttpStatus.OK, new JsonInvocations(confirmSchema(request, 0).schema()).describeClasses());
+  }
+
+  private RouteResponse listContexts(RouteRequest request) {
+    JsonListing listing = new JsonListing(request);
+    Class<?> type =
+        new JsonInvocations(confirmSchema(request, 0).schema())
+            .findClass(request.getPathParameter("class"))
+            .getType();
+    CompletableFuture<Integer> shardCount = new CompletableFuture<>();
+    connection.runWhenOpen(
+        request.getReceivedNs(), open -> shardCount.complete(open.getShardCount()));
+    return listing.readPage(
+        type,
+        submission -> submitEvent(request, submission, UnaryOperator.identity()),
+        shardCount.join());
   }
 
   private RouteResponse createContext(RouteRequest request) {

@@ -78,7 +78,7 @@ final class JsonInvocations {
     return declarations;
   }
 
-  private ClassModel findClass(String name) {
+  ClassModel findClass(String name) {
     ClassModel model;
     try {
       model = schema.getClassModel(name);

@@ -55,12 +55,7 @@ final class JsonOutcomes {
     if (longs != null && !longs.equals("string") && !longs.equals("number")) {
       throw new IllegalArgumentException("expected longs=string or longs=number, got " + longs);
     }
-    String stackTrace = request.findQueryParameter("stack_trace");
-    if (stackTrace != null && !stackTrace.equals("true") && !stackTrace.equals("false")) {
-      throw new IllegalArgumentException(
-          "expected stack_trace=true or stack_trace=false, got " + stackTrace);
-    }
-    this.showsStackTrace = "true".equals(stackTrace);
+    this.showsStackTrace = request.isQueryFlagSet("stack_trace");
     this.request = request;
     this.quotesLongs = "string".equals(longs);
   }

@@ -47,6 +47,16 @@ public final class RouteRequest {
     return target.findQueryParameter(name);
   }
 
+  /** Throws {@link IllegalArgumentException} unless the parameter is true, false or absent. */
+  boolean isQueryFlagSet(String name) {
+    String value = findQueryParameter(name);
+    if (value != null && !value.equals("true") && !value.equals("false")) {
+      throw new IllegalArgumentException(
+          "expected %1$s=true or %1$s=false, got %2$s".formatted(name, value));
+    }
+    return "true".equals(value);
+  }
+
   /** Throws {@link IllegalArgumentException} if the request has several values for the header. */
   @Nullable String findHeader(String name) {
     if (headers.getAll(name).stream().distinct().count() > 1) {

@@ -62,6 +62,11 @@ public final class AccessTable {
     return access != null && access.isHeld(key);
   }
 
+  /** Returns the contexts that have a holder or a waiter. */
+  public List<ContextKey> listContexts() {
+    return contexts.listEntries().stream().map(access -> access.context).toList();
+  }
+
   /** Returns how many contexts have a holder or a waiter. */
   public int getContextCount() {
     return contexts.getSize();

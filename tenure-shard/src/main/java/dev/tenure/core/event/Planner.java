@@ -341,7 +341,9 @@ final class Planner implements Fetcher.Listener {
    */
   private RunResult runEvent(EventInput input, PlanningView runView) {
     try {
-      return events.runner.runEvent(input, runView);
+      return DirectoryScan.isScan(input)
+          ? DirectoryScan.runScan(events.leader, input, runView.getShardCount())
+          : events.runner.runEvent(input, runView);
     } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
       LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);
       return new RunResult.LimitExceeded(
