@@ -159,7 +159,8 @@ public final class ShardLinks {
   public boolean isUnreachable(int shard, long sinceNs, long nowNs) {
     return router.isMajorityLost(shard, sinceNs)
         || (nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
-            && nowNs - sinceNs > MIN_WAIT_NS);
+            && nowNs - sinceNs > MIN_WAIT_NS
+            && router.hasSearchedSince(shard, sinceNs));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tenure.testkit.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.map.Assignment;
@@ -33,6 +34,7 @@ class RoutingTest {
   private final SimulatedNetwork network = new SimulatedNetwork(simulation);
   private final List<RoutingService> services = new ArrayList<>();
   private final List<Address> announcedLeaders = new ArrayList<>();
+  private Environment client;
   private ClusterRouter router;
 
   @BeforeEach
@@ -41,7 +43,7 @@ class RoutingTest {
       services.add(new RoutingService(createEnvironment(node)));
       services.getLast().updateMap(createMap(1, NODES.subList(0, 3)));
     }
-    Environment client = createEnvironment(new Address("client", 0));
+    client = createEnvironment(new Address("client", 0));
     router =
         ClusterRouter.connectToSeeds(
             client.scheduler(),
@@ -87,6 +89,39 @@ class RoutingTest {
     }
 
     assertThat(queries.getPackets()).hasSize(25);
+  }
+
+  /** One late answer makes the queries a second apart, and the shard may have recovered since. */
+  @Test
+  void shardIsUnreachableForARequestOnlyOnceItsReplicasWereQueriedAgain() {
+    ShardLinks links = new ShardLinks(client, router, /* shardCount= */ 1);
+    long outageNs = client.scheduler().getNowNs();
+    awaitUnreachable(links, outageNs);
+    PacketFilter lateAnswers =
+        network.holdPackets(packet -> packet.sender().equals(NODES.getFirst()));
+    simulation.runFor(Duration.ofMillis(290));
+    lateAnswers.releasePackets();
+    PacketFilter queries = network.copyPackets(packet -> packet.destination().equals(NODES.get(2)));
+    PacketFilter lostAnswers =
+        network.holdPackets(packet -> packet.sender().equals(NODES.getFirst()));
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(router.getLagNs(0)).isPositive();
+    int earlierQueryCount = queries.getPackets().size();
+
+    awaitUnreachable(links, client.scheduler().getNowNs());
+
+    assertThat(queries.getPackets().size() - earlierQueryCount).isGreaterThanOrEqualTo(2);
+    lostAnswers.stopCapture();
+  }
+
+  private void awaitUnreachable(ShardLinks links, long sinceNs) {
+    long nowNs;
+    do {
+      simulation.runFor(Duration.ofMillis(20));
+      nowNs = client.scheduler().getNowNs();
+      assertThat(Duration.ofNanos(nowNs - sinceNs)).isLessThan(Duration.ofSeconds(5));
+      links.checkSilence(0, /* sinceNs= */ nowNs - Duration.ofSeconds(1).toNanos(), nowNs);
+    } while (!links.isUnreachable(0, sinceNs, nowNs));
   }
 
   @Test

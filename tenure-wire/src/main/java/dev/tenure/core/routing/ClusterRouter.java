@@ -71,6 +71,7 @@ public final class ClusterRouter implements ShardRouter {
     long searchStartNs;
     long lastSuspicionNs;
     long lastQueryNs;
+    long previousQueryNs;
 
     /** By how much the last answer of {@link #leader} exceeded the fastest, and when it came. */
     long lagNs;
@@ -85,6 +86,7 @@ public final class ClusterRouter implements ShardRouter {
       this.leader = assignment.getPreferredLeader();
       this.term = Generations.getFirstTerm(assignment.generation());
       this.lastQueryNs = nowNs - MIN_SEARCH_GAP_NS;
+      this.previousQueryNs = lastQueryNs;
     }
   }
 
@@ -238,6 +240,11 @@ public final class ClusterRouter implements ShardRouter {
     } else {
       refreshGeneration(shard);
     }
+  }
+
+  @Override
+  public boolean hasSearchedSince(int shard, long sinceNs) {
+    return getRoute(shard).previousQueryNs - sinceNs >= 0;
   }
 
   @Override
@@ -445,6 +452,7 @@ public final class ClusterRouter implements ShardRouter {
   }
 
   private void queryReplicas(Route route) {
+    route.previousQueryNs = route.lastQueryNs;
     route.lastQueryNs = scheduler.getNowNs();
     LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard, route.lastQueryNs);
     for (Address host : getMap().getAssignment(route.shard).getHosts()) {

@@ -68,6 +68,14 @@ public interface ShardRouter {
     return false;
   }
 
+  /**
+   * Returns whether the replicas of {@code shard} were queried after {@code sinceNs}, and have had
+   * a whole interval to answer. Queries are up to a second apart after a late answer.
+   */
+  default boolean hasSearchedSince(int shard, long sinceNs) {
+    return true;
+  }
+
   /** Returns whether the leader of a suspected {@code shard} is known to answer queries. */
   default boolean isLeaderAnswering(int shard) {
     return false;
