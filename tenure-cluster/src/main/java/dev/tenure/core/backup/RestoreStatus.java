@@ -15,7 +15,10 @@ import dev.tenure.core.unit.SystemContexts;
  */
 record RestoreStatus(RestoreMarker marker, boolean hasData, boolean isCleared) implements Message {
   static RestoreStatus of(UnitStore store) {
-    long byteCount = store.getByteCount() - store.getByteCount(SystemContexts.RESTORE);
+    long byteCount =
+        store.getByteCount()
+            + store.countProtocolBytes()
+            - store.getByteCount(SystemContexts.RESTORE);
     long runtimeByteCount =
         store.getByteCount(SystemContexts.APPLICATION)
             + store.getByteCount(SystemContexts.LATEST_TIME)

@@ -40,7 +40,6 @@ final class HostedShards implements LocalShards {
     // These grow with traffic and with the application's jar, and no move of contexts shrinks them.
     return store.getByteCount()
         - store.getByteCount(SystemContexts.OUTCOMES)
-        - store.getByteCount(SystemContexts.PREPARES)
         - store.getByteCount(SystemContexts.APPLICATION);
   }
 

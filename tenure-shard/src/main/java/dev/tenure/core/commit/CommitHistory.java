@@ -7,7 +7,6 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -43,17 +42,17 @@ public final class CommitHistory {
   private final int slotCount;
   private final ByteWriter writer = new ByteWriter();
 
-  // By the other shard, the last sequence number of its ring, or -1 until the ring has been read.
+  // By the other shard, the last sequence number of its ring, once the rings have been read.
   private final long[] sequencesByParticipant;
   private final long[] sequencesByCoordinator;
+  private boolean hasReadRings;
 
   CommitHistory(ShardLog log, int shard, int shardCount) {
     this.log = log;
     this.shard = shard;
     slotCount = Math.clamp(MAX_SLOTS_PER_SHARD / (2 * shardCount), 1, MAX_SLOTS_PER_RING);
     sequencesByParticipant = new long[shardCount];
-    Arrays.fill(sequencesByParticipant, -1);
-    sequencesByCoordinator = sequencesByParticipant.clone();
+    sequencesByCoordinator = new long[shardCount];
   }
 
   /** Returns the occupied slots of the ring of {@code coordinator} and {@code participant}. */
@@ -77,8 +76,8 @@ public final class CommitHistory {
     int coordinator = attempt.shard();
     long[] sequences = coordinator == shard ? sequencesByParticipant : sequencesByCoordinator;
     int otherShard = coordinator == shard ? participant : coordinator;
-    if (sequences[otherShard] < 0) {
-      sequences[otherShard] = countEvents(readRing(log.getStore(), coordinator, participant));
+    if (!hasReadRings) {
+      readSequences();
     }
     long sequence = ++sequences[otherShard];
     writer.clear();
@@ -93,6 +92,15 @@ public final class CommitHistory {
         data,
         keyLength,
         writer.getSize() - keyLength);
+  }
+
+  /** Reads all rings at once, because the first read after a write sorts the whole history. */
+  private void readSequences() {
+    hasReadRings = true;
+    for (int otherShard = 0; otherShard < sequencesByParticipant.length; otherShard++) {
+      sequencesByParticipant[otherShard] = countEvents(readRing(log.getStore(), shard, otherShard));
+      sequencesByCoordinator[otherShard] = countEvents(readRing(log.getStore(), otherShard, shard));
+    }
   }
 
   private static ByteWriter writeRingId(ByteWriter writer, int coordinator, int participant) {

@@ -64,10 +64,12 @@ public final class WriteLimits {
               + leader.getShard()
               + " has reached its storage limit; delete data, add nodes or give them more memory");
     }
+    long maxPreparedBytes = leader.getMemory().getMaxPreparedBytes();
     // Each coordinator limits only its own plans, and many may prepare here at once.
     if (!isCoordinatedHere
-        && store.getByteCount(SystemContexts.PREPARES) > leader.getMemory().getMaxPreparedBytes()
-        && countWrittenBytes(contexts, leader.borrowCursor()) > SMALL_PART_BYTES) {
+        && store.getMaxGrantBytes() > maxPreparedBytes
+        && countWrittenBytes(contexts, leader.borrowCursor()) > SMALL_PART_BYTES
+        && store.getByteCount(SystemContexts.PREPARES) > maxPreparedBytes) {
       return RefusalCause.MEMORY.createRefusal(
           "overloaded: shard " + leader.getShard() + " has too many large writes in progress");
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #findUnit}, {@link #seekUnit} and {@link #advance} select a unit and copy nothing: its
  * key and value are in {@link #getData} until the store's next write. They are for the event loop
- * only, and see no grants or decisions.
+ * only, and see no {@link ProtocolRecords}.
  */
 public final class RowCursor extends TableCursor {
   private UnitStore store;

@@ -33,7 +33,10 @@ public final class ShardLog {
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** Completes an entry. Nothing else may write its units until it has finished. */
+  /**
+   * Completes an entry. Nothing else may write its units until it has finished, and it writes no
+   * {@link ProtocolRecords}.
+   */
   public interface DeferredWriter {
     /** Writes a bounded number of units, and returns whether it has finished. */
     boolean writeSlice();
@@ -51,6 +54,11 @@ public final class ShardLog {
     final List<Runnable> callbacks = new ArrayList<>();
     List<ContextKey> emptiedContexts = List.of();
     int writeCount;
+    int undoCount;
+
+    /** The last sequence number of the {@link ProtocolRecords} when the entry was closed. */
+    long recordSequence;
+
     Scheduler.@Nullable Cancellable appendTimer;
     @Nullable DeferredWriter deferredWriter;
 
@@ -226,7 +234,8 @@ public final class ShardLog {
   void onEntryCommitted() {
     Entry entry = uncommitted.removeFirst();
     undoIndex = null;
-    entry.buffers.undoLog.discardUndos(entry.writeCount);
+    entry.buffers.undoLog.discardUndos(entry.undoCount);
+    store.commitRecords(entry.recordSequence);
     for (int index = 0; index < entry.emptiedContexts.size(); index++) {
       ContextKey context = entry.emptiedContexts.get(index);
       if (emptiedContexts.remove(context, entry)) {
@@ -248,6 +257,7 @@ public final class ShardLog {
   Rollback close() {
     isClosed = true;
     unappended.clear();
+    store.discardUncommittedRecords();
     return new Rollback(store, listUndoLogs());
   }
 
@@ -271,7 +281,12 @@ public final class ShardLog {
   private void applyLastWrite(ContextKey context) {
     undoIndex = null;
     WriteReader lastWrite = openEntry.buffers.lastWrite;
-    openEntry.buffers.undoLog.applyWrite(lastWrite, store);
+    if (!store.tryAppendRecord(lastWrite)) {
+      openEntry.buffers.undoLog.applyWrite(lastWrite, store);
+      openEntry.undoCount++;
+    } else if (openEntry == unappended.peekFirst()) {
+      throw new IllegalStateException("a deferred writer wrote the protocol records " + context);
+    }
     writeCount++;
     openEntry.writeCount++;
     if (!context.isSystem()) {
@@ -341,6 +356,7 @@ public final class ShardLog {
     if (entry.appendTimer != null) {
       entry.appendTimer.cancel();
     }
+    entry.recordSequence = store.getRecords().getLastSequence();
     uncommitted.addLast(entry);
     if (entry.deferredWriter == null && !hasDeferredWrites()) {
       appendEntry(entry);

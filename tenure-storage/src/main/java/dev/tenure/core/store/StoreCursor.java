@@ -3,11 +3,9 @@ package dev.tenure.core.store;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +32,11 @@ final class StoreCursor implements SnapshotCursor {
 
   /** The number of chunks that have ended inside the first of {@link #pagedContexts}. */
   private int contextChunkCount;
+
+  // If that context has a record log: the sequence numbers of the first record that is not copied,
+  // or 0, and of the last that preceded the copy. The replicated log has the later ones.
+  private long nextSequence;
+  private long lastSequence;
 
   /** Adds the units of one page to the chunk. */
   private final class PageCopy extends PageScan {
@@ -78,6 +81,7 @@ final class StoreCursor implements SnapshotCursor {
       } else if (!copyContext(pagedContexts.getFirst(), undoIndex, targetBytes)) {
         pagedContexts.removeFirst();
         nextKey = UnitKeys.MIN;
+        nextSequence = 0;
         gaps.clearGaps();
         contextChunkCount = 0;
       }
@@ -108,6 +112,10 @@ final class StoreCursor implements SnapshotCursor {
 
   /** Copies units of {@code context} from {@link #nextKey} on, and returns whether more remain. */
   private boolean copyContext(ContextKey context, UndoIndex undoIndex, int targetBytes) {
+    RecordLog log = store.getRecords().findLog(context);
+    if (log != null) {
+      return copyRecords(log, targetBytes);
+    }
     nextKey = gaps.skipGaps(nextKey);
     if (Arrays.equals(nextKey, UnitKeys.MAX)) {
       return false;
@@ -117,9 +125,7 @@ final class StoreCursor implements SnapshotCursor {
       changedKey = null;
     }
     byte[] endKey = changedKey == null ? gaps.getNextStart() : changedKey;
-    if (store.isInTable(context)
-        ? copyPages(context, endKey, targetBytes)
-        : copyHashedUnit(context, endKey)) {
+    if (copyPages(context, endKey, targetBytes)) {
       return true;
     }
     nextKey = endKey;
@@ -148,13 +154,12 @@ final class StoreCursor implements SnapshotCursor {
     return hasNextPage;
   }
 
-  /** Copies the next unit below {@code endKey}, and returns whether there was one. */
-  private boolean copyHashedUnit(ContextKey context, byte[] endKey) {
-    List<Unit> units = store.scanUnits(context, nextKey, endKey, false, 1);
-    for (Unit unit : units) {
-      chunk.addWrite(context, unit.key(), unit.value());
-      nextKey = UnitKeys.getSuccessor(unit.key());
+  /** Copies units of {@code log} until the chunk is full, and returns whether more remain. */
+  private boolean copyRecords(RecordLog log, int targetBytes) {
+    if (nextSequence == 0) {
+      lastSequence = store.getRecords().getLastSequence();
     }
-    return !units.isEmpty();
+    nextSequence = log.copyUnits(nextSequence, lastSequence, chunk, targetBytes);
+    return nextSequence != RecordLog.END_SEQUENCE;
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The units of one replica of a shard, in a {@link SharedTable}. Any thread may read it; only
  * {@link ReplicatedStore} writes. On a leader it includes writes that are not yet committed. Only
- * the event loop may read {@link SystemContexts#PREPARES} and {@link SystemContexts#DECISIONS}.
+ * the event loop may read the {@link ProtocolRecords}, and each read of them takes a pass over
+ * their log.
  */
 public final class UnitStore {
   /** A row's header, a typical id, and its share of the index. */
@@ -26,9 +27,8 @@ public final class UnitStore {
   private StorageMeter meter;
   private RowTable table;
 
-  // Their units are outside the table. Each has an empty row there once it is written.
-  private HashedUnits prepares = new HashedUnits();
-  private HashedUnits decisions = new HashedUnits();
+  /** Their units are outside the table. Each has an empty row there once it is written. */
+  private ProtocolRecords records;
 
   /**
    * How many standing holders each context records, so that most writes need not search for any.
@@ -50,6 +50,7 @@ public final class UnitStore {
     this.layout = layout;
     this.table = new RowTable(layout, 0, /* hasAttributes= */ false);
     this.sharedTable = new SharedTable(table);
+    this.records = new ProtocolRecords(layout);
   }
 
   /** Returns a cursor for several reads of {@code context}, which need not exist. */
@@ -62,9 +63,9 @@ public final class UnitStore {
   }
 
   byte @Nullable [] getValue(ContextKey context, @Nullable RowCursor cursor, byte[] key) {
-    HashedUnits hashed = findHashedUnits(context);
-    return hashed != null
-        ? hashed.getValue(key)
+    RecordLog log = records.findLog(context);
+    return log != null
+        ? log.getValue(key)
         : sharedTable.read(context, cursor, RowTable::getValue, key);
   }
 
@@ -93,9 +94,9 @@ public final class UnitStore {
       boolean isDescending,
       int limit,
       long maxBytes) {
-    HashedUnits hashed = findHashedUnits(context);
-    if (hashed != null) {
-      return hashed.scanUnits(from, to, isDescending, limit);
+    RecordLog log = records.findLog(context);
+    if (log != null) {
+      return log.scanUnits(from, to, isDescending, limit);
     }
     RangeScan scan = new RangeScan(from, to, isDescending, limit, maxBytes);
     boolean hasNextStep = true;
@@ -125,9 +126,22 @@ public final class UnitStore {
     return new StoredContexts(this);
   }
 
-  /** Returns the size of all keys and values, with their lengths. Event loop only. */
+  /**
+   * Returns the size of all keys and values, with their lengths, but without the {@link
+   * ProtocolRecords}. Event loop only.
+   */
   public long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns the size that {@link #getByteCount()} omits. Event loop only. */
+  public long countProtocolBytes() {
+    return records.countBytes();
+  }
+
+  /** Returns an upper bound of the size of the logged grants in constant time. Event loop only. */
+  public long getMaxGrantBytes() {
+    return records.prepares.getRecordBytes();
   }
 
   /** Returns the memory that counts against the node's storage limit. Event loop only. */
@@ -146,18 +160,18 @@ public final class UnitStore {
   }
 
   public int getUnitCount(ContextKey context) {
-    HashedUnits hashed = findHashedUnits(context);
-    if (hashed != null) {
-      return hashed.getUnitCount();
+    RecordLog log = records.findLog(context);
+    if (log != null) {
+      return log.countUnits();
     }
     return Objects.requireNonNull(
         sharedTable.read(context, null, (rows, row, _) -> rows.getUnitCount(row), context));
   }
 
   public long getByteCount(ContextKey context) {
-    HashedUnits hashed = findHashedUnits(context);
-    if (hashed != null) {
-      return hashed.getByteCount();
+    RecordLog log = records.findLog(context);
+    if (log != null) {
+      return log.countBytes();
     }
     return Objects.requireNonNull(
         sharedTable.read(context, null, (rows, row, _) -> rows.getByteCount(row), context));
@@ -178,7 +192,12 @@ public final class UnitStore {
 
   /** Stores {@code value}, or removes the unit if it is null, without a log. */
   public void putValue(ContextKey context, byte[] key, byte @Nullable [] value) {
-    applyWrite(WriteReader.ofWrite(context, key, value), null);
+    WriteReader write = WriteReader.ofWrite(context, key, value);
+    if (tryAppendRecord(write)) {
+      commitRecords(records.getLastSequence());
+    } else {
+      applyWrite(write, null);
+    }
   }
 
   /** Stops counting this store against its node's limit, because its replica was removed. */
@@ -192,13 +211,43 @@ public final class UnitStore {
    * store. Event loop only.
    */
   public void checkInvariants() {
-    long unitBytes = table.checkInvariants() + prepares.getByteCount() + decisions.getByteCount();
-    Invariants.requireEqual("bytes of units", unitBytes, byteCount);
+    Invariants.requireEqual("bytes of units", table.checkInvariants(), byteCount);
+    records.checkInvariants();
   }
 
   /**
-   * Applies the current write of {@code write}, and writes the previous value to {@code undo}. An
-   * emptied context keeps its row.
+   * Applies the current write of {@code write} if it is one of the {@link ProtocolRecords}, and
+   * returns whether it is. It is uncommitted until {@link #commitRecords}.
+   */
+  boolean tryAppendRecord(WriteReader write) {
+    RecordLog log = records.findLog(write);
+    if (log == null) {
+      return false;
+    } else if (!log.hasRow) {
+      long stamp = sharedTable.beginWrite();
+      try {
+        addRecordRow(log, write);
+      } finally {
+        sharedTable.endWrite(stamp);
+      }
+    }
+    records.appendRecord(log, write);
+    return true;
+  }
+
+  void commitRecords(long sequence) {
+    records.commitRecords(sequence);
+    updateMeter();
+  }
+
+  void discardUncommittedRecords() {
+    records.discardUncommittedRecords();
+    updateMeter();
+  }
+
+  /**
+   * Applies the current write of {@code write} to the table, and writes the previous value to
+   * {@code undo}. An emptied context keeps its row.
    */
   void applyWrite(WriteReader write, @Nullable ByteWriter undo) {
     long oldByteCount = byteCount;
@@ -219,15 +268,23 @@ public final class UnitStore {
     try {
       for (int index = 0; index < count; index++) {
         writes.readWrite();
-        putUnit(writes, null);
-        if (isEmptied(writes)) {
-          table.removeRow(writes.row, writes.rowHash);
+        RecordLog log = records.findLog(writes);
+        if (log == null) {
+          putUnit(writes, null);
+          if (isEmptied(writes)) {
+            table.removeRow(writes.row, writes.rowHash);
+          }
+        } else {
+          if (!log.hasRow) {
+            addRecordRow(log, writes);
+          }
+          records.appendRecord(log, writes);
         }
       }
     } finally {
       sharedTable.endWrite(stamp);
     }
-    updateMeter();
+    commitRecords(records.getLastSequence());
   }
 
   /** Returns the counter that {@code write}, which must be applied next, replaces. */
@@ -244,7 +301,11 @@ public final class UnitStore {
 
   /** Returns whether the units of {@code context} are in the table. */
   boolean isInTable(ContextKey context) {
-    return findHashedUnits(context) == null;
+    return records.findLog(context) == null;
+  }
+
+  ProtocolRecords getRecords() {
+    return records;
   }
 
   RowTable getTable() {
@@ -267,8 +328,7 @@ public final class UnitStore {
   void clear() {
     table = new RowTable(layout, table.getVersion() + 1, /* hasAttributes= */ false);
     sharedTable.replaceRows(table);
-    prepares = new HashedUnits();
-    decisions = new HashedUnits();
+    records = new ProtocolRecords(layout);
     holderCounts.clear();
     holderBytes = 0;
     byteCount = 0;
@@ -298,21 +358,17 @@ public final class UnitStore {
   }
 
   private int putSystemUnit(WriteReader write, @Nullable ByteWriter undo) {
-    boolean isPrepare = write.isInTable(SystemContexts.PREPARES);
-    if (isPrepare || write.isInTable(SystemContexts.DECISIONS)) {
-      HashedUnits hashed = isPrepare ? prepares : decisions;
-      if (!hashed.hasRow) {
-        hashed.hasRow = true;
-        findOrAddRow(write);
-      }
-      return hashed.putUnit(write, undo);
-    }
     long oldBytes = table.getAllocatedBytes();
     int previousLength = table.putUnit(findOrAddRow(write), write.rowHash, write, undo);
     if (write.isInTable(SystemContexts.OUTCOMES)) {
       outcomeBytes += table.getAllocatedBytes() - oldBytes;
     }
     return previousLength;
+  }
+
+  private void addRecordRow(RecordLog log, WriteReader write) {
+    log.hasRow = true;
+    findOrAddRow(write);
   }
 
   private long findOrAddRow(WriteReader write) {
@@ -323,7 +379,7 @@ public final class UnitStore {
   }
 
   private void updateMeter() {
-    long heapBytes = table.getAllocatedBytes() + prepares.getHeapBytes() + decisions.getHeapBytes();
+    long heapBytes = table.getAllocatedBytes() + records.getHeapBytes();
     long addedBytes = heapBytes - meteredBytes;
     long addedOutcomeBytes = outcomeBytes - meteredOutcomeBytes;
     if ((addedBytes | addedOutcomeBytes) != 0) {
@@ -331,14 +387,5 @@ public final class UnitStore {
       meteredOutcomeBytes = outcomeBytes;
       meter.addBytes(addedBytes, addedOutcomeBytes);
     }
-  }
-
-  private @Nullable HashedUnits findHashedUnits(ContextKey context) {
-    if (!context.isSystem()) {
-      return null;
-    } else if (context.equals(SystemContexts.PREPARES)) {
-      return prepares;
-    }
-    return context.equals(SystemContexts.DECISIONS) ? decisions : null;
   }
 }

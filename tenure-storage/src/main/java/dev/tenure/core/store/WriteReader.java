@@ -99,7 +99,11 @@ final class WriteReader extends UnitView {
 
   /** Returns whether the context is {@code table}, one of the system contexts with an empty id. */
   boolean isInTable(ContextKey table) {
-    return classId == table.getClassId() && contextLength == Integer.BYTES + 1;
+    return classId == table.getClassId() && hasEmptyId();
+  }
+
+  boolean hasEmptyId() {
+    return contextLength == Integer.BYTES + 1;
   }
 
   /** Returns the {@link ContextKey#hashCode} of the context. */

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.tenure.core.codec.ByteReader;
-import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
@@ -13,26 +11,15 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.LeadershipListener {
+class ReplicatedStoreTest extends ReplicatedStoreFixture {
   private static final ContextKey CONTEXT = new ContextKey(1000, "c");
-
-  private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
-  private final List<byte[]> committed = new ArrayList<>();
-  private final ReplicatedStore leader = new ReplicatedStore(this, this);
-  private final ReplicatedStore follower = new ReplicatedStore(this, this);
-  private final Random random = new Random(3);
-  private ShardLog log;
 
   @Test
   void snapshotOfABusyLeaderPlusTheLogGivesTheCommittedState() {
@@ -332,18 +319,6 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
     }
   }
 
-  private void commitWrites() {
-    log.appendOpenEntry();
-    commitEntry();
-  }
-
-  private byte[] commitEntry() {
-    byte[] entry = uncommitted.remove();
-    leader.applyEntry(new ByteReader(entry));
-    follower.applyEntry(new ByteReader(entry));
-    return entry;
-  }
-
   private void runSteps() {
     for (int step = 0; step < 200; step++) {
       int choice = random.nextInt(100);
@@ -394,11 +369,6 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
         .toList();
   }
 
-  private void loseLeadership() {
-    leader.onLeadershipLost();
-    uncommitted.clear();
-  }
-
   private static Map<String, Integer> listUnits(ReplicatedStore replica) {
     Map<String, Integer> lengths = new TreeMap<>();
     for (ContextKey context : replica.getStore().getContexts()) {
@@ -408,50 +378,5 @@ class ReplicatedStoreTest implements Replica, Scheduler, ReplicatedStore.Leaders
           .forEach(unit -> lengths.put(context + "/" + unit.key()[0], unit.value().length));
     }
     return lengths;
-  }
-
-  @Override
-  public void appendEntry(byte[] buffer, int length) {
-    byte[] entry = Arrays.copyOf(buffer, length);
-    uncommitted.add(entry);
-  }
-
-  @Override
-  public void resignLeadership() {
-    throw new UnsupportedOperationException("only a restore resigns");
-  }
-
-  @Override
-  public void confirmLeadership(Runnable callback) {}
-
-  @Override
-  public void onLeadershipAcquired(ShardLog acquired, long term) {
-    log = acquired;
-  }
-
-  @Override
-  public void onLeadershipLost() {}
-
-  @Override
-  public long getNowNs() {
-    return 0;
-  }
-
-  @Override
-  public long getWallClockUs() {
-    return 0;
-  }
-
-  @Override
-  public void execute(Runnable task) {}
-
-  @Override
-  public Cancellable schedule(long delayNs, Runnable task) {
-    return () -> {};
-  }
-
-  @Override
-  public void runBeforeFlush(Runnable task) {
-    flushTasks.add(task);
   }
 }

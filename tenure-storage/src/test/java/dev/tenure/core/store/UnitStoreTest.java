@@ -203,6 +203,11 @@ class UnitStoreTest {
 
   private void putValue(ContextKey context, byte[] key, byte[] value) {
     NavigableMap<byte[], byte[]> units = getModelUnits(context);
+    if (!store.isInTable(context)) {
+      store.putValue(context, key, value);
+      units.compute(key, (_, _) -> value);
+      return;
+    }
     ByteWriter undo = new ByteWriter();
     store.applyWrite(WriteReader.ofWrite(context, key, value), undo);
     assertThat(new ByteReader(undo.toByteArray()).readNullableBytes())
