@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RecordLog {
-  /** The cursor of {@link #copyUnits} after the last unit. */
+  /** Exceeds the sequence number of every record. */
   static final long END_SEQUENCE = Long.MAX_VALUE;
 
   private static final int KEY_LENGTH_OFFSET = 8;
@@ -58,12 +58,16 @@ final class RecordLog {
   private int compactedCount;
   private long compactedSequence;
 
+  /** The size below which the log is not compacted. It lets most records of a small log die. */
+  private int compactionBytes;
+
   /** The live units, until the next write of a value. */
   private @Nullable NavigableMap<byte[], Unit> sortedUnits;
 
   RecordLog(ContextKey context, int minCompactionBytes) {
     this.context = context;
     this.minCompactionBytes = minCompactionBytes;
+    this.compactionBytes = minCompactionBytes;
   }
 
   /** Stores {@code unit}, or removes it if it is absent. */
@@ -105,13 +109,16 @@ final class RecordLog {
         && sequence >= compactedSequence
         && (largeValueBytes > (long) MAX_INLINE_VALUE_BYTES * recordCount
             || (recordCount + removalCount >= 2 * compactedCount
-                && bufferEnd + largeValueBytes >= minCompactionBytes))) {
+                && bufferEnd + largeValueBytes >= compactionBytes))) {
       compactRecords();
     }
   }
 
   void discardUncommittedRecords() {
-    int end = findCommittedEnd();
+    int end = 0;
+    while (end < bufferEnd && getSequence(end) <= committedSequence) {
+      end = getNextRecord(end);
+    }
     for (int record = end; record < bufferEnd; record = getNextRecord(record)) {
       releaseRecord(record);
     }
@@ -155,12 +162,12 @@ final class RecordLog {
   }
 
   int countUnits() {
-    return (int) Arrays.stream(listRecords(bufferEnd)).filter(this::isLive).count();
+    return (int) Arrays.stream(listRecords(END_SEQUENCE)).filter(this::isLive).count();
   }
 
   /** Returns the sum of {@link SlottedPage#measureEntry} over the units. */
   long countBytes() {
-    return Arrays.stream(listRecords(bufferEnd))
+    return Arrays.stream(listRecords(END_SEQUENCE))
         .filter(this::isLive)
         .mapToLong(record -> SlottedPage.measureEntry(getKeyLength(record), getValueLength(record)))
         .sum();
@@ -191,13 +198,13 @@ final class RecordLog {
 
   /** Removes the committed records that are not live among the committed ones. */
   private void compactRecords() {
-    int committedEnd = findCommittedEnd();
-    int[] records = listRecords(committedEnd);
+    int[] records = listRecords(committedSequence);
     int targetEnd = 0;
     compactedCount = 0;
-    for (int index = 0, record = 0; index < records.length; index++) {
+    int record = 0;
+    for (int listedRecord : records) {
       int nextRecord = getNextRecord(record);
-      if (isLive(records[index])) {
+      if (isLive(listedRecord)) {
         if (targetEnd < record) {
           System.arraycopy(buffer, record, buffer, targetEnd, nextRecord - record);
         }
@@ -208,36 +215,26 @@ final class RecordLog {
       }
       record = nextRecord;
     }
-    System.arraycopy(buffer, committedEnd, buffer, targetEnd, bufferEnd - committedEnd);
-    bufferEnd -= committedEnd - targetEnd;
+    System.arraycopy(buffer, record, buffer, targetEnd, bufferEnd - record);
+    bufferEnd -= record - targetEnd;
+    compactionBytes = Math.clamp(4L * targetEnd, minCompactionBytes, 4 * minCompactionBytes);
     compactedSequence = lastSequence;
     if (buffer.length > getRetainedBytes() && bufferEnd < buffer.length / 8) {
       buffer = Arrays.copyOf(buffer, Math.max(getRetainedBytes(), 3 * bufferEnd));
     }
   }
 
-  private int findCommittedEnd() {
-    if (lastSequence <= committedSequence) {
-      return bufferEnd;
-    }
-    int record = 0;
-    while (record < bufferEnd && getSequence(record) <= committedSequence) {
-      record = getNextRecord(record);
-    }
-    return record;
-  }
-
   /**
-   * Returns the offsets of the records below {@code end}, with {@link #SUPERSEDED} for each whose
+   * Returns the offsets of the records up to {@code toSequence}, with {@link #SUPERSEDED} for each whose
    * key a later one of them has.
    */
-  private int[] listRecords(int end) {
+  private int[] listRecords(long toSequence) {
     int[] records = new int[recordCount];
     // A table with linear probing. A slot is a key's hash and 1 + the index of its last record.
     long[] slots = new long[Integer.highestOneBit(3 * recordCount + 1)];
     int mask = slots.length - 1;
     int count = 0;
-    for (int record = 0; record < end; record = getNextRecord(record)) {
+    for (int record = 0; record < bufferEnd && getSequence(record) <= toSequence; record = getNextRecord(record)) {
       int hash = UnitKeys.hashKey(buffer, record + KEY_OFFSET, getKeyLength(record));
       int slotIndex = hash & mask;
       for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
@@ -257,7 +254,7 @@ final class RecordLog {
   private NavigableMap<byte[], Unit> getSortedUnits() {
     if (sortedUnits == null) {
       sortedUnits = new TreeMap<>(UnitKeys.ORDER);
-      for (int record : listRecords(bufferEnd)) {
+      for (int record : listRecords(END_SEQUENCE)) {
         if (isLive(record)) {
           Unit unit = new Unit(readKey(record), readValue(record));
           sortedUnits.put(unit.key(), unit);
