@@ -3,6 +3,8 @@ package dev.tenure.core.store;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * small heap stays small. Once more than 1/8 of a class is free, its sparsest slab is evacuated: a
  * few blocks are moved for each block that is freed. A block above the largest class has an array
  * of its own.
+ *
+ * <p>A few freed blocks of each small class are <em>cached</em> for the next allocations. They stay
+ * allocated in their slabs, whose state a move of a growing row would otherwise miss in the
+ * processor's cache.
  *
  * <p>One thread writes. A concurrent reader may get wrong bytes or an exception; see {@link
  * UnitStore}.
@@ -47,6 +53,12 @@ final class SlabHeap {
   /** Twice what it takes to release memory as fast as blocks are freed. */
   private static final int MOVES_PER_FREE = 2 * FREE_DIVISOR;
 
+  /** The classes of blocks up to 1 KiB. */
+  private static final int CACHED_CLASS_COUNT = SizeClass.getIndex(1 << 10) + 1;
+
+  /** The elements of {@link #cachedBlocks} for one class: a count, and that many addresses. */
+  private static final int CACHE_STRIDE = 16;
+
   /** Replaces the one reference to a block whose bytes were copied to another address. */
   @FunctionalInterface
   interface Relocator {
@@ -66,7 +78,15 @@ final class SlabHeap {
   /** A bit for the index of each size class that {@link #evacuateSlabs} has work for. */
   private long pendingClasses;
 
+  /** A bit for the index of each size class that has an evacuated slab, and so caches nothing. */
+  private long evacuatingClasses;
+
+  private final long[] cachedBlocks = new long[CACHED_CLASS_COUNT * CACHE_STRIDE];
+  private long cachedBytes;
+
+  /** Includes {@link #cachedBytes}. */
   private long allocatedBytes;
+
   private long reservedBytes;
 
   SlabHeap(int minSlabBytes, Relocator relocator) {
@@ -88,7 +108,7 @@ final class SlabHeap {
 
   /** Returns the size of the allocated blocks. */
   long getAllocatedBytes() {
-    return allocatedBytes;
+    return allocatedBytes - cachedBytes;
   }
 
   /** Returns the size of the slabs, which includes their free blocks. */
@@ -108,6 +128,9 @@ final class SlabHeap {
       return createAddress(slab, slab.allocateBlock());
     }
     int index = SizeClass.getIndex(byteCount);
+    if (index < CACHED_CLASS_COUNT && cachedBlocks[index * CACHE_STRIDE] > 0) {
+      return takeCachedBlock(index);
+    }
     SizeClass sizeClass = sizeClasses[index];
     if (sizeClass == null) {
       sizeClass = new SizeClass(index);
@@ -135,6 +158,9 @@ final class SlabHeap {
   }
 
   void freeBlock(long address) {
+    if (tryCacheBlock(address)) {
+      return;
+    }
     SizeClass sizeClass = releaseBlock(address);
     if (sizeClass != null && needsEvacuation(sizeClass)) {
       sizeClass.recentFreeCount++;
@@ -152,8 +178,11 @@ final class SlabHeap {
     }
   }
 
-  /** Throws unless exactly {@code addresses} are allocated, and the counts agree with them. */
-  void checkInvariants(long[] addresses) {
+  /** Throws unless exactly {@code usedBlocks} are allocated, and the counts agree with them. */
+  void checkInvariants(long[] usedBlocks) {
+    long[] addresses = LongStream.concat(Arrays.stream(usedBlocks), streamCachedBlocks()).toArray();
+    Invariants.requireEqual(
+        "cached bytes", streamCachedBlocks().map(this::getCapacity).sum(), cachedBytes);
     long referencedBytes = 0;
     for (long address : addresses) {
       Slab slab = getSlab(address);
@@ -179,6 +208,35 @@ final class SlabHeap {
     }
   }
 
+  private boolean tryCacheBlock(long address) {
+    int capacity = getCapacity(address);
+    int index = SizeClass.getIndex(capacity);
+    if (index >= CACHED_CLASS_COUNT
+        || (evacuatingClasses & 1L << index) != 0
+        || cachedBlocks[index * CACHE_STRIDE] == CACHE_STRIDE - 1) {
+      return false;
+    }
+    int count = (int) ++cachedBlocks[index * CACHE_STRIDE];
+    cachedBlocks[index * CACHE_STRIDE + count] = address;
+    cachedBytes += capacity;
+    return true;
+  }
+
+  private long takeCachedBlock(int index) {
+    int count = (int) cachedBlocks[index * CACHE_STRIDE]--;
+    long address = cachedBlocks[index * CACHE_STRIDE + count];
+    cachedBytes -= getCapacity(address);
+    return address;
+  }
+
+  private LongStream streamCachedBlocks() {
+    return IntStream.range(0, cachedBlocks.length)
+        .filter(element ->
+            element % CACHE_STRIDE > 0
+                && element % CACHE_STRIDE <= cachedBlocks[element - element % CACHE_STRIDE])
+        .mapToLong(element -> cachedBlocks[element]);
+  }
+
   private boolean needsEvacuation(SizeClass sizeClass) {
     return sizeClass.evacuatedSlab != null
         || sizeClass.freeBytes > sizeClass.allocatedBytes / FREE_DIVISOR + 2L * minSlabBytes;
@@ -189,15 +247,19 @@ final class SlabHeap {
     for (int count = MOVES_PER_FREE * sizeClass.recentFreeCount;
         count > 0 && needsEvacuation(sizeClass);
         count--) {
-      evacuateBlock(sizeClass);
+      evacuateBlock(sizeClass, index);
     }
     sizeClass.recentFreeCount = 0;
     pendingClasses &= ~(1L << index);
   }
 
-  private void evacuateBlock(SizeClass sizeClass) {
+  private void evacuateBlock(SizeClass sizeClass, int index) {
     Slab slab = sizeClass.evacuatedSlab;
     if (slab == null) {
+      evacuatingClasses |= 1L << index;
+      while (index < CACHED_CLASS_COUNT && cachedBlocks[index * CACHE_STRIDE] > 0) {
+        releaseBlock(takeCachedBlock(index));
+      }
       slab = sizeClass.findSparsestSlab();
       sizeClass.removeAvailableSlab(slab);
       sizeClass.freeBytes -= (long) slab.getFreeCount() * sizeClass.blockBytes;
@@ -213,6 +275,7 @@ final class SlabHeap {
     }
     if (slab.isEmpty()) {
       sizeClass.evacuatedSlab = null;
+      evacuatingClasses &= ~(1L << index);
       removeSlab(slab);
     }
   }
