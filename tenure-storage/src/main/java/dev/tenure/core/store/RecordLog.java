@@ -225,8 +225,8 @@ final class RecordLog {
   }
 
   /**
-   * Returns the offsets of the records up to {@code toSequence}, with {@link #SUPERSEDED} for each whose
-   * key a later one of them has.
+   * Returns the offsets of the records up to {@code toSequence}, with {@link #SUPERSEDED} for each
+   * whose key a later one of them has.
    */
   private int[] listRecords(long toSequence) {
     int[] records = new int[recordCount];
@@ -234,7 +234,9 @@ final class RecordLog {
     long[] slots = new long[Integer.highestOneBit(3 * recordCount + 1)];
     int mask = slots.length - 1;
     int count = 0;
-    for (int record = 0; record < bufferEnd && getSequence(record) <= toSequence; record = getNextRecord(record)) {
+    for (int record = 0;
+        record < bufferEnd && getSequence(record) <= toSequence;
+        record = getNextRecord(record)) {
       int hash = UnitKeys.hashKey(buffer, record + KEY_OFFSET, getKeyLength(record));
       int slotIndex = hash & mask;
       for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
