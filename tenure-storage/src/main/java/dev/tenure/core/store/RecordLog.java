@@ -200,6 +200,7 @@ final class RecordLog {
   private void compactRecords() {
     int[] records = listRecords(committedSequence);
     int targetEnd = 0;
+    int previousCount = compactedCount;
     compactedCount = 0;
     int record = 0;
     for (int listedRecord : records) {
@@ -217,7 +218,10 @@ final class RecordLog {
     }
     System.arraycopy(buffer, record, buffer, targetEnd, bufferEnd - record);
     bufferEnd -= record - targetEnd;
-    compactionBytes = Math.clamp(4L * targetEnd, minCompactionBytes, 4 * minCompactionBytes);
+    // A log that drains may get no further writes, and so keeps the least dead records.
+    boolean isDraining = compactedCount < previousCount - previousCount / 4;
+    compactionBytes =
+        Math.clamp(isDraining ? 0 : 4L * targetEnd, minCompactionBytes, 4 * minCompactionBytes);
     compactedSequence = lastSequence;
     if (buffer.length > getRetainedBytes() && bufferEnd < buffer.length / 8) {
       buffer = Arrays.copyOf(buffer, Math.max(getRetainedBytes(), 3 * bufferEnd));

@@ -92,7 +92,7 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
         .allMatch(replica -> replica.getStore().getHeapBytes() > 3_900_000);
     commitEntry();
     assertThat(List.of(leader, follower))
-        .allMatch(replica -> replica.getStore().getHeapBytes() < 300_000);
+        .allMatch(replica -> replica.getStore().getHeapBytes() < 400_000);
   }
 
   @Test
