@@ -7,6 +7,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.transport.Credentials;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +31,11 @@ public interface Connection {
         credentials,
         seed.toString(),
         /* probesShards= */ false);
+  }
+
+  /** Connects like {@link TenureClient#connect}. */
+  static Connection open(Path descriptorFile) throws IOException {
+    return SocketConnection.open(descriptorFile);
   }
 
   /** Submits an event, and calls {@code callback} exactly once. */

@@ -22,6 +22,9 @@ public final class DataCommands {
   }
 
   static void registerCommands(AdminRegistry registry, NodeServices services) {
+    registry.registerCommand(
+        MigrationStep.COMMAND,
+        (arguments, callback) -> MigrationStep.executeCommand(services, arguments, callback));
     services.registerSystemEvent(
         registry,
         INSPECT,

@@ -133,7 +133,7 @@ final class EventRun implements RunHandler {
 
   private void runCode() {
     try {
-      Invocation event = isFollowUp() ? takeFollowUp() : Invocation.decode(input.payload());
+      Invocation event = isFollowUp() ? takeFollowUp() : decodeInvocation();
       if (event != null) {
         invocation = event;
         result =
@@ -155,6 +155,14 @@ final class EventRun implements RunHandler {
                 : cause);
       }
     }
+  }
+
+  /** Returns null for a call of a migration that has nothing left to do. */
+  private @Nullable Invocation decodeInvocation() {
+    Invocation event = Invocation.decode(input.payload());
+    return input.origin() == EventInput.Origin.SYSTEM
+        ? SystemEvents.resolveMigrationCall(event, table)
+        : event;
   }
 
   /** Returns the invocation of this run's follow-up, or null if that is gone or has ended. */
@@ -179,7 +187,7 @@ final class EventRun implements RunHandler {
   private byte[] runApplicationEvent(Invocation event) throws Throwable {
     outbox.setSender(event);
     catalog.reportInitializerRules();
-    MethodModel method = catalog.getMethods().findMethod(event, isFollowUp(), table);
+    MethodModel method = catalog.getMethods().findMethod(event, !table.isClientInput(), table);
     Object target = null;
     if (!method.isConstructor()) {
       // The first context that a run locates is the one whose home the reply reports.

@@ -26,9 +26,10 @@ final class MethodLookup {
   /**
    * Returns the method or constructor that runs {@code event}.
    *
+   * @param isFromRuntime whether it is a follow-up or a call of a {@link Migration}
    * @throws IllegalArgumentException if there is none, or the call would change its meaning
    */
-  MethodModel findMethod(Invocation event, boolean isFollowUp, ContextTable table) {
+  MethodModel findMethod(Invocation event, boolean isFromRuntime, ContextTable table) {
     MethodModel method = catalog.getSchema().findMethod(event.methodId());
     boolean isCurrent =
         method != null
@@ -39,7 +40,7 @@ final class MethodLookup {
     if (former != null) {
       isSupported =
           former.support() == FormerCall.Support.ALL
-              || (isFollowUp && former.support() == FormerCall.Support.FOLLOW_UPS);
+              || (isFromRuntime && former.support() == FormerCall.Support.FOLLOW_UPS);
       method = catalog.getSchema().findMethod(former.successorId());
     }
     boolean isCreation = event.kind() != Invocation.Kind.CALL;
@@ -53,7 +54,7 @@ final class MethodLookup {
               + " for "
               + catalog.describeContext(event.target())
               + "; the caller may use another version of the class");
-    } else if (method.isInternal() && !isFollowUp) {
+    } else if (method.isInternal() && !isFromRuntime) {
       throw new IllegalArgumentException(method + " is @Internal, so a client cannot call it");
     } else if (!isSupported) {
       throw new IllegalArgumentException(

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that the runtime itself defines: their payloads, and their code. They commit like any
@@ -34,6 +35,8 @@ public final class SystemEvents {
   private static final int REPAIR_EDGE_ORDER = 9;
   private static final int INSPECT = 10;
   private static final int FILTER = ContextFilter.EVENT_NUMBER;
+  private static final int MIGRATION_STEP = 12;
+  private static final int MIGRATION_CALL = 13;
 
   private SystemEvents() {}
 
@@ -106,6 +109,21 @@ public final class SystemEvents {
         .encode();
   }
 
+  /** Returns the payload of an event whose result is a {@link Migration.State}. */
+  public static byte[] encodeMigrationStep(Migration.Step step) {
+    return Invocation.ofSystemEvent(
+            SystemContexts.MIGRATIONS, MIGRATION_STEP, step.writeTo(new ByteWriter()).toByteArray())
+        .encode();
+  }
+
+  /** Returns the payload of an event, for the shard that stores {@code call}, that makes it. */
+  public static byte[] encodeMigrationCall(Migration migration, Migration.PendingCall call) {
+    byte[] arguments = migration.writeTo(new ByteWriter()).writeVarInt(call.index()).toByteArray();
+    return Invocation.ofSystemEvent(
+            new ContextKey(migration.rootId(), call.id()), MIGRATION_CALL, arguments)
+        .encode();
+  }
+
   /** Returns the payload of a {@link StatePurge} event. */
   public static byte[] encodePurge(List<StatePurge.Task> tasks) {
     return Invocation.ofSystemEvent(
@@ -155,6 +173,16 @@ public final class SystemEvents {
     return Invocation.ofSystemEvent(tasks.getFirst().context(), REFRESH_DOMINATORS, arguments);
   }
 
+  /** Returns {@code event}, unless it stands for the result of {@link Migration#takeCall}. */
+  static @Nullable Invocation resolveMigrationCall(Invocation event, ContextTable table) {
+    if (event.kind() != Invocation.Kind.SYSTEM_EVENT || event.methodId() != MIGRATION_CALL) {
+      return event;
+    }
+    ByteReader arguments = new ByteReader(event.arguments());
+    return Migration.readFrom(arguments)
+        .takeCall(new Migration.PendingCall(arguments.readVarInt(), event.target().getId()), table);
+  }
+
   /** Runs the system event {@code invocation} and returns its result. */
   static byte[] runEvent(Invocation invocation, ContextTable table, Outbox outbox) {
     ByteReader arguments = new ByteReader(invocation.arguments());
@@ -168,6 +196,8 @@ public final class SystemEvents {
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
               .recordFields();
       case FILTER -> FilterEvent.selectIds(arguments, table, graph);
+      case MIGRATION_STEP ->
+          Migration.performStep(Migration.Step.readFrom(arguments), table).encode();
       case REFRESH_DOMINATORS -> {
         sendDominatorTasks(
             new DominatorRefresh(graph, outbox)

@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       InspectCommand.class,
       ListCommand.class,
+      MigrateCommand.class,
       TrainCommand.class,
     })
 public final class TenureCommand {

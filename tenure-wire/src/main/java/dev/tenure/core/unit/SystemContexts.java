@@ -48,6 +48,9 @@ public final class SystemContexts {
   /** The latest events that wrote this shard and others, for the audit after a forced recovery. */
   public static final ContextKey COMMIT_HISTORY = new ContextKey(24, "");
 
+  /** The progress and the pending calls of each migration, for this hash shard's contexts. */
+  public static final ContextKey MIGRATIONS = new ContextKey(40, "");
+
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 
   private SystemContexts() {}
