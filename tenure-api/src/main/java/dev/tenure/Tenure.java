@@ -44,6 +44,15 @@ public final class Tenure {
   }
 
   /**
+   * Deletes {@code context} like {@link #deleteContext}, and everything that only it owns now,
+   * directly or indirectly. A member stays, with its own members, if it has an owner that this
+   * event has not deleted by the end of this call.
+   */
+  public static void deleteContextRecursively(Object context) {
+    CurrentEvent.getRuntime().deleteContextRecursively(context);
+  }
+
+  /**
    * Returns the wall-clock time of the current event, in whole microseconds. It is constant while
    * the code runs, and increases from event to event among those that assign a common field or
    * collection entry.

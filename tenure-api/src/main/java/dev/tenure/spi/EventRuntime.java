@@ -21,6 +21,9 @@ public interface EventRuntime {
   /** Deletes {@code context} when the event commits. */
   void deleteContext(Object context);
 
+  /** Like {@link #deleteContext}, also for every context that only {@code context} owns. */
+  void deleteContextRecursively(Object context);
+
   /** Returns the wall-clock time of this run. */
   Instant getTime();
 

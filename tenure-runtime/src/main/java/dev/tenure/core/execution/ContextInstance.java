@@ -279,7 +279,7 @@ final class ContextInstance extends ContextState
     }
   }
 
-  private void checkUse() {
+  void checkUse() {
     if (status == Status.UNUSED) {
       table.getOwnershipCheck().checkFirstUse(this);
     }

@@ -55,6 +55,11 @@ final class EventServices implements EventRuntime {
   }
 
   @Override
+  public void deleteContextRecursively(Object context) {
+    RecursiveDeletion.deleteContexts(ContextInstance.of(context), table);
+  }
+
+  @Override
   public Instant getTime() {
     hasReadTimeOrSeed = true;
     table.getTransaction().getView().recordTimeRead();

@@ -58,6 +58,21 @@ public class Folder {
     Tenure.deleteContext(children.remove(childId));
   }
 
+  /** Returns whether {@code probedId} can still be found. */
+  public boolean deleteSubtree(String childId, String probedId) {
+    Tenure.deleteContextRecursively(children.remove(childId));
+    return Tenure.findContext(Folder.class, probedId).isPresent();
+  }
+
+  public void deleteOtherSubtree(Folder other) {
+    Tenure.deleteContextRecursively(other);
+  }
+
+  public void replaceShortcutsAndDeleteSelf(Folder folder) {
+    shortcuts.folders.set(0, folder);
+    Tenure.deleteContextRecursively(this);
+  }
+
   @Internal
   public void countVisit() {
     visitCount++;
