@@ -12,15 +12,15 @@ public record ScanRequest(int shard, int rootId, ScanPosition position, int limi
   /** Bounds the time for which one scan occupies the event loop. */
   public static final int MAX_LIMIT = 500;
 
-  /** No invocation starts with this byte. */
-  private static final byte MARKER = (byte) 0x90;
+  /** No invocation starts with these bytes, and no variable-width integer is encoded as them. */
+  private static final byte[] MARKER = {(byte) 0x90, 0};
 
   public static boolean isScan(byte[] payload) {
-    return payload.length > 0 && payload[0] == MARKER;
+    return payload.length >= MARKER.length && payload[0] == MARKER[0] && payload[1] == MARKER[1];
   }
 
   public static ScanRequest decode(byte[] payload) {
-    ByteReader reader = new ByteReader(payload, 1, payload.length - 1);
+    ByteReader reader = new ByteReader(payload, MARKER.length, payload.length - MARKER.length);
     return new ScanRequest(
         reader.readVarInt(),
         reader.readInt(),
@@ -29,7 +29,7 @@ public record ScanRequest(int shard, int rootId, ScanPosition position, int limi
   }
 
   public byte[] encode() {
-    ByteWriter writer = new ByteWriter().writeByte(MARKER).writeVarInt(shard).writeInt(rootId);
+    ByteWriter writer = new ByteWriter().writeRaw(MARKER).writeVarInt(shard).writeInt(rootId);
     return position.writeTo(writer).writeVarInt(limit).toByteArray();
   }
 }
