@@ -188,9 +188,14 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     sequentialCount = isParallel ? next.contexts().size() : 1;
     plan = next;
     plannedUrgency = NoticeUrgency.chooseUrgency(next, leader.getShard(), leader.borrowCursor());
-    parts.assignPlan(next, coordinator.partsByShard);
+    parts.assignPlan(next, coordinator.partsByShard, coordinator.coverage);
+    boolean mayStage =
+        isParallel && waitPolicy.allowsStaging() && parts.local.state == Part.State.IDLE;
+    if (outcome != null && mayStage) {
+      parts.avoidLateEffects();
+    }
     requestAccess();
-    if (outcome != null && isParallel && waitPolicy.allowsStaging()) {
+    if (outcome != null && mayStage) {
       stage = Stage.tryStagePlan(leader, attemptId, parts, outcome);
     }
     onPartChanged();

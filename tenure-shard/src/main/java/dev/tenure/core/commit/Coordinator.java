@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
   final DecisionLog decisions;
   final AwaitedContexts awaitedContexts = new AwaitedContexts();
+  final ClaimCoverage coverage = new ClaimCoverage();
 
   /** Scratch space for {@link Parts#assignPlan}, which leaves it empty. */
   final @Nullable Part[] partsByShard;

@@ -21,14 +21,39 @@ final class DecisionLog {
   /** A participant applies and acknowledges lazily, so the first resend waits this much longer. */
   private static final long APPLY_DELAY_NS = 300_000_000;
 
-  /** What to tell one participant. */
-  record Notice(int shard, GrantId grant, byte @Nullable [] outcome) {
-    static Notice readFrom(ByteReader reader) {
-      return new Notice(reader.readVarInt(), GrantId.readFrom(reader), reader.readNullableBytes());
+  /** The first byte of a record. Stored, so append only. */
+  enum RecordKind {
+    DECISION,
+    STAGED_PLAN,
+    DECISION_WITH_LATE_EFFECTS
+  }
+
+  static final RecordKind[] RECORD_KINDS = RecordKind.values();
+
+  /**
+   * What to tell one participant.
+   *
+   * @param lateEffects the encoded {@link LateEffects}, or null if those of the grant apply
+   */
+  record Notice(
+      int shard, GrantId grant, byte @Nullable [] outcome, byte @Nullable [] lateEffects) {
+    static Notice readFrom(ByteReader reader, RecordKind kind) {
+      return new Notice(
+          reader.readVarInt(),
+          GrantId.readFrom(reader),
+          reader.readNullableBytes(),
+          kind == RecordKind.DECISION ? null : reader.readNullableBytes());
     }
 
-    void writeTo(ByteWriter writer) {
+    void writeTo(ByteWriter writer, RecordKind kind) {
       grant.writeTo(writer.writeVarInt(shard)).writeNullableBytes(outcome);
+      if (kind != RecordKind.DECISION) {
+        writer.writeNullableBytes(lateEffects);
+      }
+    }
+
+    Notice withGrant(GrantId otherGrant) {
+      return new Notice(shard, otherGrant, outcome, lateEffects);
     }
   }
 
@@ -40,15 +65,22 @@ final class DecisionLog {
   @SuppressWarnings("ArrayRecordComponent")
   record StoredDecision(List<Notice> notices, byte @Nullable [] summary) {
     static StoredDecision decode(byte[] record) {
-      ByteReader reader = new ByteReader(record, 1, record.length - 1);
+      ByteReader reader = new ByteReader(record);
+      RecordKind kind = reader.readEnum(RECORD_KINDS);
       return new StoredDecision(
-          reader.readList(Notice::readFrom), WriteSummary.readTrailer(reader));
+          reader.readList(_ -> Notice.readFrom(reader, kind)), WriteSummary.readTrailer(reader));
     }
 
     ByteWriter writeTo(ByteWriter writer) {
-      writer.writeBoolean(false).writeVarInt(notices.size());
+      RecordKind kind = RecordKind.DECISION;
       for (int index = 0; index < notices.size(); index++) {
-        notices.get(index).writeTo(writer);
+        if (notices.get(index).lateEffects() != null) {
+          kind = RecordKind.DECISION_WITH_LATE_EFFECTS;
+        }
+      }
+      writer.writeEnum(kind).writeVarInt(notices.size());
+      for (int index = 0; index < notices.size(); index++) {
+        notices.get(index).writeTo(writer, kind);
       }
       WriteSummary.writeTrailer(writer, summary);
       return writer;
@@ -82,7 +114,8 @@ final class DecisionLog {
     }
 
     Commit createCommit(Notice notice) {
-      return new Commit(attemptId, notice.grant(), notice.outcome(), findSummary(notice));
+      return new Commit(
+          attemptId, notice.grant(), notice.outcome(), findSummary(notice), notice.lateEffects());
     }
   }
 

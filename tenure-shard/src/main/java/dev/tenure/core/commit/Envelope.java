@@ -94,6 +94,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               AttemptId.readFrom(reader),
               reader.readVarInt(),
               GrantId.readFrom(reader),
+              reader.readBoolean(),
               reader.readBoolean());
       case PIN -> new Pin(AttemptId.readFrom(reader), reader.readVarInt());
       case WAITING ->
@@ -108,6 +109,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           new Commit(
               AttemptId.readFrom(reader),
               GrantId.readFrom(reader),
+              reader.readNullableBytes(),
               reader.readNullableBytes(),
               reader.readNullableBytes());
       case APPLIED -> new Applied(reader.readBytes());
@@ -170,14 +172,16 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeTo(
                   writeHead(writer, Type.GRANTED, granted.attempt())
                       .writeVarInt(granted.sequence()))
-              .writeBoolean(granted.isFenced());
+              .writeBoolean(granted.isFenced())
+              .writeBoolean(granted.acceptsLateEffects());
       case Pin pin -> writeHead(writer, Type.PIN, pin.attempt()).writeVarInt(pin.sequence());
       case Commit commit ->
           commit
               .grant()
               .writeTo(writeHead(writer, Type.COMMIT, commit.attempt()))
               .writeNullableBytes(commit.outcome())
-              .writeNullableBytes(commit.summary());
+              .writeNullableBytes(commit.summary())
+              .writeNullableBytes(commit.lateEffects());
       case Applied applied -> writer.writeEnum(Type.APPLIED).writeBytes(applied.attempts());
       case Awaited awaited -> writeHead(writer, Type.AWAITED, awaited.attempt());
       case Waiting waiting ->

@@ -65,6 +65,11 @@ abstract sealed class Part permits LocalPart, RemotePart {
     return !contexts.isEmpty() && OwnershipOrder.of(contexts.getLast()).compareTo(position) > 0;
   }
 
+  /** Returns whether its grant serves the current plan without another request. */
+  boolean isCovered() {
+    return false;
+  }
+
   boolean isAsked() {
     return state != State.IDLE && state != State.OUTDATED;
   }

@@ -122,7 +122,10 @@ public final class Participant {
     if (grant != null) {
       if (commit.grant().equals(grant.id)) {
         leader.units.applyEffects(
-            grant.demand, commit.outcome(), false, grant.acquisition::releaseAccess);
+            LateEffects.selectDecidedDemand(grant.demand, commit.lateEffects(), leader.getShard()),
+            commit.outcome(),
+            false,
+            grant.acquisition::releaseAccess);
         if (commit.summary() != null) {
           leader.history.recordCommit(commit.attempt(), leader.getShard(), commit.summary());
         }
@@ -191,8 +194,7 @@ public final class Participant {
     grant.sequence = reader.readVarInt();
     grant.id = GrantId.readFrom(reader);
     grant.isLogged = true;
-    grant.answer =
-        new Granted(grant.attemptId, grant.sequence, grant.id, fences.isFenced(grant.attemptId));
+    grant.answer = grant.createAnswer(grant.id);
     grant.acquisition.restoreAccess(grant.demand);
     leader.incrementCounter("participant.recovered_grants");
     grant.sendInquiry(false);
@@ -287,9 +289,18 @@ public final class Participant {
       grantAccess();
     }
 
+    Granted createAnswer(GrantId grantId) {
+      return new Granted(
+          attemptId,
+          sequence,
+          grantId,
+          fences.isFenced(attemptId),
+          isLogged && LateEffects.areAccepted(leader, demand.contexts()));
+    }
+
     void grantAccess() {
       id = new GrantId(leader.getTerm(), ++lastGrantNumber);
-      Granted granted = new Granted(attemptId, sequence, id, fences.isFenced(attemptId));
+      Granted granted = createAnswer(id);
       if (isLogged) {
         logGrant(granted);
       } else {

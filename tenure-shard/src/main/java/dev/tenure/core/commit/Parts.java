@@ -54,7 +54,7 @@ final class Parts {
   }
 
   /** Divides {@code plan} among the parts, and sends nothing. */
-  void assignPlan(Plan plan, @Nullable Part[] partsByShard) {
+  void assignPlan(Plan plan, @Nullable Part[] partsByShard, ClaimCoverage coverage) {
     Part last = local;
     for (Part part = local; part != null; part = part.next) {
       last = part;
@@ -62,8 +62,7 @@ final class Parts {
       part.planned = List.of();
       part.plannedDemand = null;
       part.writtenContextCount = -1;
-      if (part.state == Part.State.STALE
-          || (part.isAsked() && (part == local || plan.timeUs() != timeUs))) {
+      if (part.state == Part.State.STALE || (part == local && part.isAsked())) {
         part.state = Part.State.OUTDATED;
       }
     }
@@ -91,6 +90,9 @@ final class Parts {
     }
     for (Part part = local; part != null; part = part.next) {
       partsByShard[part.shard] = null;
+      if (part instanceof RemotePart remote && part.state != Part.State.IDLE) {
+        remote.reviewGrant(plan, coverage);
+      }
       if (isLogged && plan.isSliced()) {
         // Spares the task of the decision a pass over all contexts.
         Part countedPart = part;
@@ -98,6 +100,31 @@ final class Parts {
             () -> WriteSummary.countWrittenContexts(countedPart, leader.borrowCursor()));
       }
     }
+  }
+
+  /**
+   * Prepares the parts with late effects again, if another part needs a round trip anyway. The plan
+   * can then be staged, which saves a round.
+   */
+  void avoidLateEffects() {
+    boolean needsRoundTrip = false;
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      needsRoundTrip |= !part.planned.isEmpty() && !part.isCovered();
+    }
+    for (RemotePart part = local.next; needsRoundTrip && part != null; part = part.next) {
+      if (part.needsLateEffects(timeUs)) {
+        part.discardCoverage();
+      }
+    }
+  }
+
+  boolean hasLateEffects() {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.needsLateEffects(timeUs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasPartIn(Part.State state) {
@@ -187,9 +214,7 @@ final class Parts {
   void requestPlanned(Part part) {
     if (part.planned.isEmpty()) {
       part.releaseAccess();
-    } else if (isLogged
-        || part.state != Part.State.GRANTED
-        || !ClaimCoverage.coversReads(part.contexts, part.planned)) {
+    } else if (!part.isCovered()) {
       part.requestAccess(getPlannedDemand(part), isLogged);
     }
   }
@@ -272,19 +297,32 @@ final class Parts {
     List<DecisionLog.Notice> notices = new ArrayList<>(remoteCount);
     for (RemotePart part = local.next; part != null; part = part.next) {
       if (part.state == Part.State.GRANTED) {
+        byte[] lateEffects = null;
+        if (part.needsLateEffects(timeUs)) {
+          leader.incrementCounter("coordinator.late_effects");
+          lateEffects = LateEffects.encodeEffects(getPlannedDemand(part), leader.borrowCursor());
+        }
         notices.add(
             new DecisionLog.Notice(
-                part.shard, part.getGrant(), part.shard == outcomeShard ? outcome : null));
+                part.shard,
+                part.getGrant(),
+                part.shard == outcomeShard ? outcome : null,
+                lateEffects));
       }
     }
     return notices;
   }
 
-  /** Asks each other shard that has granted access to confirm it, and returns their count. */
+  /**
+   * Asks each shard with an unlogged grant to confirm it, and returns their count. A logged grant
+   * is released instead. Only this shard can have ended it, and the caller confirms its own term.
+   */
   int requestConfirmations() {
     int count = 0;
     for (RemotePart part = local.next; part != null; part = part.next) {
-      if (part.state == Part.State.GRANTED) {
+      if (part.isDurablyGranted()) {
+        part.releaseAccess();
+      } else if (part.state == Part.State.GRANTED) {
         count++;
         part.requestConfirmation();
       }
@@ -366,7 +404,8 @@ final class Parts {
         part.planned.stream().filter(claims -> isKept.test(OwnershipOrder.of(claims))).toList();
     if (contexts.isEmpty()) {
       part.releaseAccess();
-    } else {
+    } else if (!part.isCovered() || contexts.size() < part.contexts.size()) {
+      // A covering grant that has a context beyond the subset is replaced.
       part.requestAccess(createDemand(contexts), /* isLogged= */ false);
     }
   }

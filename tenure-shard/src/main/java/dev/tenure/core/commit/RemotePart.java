@@ -27,12 +27,19 @@ final class RemotePart extends Part {
   /** Whether the grant cannot commit a staged plan. */
   boolean isFenced;
 
+  /** Whether the grant was made for an earlier plan, and serves the current one unchanged. */
+  private boolean isCovered;
+
   private final LeaderTerm leader;
   private final AttemptId attempt;
   private final RetryTimer retryTimer = new RetryTimer(0);
   private @Nullable ShardMessage request;
   private @Nullable GrantId grant;
+  private boolean acceptsLateEffects;
   private boolean isInWindow;
+
+  /** The time of the last demand. */
+  private long timeUs;
 
   RemotePart(LeaderTerm leader, AttemptId attempt, int shard) {
     super(shard);
@@ -49,6 +56,8 @@ final class RemotePart extends Part {
     }
 
     contexts = demand.contexts();
+    timeUs = demand.timeUs();
+    isCovered = false;
     if (queuedAt != null && !includesPosition(queuedAt.position())) {
       queuedAt = null;
     }
@@ -78,7 +87,46 @@ final class RemotePart extends Part {
       resendRequest();
     }
     leaveWindow();
+    isCovered = false;
     super.releaseAccess();
+  }
+
+  @Override
+  boolean isCovered() {
+    return isCovered;
+  }
+
+  /** Sets {@link #isCovered} for a new {@code plan}, whose share is in {@link #planned}. */
+  void reviewGrant(Plan plan, ClaimCoverage coverage) {
+    // No exclusive writer has had the units since the grant, so a later time is valid too.
+    boolean isTimeCovered =
+        plan.timeUs() == Demand.NO_TIME || (timeUs != Demand.NO_TIME && timeUs <= plan.timeUs());
+    isCovered =
+        state == State.GRANTED
+            && isTimeCovered
+            && (!plan.hasEffect() || (acceptsLateEffects && LateEffects.isWithinSizeLimit(planned)))
+            && coverage.coversPlan(contexts, planned);
+    if (!isCovered && isAsked() && timeUs != plan.timeUs()) {
+      state = State.OUTDATED;
+    }
+  }
+
+  /** Returns whether a commit of the plan with {@code planTimeUs} replaces the grant's effects. */
+  boolean needsLateEffects(long planTimeUs) {
+    return isCovered
+        && Plan.hasAnyEffect(contexts)
+        && (timeUs != planTimeUs || !contexts.equals(planned));
+  }
+
+  /** Makes the next request a prepare, although the grant covers the plan. */
+  void discardCoverage() {
+    isCovered = false;
+    state = State.OUTDATED;
+  }
+
+  /** Returns whether the grant is in its shard's log, and so survives a change of leader. */
+  boolean isDurablyGranted() {
+    return state == State.GRANTED && request instanceof Prepare last && last.isLogged();
   }
 
   void leaveWindow() {
@@ -96,6 +144,7 @@ final class RemotePart extends Part {
     retryTimer.recordAnswer(leader.getLinks(), shard);
     grant = granted.grant();
     isFenced = granted.isFenced();
+    acceptsLateEffects = granted.acceptsLateEffects();
     state = State.GRANTED;
   }
 

@@ -68,7 +68,7 @@ public final class RestoredAttempts {
 
   /**
    * Returns the claims whose effects a restored cluster would apply first: those of the grants that
-   * a decision names. It would release every other grant.
+   * a decision names, or their {@link LateEffects}. It would release every other grant.
    */
   public List<ContextClaims> listDecidedClaims() {
     List<ContextClaims> claims = new ArrayList<>();
@@ -91,7 +91,9 @@ public final class RestoredAttempts {
     ByteReader reader = new ByteReader(record);
     Demand demand = LoggedDemand.readDemand(reader, notice.shard());
     reader.readVarInt(); // The sequence number.
-    return GrantId.readFrom(reader).equals(notice.grant()) ? demand.contexts() : List.of();
+    return GrantId.readFrom(reader).equals(notice.grant())
+        ? LateEffects.selectDecidedDemand(demand, notice.lateEffects(), notice.shard()).contexts()
+        : List.of();
   }
 
   private byte[] renumberPrepare(int shard, byte[] record) {
@@ -106,9 +108,7 @@ public final class RestoredAttempts {
     DecisionLog.StoredDecision decision = DecisionLog.StoredDecision.decode(record);
     return new DecisionLog.StoredDecision(
             decision.notices().stream()
-                .map(notice ->
-                    new DecisionLog.Notice(
-                        notice.shard(), renumberGrant(notice.grant()), notice.outcome()))
+                .map(notice -> notice.withGrant(renumberGrant(notice.grant())))
                 .toList(),
             decision.summary())
         .writeTo(new ByteWriter())

@@ -32,8 +32,10 @@ public sealed interface ShardMessage {
    * All access is held and every guard holds.
    *
    * @param isFenced whether the attempt's term is in the sender's {@link TermFences}
+   * @param acceptsLateEffects whether the decision may have {@link LateEffects}
    */
-  record Granted(AttemptId attempt, int sequence, GrantId grant, boolean isFenced)
+  record Granted(
+      AttemptId attempt, int sequence, GrantId grant, boolean isFenced, boolean acceptsLateEffects)
       implements Answer {}
 
   /**
@@ -62,9 +64,15 @@ public sealed interface ShardMessage {
   /**
    * A durable decision. Only the shard that stores the request's outcome is sent {@code outcome},
    * and only the shards in the event's {@link WriteSummary} are sent {@code summary}.
+   *
+   * @param lateEffects the encoded {@link LateEffects}, or null if those of the grant apply
    */
   record Commit(
-      AttemptId attempt, GrantId grant, byte @Nullable [] outcome, byte @Nullable [] summary)
+      AttemptId attempt,
+      GrantId grant,
+      byte @Nullable [] outcome,
+      byte @Nullable [] summary,
+      byte @Nullable [] lateEffects)
       implements ShardMessage {}
 
   /**

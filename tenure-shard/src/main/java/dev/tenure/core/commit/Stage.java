@@ -36,6 +36,11 @@ public final class Stage {
         || !parts.local.tryHoldAccess(parts.getPlannedDemand(parts.local))) {
       return null;
     }
+    if (parts.hasLateEffects()) {
+      // A later leader would commit the effects of the grant in their place.
+      throw new IllegalStateException(
+          "the plan of " + attempt + " has late effects, and cannot be staged");
+    }
     StagedPlan.writePlan(
         leader.records.startRecord(attempt), parts, outcome.get(), leader.borrowCursor());
     if (leader.records.getValueLength() > MAX_RECORD_BYTES) {

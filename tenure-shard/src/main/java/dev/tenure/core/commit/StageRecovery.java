@@ -50,7 +50,7 @@ final class StageRecovery implements AttemptAccess {
       abortPlan();
       return true;
     }
-    notices.add(new DecisionLog.Notice(shard, granted.grant(), null));
+    notices.add(new DecisionLog.Notice(shard, granted.grant(), null, null));
     if (unanswered.isEmpty()) {
       commitPlan();
     }

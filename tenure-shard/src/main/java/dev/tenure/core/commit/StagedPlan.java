@@ -4,6 +4,7 @@ import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.LoggedDemand;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.DecisionLog.RecordKind;
 import dev.tenure.core.unit.ClaimCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,10 @@ record StagedPlan(
 
   /** Returns the staged plan in {@code record}, or null if it holds a decision. */
   static @Nullable StagedPlan decode(byte[] record, int shard) {
-    ByteReader reader = new ByteReader(record);
-    if (!reader.readBoolean()) {
+    if (!isStagedPlan(record)) {
       return null;
     }
+    ByteReader reader = new ByteReader(record, 1, record.length - 1);
     return new StagedPlan(
         LoggedDemand.readDemand(reader, shard),
         reader.readBytes(),
@@ -35,7 +36,7 @@ record StagedPlan(
   }
 
   static boolean isStagedPlan(byte[] record) {
-    return new ByteReader(record).readBoolean();
+    return new ByteReader(record).readEnum(DecisionLog.RECORD_KINDS) == RecordKind.STAGED_PLAN;
   }
 
   /**
@@ -43,7 +44,7 @@ record StagedPlan(
    */
   static void writePlan(ByteWriter writer, Parts parts, byte[] outcome, ClaimCursor cursor) {
     LoggedDemand.writeDemand(
-        writer.writeBoolean(true), parts.getPlannedDemand(parts.local), cursor);
+        writer.writeEnum(RecordKind.STAGED_PLAN), parts.getPlannedDemand(parts.local), cursor);
     writer.writeBytes(outcome).writeVarInt(parts.countAskedRemoteParts());
     for (RemotePart part = parts.local.next; part != null; part = part.next) {
       if (part.isAsked()) {

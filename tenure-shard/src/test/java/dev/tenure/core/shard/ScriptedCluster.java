@@ -181,11 +181,14 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
         stagesPlans ? Set.of() : Set.of(ProtocolOptions.Feature.PARALLEL_COMMIT));
   }
 
-  ContextKey createContext(int shard, long level) {
+  /** Returns an unused key whose hash shard is {@code shard}. */
+  ContextKey createKey(int shard) {
     ContextKey context = new ContextKey(1000, "c" + contextCount++);
-    if (context.getHashShard(leaders.length) != shard) {
-      return createContext(shard, level);
-    }
+    return context.getHashShard(leaders.length) == shard ? context : createKey(shard);
+  }
+
+  ContextKey createContext(int shard, long level) {
+    ContextKey context = createKey(shard);
     submitEvent(shard, run -> run.setLevel(context, level)).awaitResult();
     return context;
   }

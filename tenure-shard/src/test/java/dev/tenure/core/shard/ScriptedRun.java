@@ -74,13 +74,22 @@ final class ScriptedRun {
 
   /** Reads the field exactly, assigns it one more, and returns the new value. */
   long incrementField(ContextKey context, int field) {
-    long value = readField(context, field) + 1;
+    return assignField(context, field, readField(context, field) + 1);
+  }
+
+  /** Reads the field exactly, assigns it {@code value}, and returns that. */
+  long assignField(ContextKey context, int field, long value) {
+    readField(context, field);
     replaceEffect(context, UnitKeys.createFieldKey(field), CounterCodec.encode(value));
     return value;
   }
 
   /** Adds one under escrow, and rejects the event if the field has reached {@code limit}. */
   long addBelowLimit(ContextKey context, int field, long limit) {
+    return addBelowLimit(context, field, limit, 1);
+  }
+
+  long addBelowLimit(ContextKey context, int field, long limit, long delta) {
     Touched touched = touchContext(context);
     byte[] key = UnitKeys.createFieldKey(field);
     if (CounterCodec.decode(view.readUnit(touched.shard(), context, key)) >= limit) {
@@ -91,7 +100,9 @@ final class ScriptedRun {
     }
     touched
         .claims()
-        .put(key, new Claim(key, new Guard.Interval(Long.MIN_VALUE, limit - 1), new Effect.Add(1)));
+        .put(
+            key,
+            new Claim(key, new Guard.Interval(Long.MIN_VALUE, limit - 1), new Effect.Add(delta)));
     return 0;
   }
 

@@ -10,6 +10,7 @@ import dev.tenure.testkit.PlantedBug;
 import dev.tenure.testkit.history.Violation;
 import dev.tenure.testkit.workload.GraphWorkload;
 import dev.tenure.testkit.workload.ListAppendWorkload;
+import dev.tenure.testkit.workload.OrderWorkload;
 import dev.tenure.testkit.workload.TimerWorkload;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,11 @@ class ScenarioTest {
         "participant.late_prepares",
         "participant.late_releases",
         "standing.recalls");
+  }
+
+  @Test
+  void contendedOrdersMatchTheSerialModel() {
+    assertSeedsPass(OrderWorkload::new, "coordinator.late_effects");
   }
 
   @Test
