@@ -38,8 +38,15 @@ public final class RowCursor extends TableCursor {
     return store.getValue(context, this, key);
   }
 
-  /** Selects the unit whose key is inside {@code keyData}, and returns whether it exists. */
+  /**
+   * Selects the unit whose key is inside {@code keyData}, and returns whether it exists. Of an
+   * outcome, it selects only the value.
+   */
   public boolean findUnit(byte[] keyData, int offset, int length) {
+    SessionUnits session = store.findSession(context, keyData, offset, length);
+    if (session != null) {
+      return session.findValue(keyData, offset, length, this);
+    }
     RowTable rows = store.getTable();
     return rows.findUnit(findRow(rows), keyData, offset, length, this);
   }
@@ -54,6 +61,9 @@ public final class RowCursor extends TableCursor {
    * Selects the first unit from the key inside {@code keyData} on. Returns whether there is one.
    */
   public boolean seekUnit(byte[] keyData, int offset, int length) {
+    if (UnitStore.isOutcomes(context)) {
+      store.evictSessions();
+    }
     RowTable rows = store.getTable();
     return rows.findCeiling(findRow(rows), keyData, offset, length, false, this);
   }

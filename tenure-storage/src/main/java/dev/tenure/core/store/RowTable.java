@@ -125,6 +125,14 @@ final class RowTable {
     }
   }
 
+  /** Like {@link #findRow(WriteReader)}, but adds an empty row if there is none. */
+  long findOrAddRow(WriteReader write) {
+    long row = findRow(write);
+    return row != SlabHeap.NULL
+        ? row
+        : addRow(write.rowHash, write.data, write.contextOffset, write.contextLength);
+  }
+
   /** See {@link RowIndex#findRow}. */
   long findRowByHash(int hash, int skipCount) {
     return index.findRow(hash, skipCount);

@@ -100,6 +100,9 @@ final class StoreCursor implements SnapshotCursor {
   private void copyRows(UndoIndex undoIndex) {
     RowTable table = store.getTable();
     int hash = hashes.takeHash(table);
+    if (hash == OutcomeUnits.ROW_HASH) {
+      store.evictSessions();
+    }
     for (int skipCount = 0; ; skipCount++) {
       long row = table.findRowByHash(hash, skipCount);
       if (row == SlabHeap.NULL) {
@@ -115,6 +118,8 @@ final class StoreCursor implements SnapshotCursor {
     RecordLog log = store.getRecords().findLog(context);
     if (log != null) {
       return copyRecords(log, targetBytes);
+    } else if (UnitStore.isOutcomes(context)) {
+      store.evictSessions();
     }
     nextKey = gaps.skipGaps(nextKey);
     if (Arrays.equals(nextKey, UnitKeys.MAX)) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The units of one replica of a shard, in a {@link SharedTable}. Any thread may read it; only
  * {@link ReplicatedStore} writes. On a leader it includes writes that are not yet committed. Only
- * the event loop may read the {@link ProtocolRecords}, and each read of them takes a pass over
- * their log.
+ * the event loop may read the {@link OutcomeUnits} and the {@link ProtocolRecords}. Each read of
+ * the latter takes a pass over their log.
  */
 public final class UnitStore {
   /** A row's header, a typical id, and its share of the index. */
@@ -30,6 +30,8 @@ public final class UnitStore {
   /** Their units are outside the table. Each has an empty row there once it is written. */
   private ProtocolRecords records;
 
+  private OutcomeUnits outcomes;
+
   /**
    * How many standing holders each context records, so that most writes need not search for any.
    */
@@ -39,7 +41,6 @@ public final class UnitStore {
   private long byteCount;
   private long meteredBytes;
   private long meteredOutcomeBytes;
-  private long outcomeBytes;
 
   public UnitStore() {
     this(StorageMeter.createUnlimited(), StoreLayout.DEFAULT);
@@ -51,6 +52,7 @@ public final class UnitStore {
     this.table = new RowTable(layout, 0, /* hasAttributes= */ false);
     this.sharedTable = new SharedTable(table);
     this.records = new ProtocolRecords(layout);
+    this.outcomes = new OutcomeUnits(table);
   }
 
   /** Returns a cursor for several reads of {@code context}, which need not exist. */
@@ -63,6 +65,11 @@ public final class UnitStore {
   }
 
   byte @Nullable [] getValue(ContextKey context, @Nullable RowCursor cursor, byte[] key) {
+    SessionUnits session = findSession(context, key, 0, key.length);
+    if (session != null) {
+      UnitView unit = new UnitView();
+      return session.findValue(key, 0, key.length, unit) ? unit.copyValue() : null;
+    }
     RecordLog log = records.findLog(context);
     return log != null
         ? log.getValue(key)
@@ -97,6 +104,13 @@ public final class UnitStore {
     RecordLog log = records.findLog(context);
     if (log != null) {
       return log.scanUnits(from, to, isDescending, limit);
+    } else if (isOutcomes(context)) {
+      SessionUnits session = isDescending ? null : outcomes.findSession(from, to);
+      if (session != null) {
+        return session.scanOutcomes(from, to, limit, maxBytes);
+      } else if (!outcomes.isInTable(from, to)) {
+        evictSessions();
+      }
     }
     RangeScan scan = new RangeScan(from, to, isDescending, limit, maxBytes);
     boolean hasNextStep = true;
@@ -165,7 +179,8 @@ public final class UnitStore {
       return log.countUnits();
     }
     return Objects.requireNonNull(
-        sharedTable.read(context, null, (rows, row, _) -> rows.getUnitCount(row), context));
+            sharedTable.read(context, null, (rows, row, _) -> rows.getUnitCount(row), context))
+        + (isOutcomes(context) ? outcomes.countResidentUnits() : 0);
   }
 
   public long getByteCount(ContextKey context) {
@@ -174,7 +189,8 @@ public final class UnitStore {
       return log.countBytes();
     }
     return Objects.requireNonNull(
-        sharedTable.read(context, null, (rows, row, _) -> rows.getByteCount(row), context));
+            sharedTable.read(context, null, (rows, row, _) -> rows.getByteCount(row), context))
+        + (isOutcomes(context) ? outcomes.countResidentBytes() : 0);
   }
 
   /**
@@ -211,7 +227,9 @@ public final class UnitStore {
    * store. Event loop only.
    */
   public void checkInvariants() {
-    Invariants.requireEqual("bytes of units", table.checkInvariants(), byteCount);
+    Invariants.requireEqual(
+        "bytes of units", table.checkInvariants() + outcomes.countResidentBytes(), byteCount);
+    outcomes.checkInvariants();
     records.checkInvariants();
   }
 
@@ -257,7 +275,7 @@ public final class UnitStore {
     } finally {
       sharedTable.endWrite(stamp);
     }
-    if (byteCount != oldByteCount || write.isAbsent()) {
+    if (byteCount != oldByteCount || write.isAbsent() || write.isSystemContext()) {
       updateMeter();
     }
   }
@@ -299,9 +317,31 @@ public final class UnitStore {
         && table.getUnitCount(table.findRow(write)) == 0;
   }
 
-  /** Returns whether the units of {@code context} are in the table. */
+  /** Returns the resident session that has the key inside {@code keyData}, or null. */
+  @Nullable SessionUnits findSession(ContextKey context, byte[] keyData, int offset, int length) {
+    return isOutcomes(context) ? outcomes.findSession(keyData, offset, length) : null;
+  }
+
+  /** Moves all outcomes to the table, where a scan finds them until the next write. */
+  void evictSessions() {
+    if (outcomes.hasResidentSessions()) {
+      long stamp = sharedTable.beginWrite();
+      try {
+        outcomes.evictSessions();
+      } finally {
+        sharedTable.endWrite(stamp);
+      }
+      updateMeter();
+    }
+  }
+
+  static boolean isOutcomes(ContextKey context) {
+    return context.isSystem() && context.equals(SystemContexts.OUTCOMES);
+  }
+
+  /** Returns whether all units of {@code context} are in the table. */
   boolean isInTable(ContextKey context) {
-    return records.findLog(context) == null;
+    return records.findLog(context) == null && !isOutcomes(context);
   }
 
   ProtocolRecords getRecords() {
@@ -329,20 +369,20 @@ public final class UnitStore {
     table = new RowTable(layout, table.getVersion() + 1, /* hasAttributes= */ false);
     sharedTable.replaceRows(table);
     records = new ProtocolRecords(layout);
+    outcomes = new OutcomeUnits(table);
     holderCounts.clear();
     holderBytes = 0;
     byteCount = 0;
     meter.addBytes(-meteredBytes, -meteredOutcomeBytes);
     meteredBytes = 0;
     meteredOutcomeBytes = 0;
-    outcomeBytes = 0;
   }
 
   private void putUnit(WriteReader write, @Nullable ByteWriter undo) {
     int previousLength =
-        write.isSystemContext()
-            ? putSystemUnit(write, undo)
-            : table.putUnit(findOrAddRow(write), write.rowHash, write, undo);
+        write.isInTable(SystemContexts.OUTCOMES)
+            ? outcomes.putUnit(write, undo)
+            : table.putUnit(table.findOrAddRow(write), write.rowHash, write, undo);
     int addedBytes = SlottedPage.measureGrowth(write, previousLength);
     byteCount += addedBytes;
     if (write.keyLength > 0
@@ -357,29 +397,15 @@ public final class UnitStore {
     }
   }
 
-  private int putSystemUnit(WriteReader write, @Nullable ByteWriter undo) {
-    long oldBytes = table.getAllocatedBytes();
-    int previousLength = table.putUnit(findOrAddRow(write), write.rowHash, write, undo);
-    if (write.isInTable(SystemContexts.OUTCOMES)) {
-      outcomeBytes += table.getAllocatedBytes() - oldBytes;
-    }
-    return previousLength;
-  }
-
   private void addRecordRow(RecordLog log, WriteReader write) {
     log.hasRow = true;
-    findOrAddRow(write);
-  }
-
-  private long findOrAddRow(WriteReader write) {
-    long row = table.findRow(write);
-    return row != SlabHeap.NULL
-        ? row
-        : table.addRow(write.rowHash, write.data, write.contextOffset, write.contextLength);
+    table.findOrAddRow(write);
   }
 
   private void updateMeter() {
-    long heapBytes = table.getAllocatedBytes() + records.getHeapBytes();
+    long heapBytes =
+        table.getAllocatedBytes() + records.getHeapBytes() + outcomes.getResidentHeapBytes();
+    long outcomeBytes = outcomes.getHeapBytes();
     long addedBytes = heapBytes - meteredBytes;
     long addedOutcomeBytes = outcomeBytes - meteredOutcomeBytes;
     if ((addedBytes | addedOutcomeBytes) != 0) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.replication.SnapshotCursor;
+import dev.tenure.core.request.OutcomeKeys;
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ProtocolRecordsTest extends ReplicatedStoreFixture {
   private static final List<ContextKey> CONTEXTS =
-      List.of(SystemContexts.PREPARES, SystemContexts.DECISIONS, SystemContexts.COMMIT_HISTORY);
+      List.of(
+          SystemContexts.PREPARES,
+          SystemContexts.DECISIONS,
+          SystemContexts.COMMIT_HISTORY,
+          SystemContexts.OUTCOMES);
 
   /** The hash of each unit's value, as the leader has written it. */
   private Map<String, Integer> writtenUnits = new HashMap<>();
@@ -126,14 +133,19 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
         leader.onLeadershipAcquired(this, 1);
       }
     }
-    assertThat(listUnits(leader)).isEqualTo(writtenUnits);
+    // A scan evicts the resident sessions, which a snapshot must find too.
+    if (random.nextBoolean()) {
+      assertThat(listUnits(leader)).isEqualTo(writtenUnits);
+    }
     assertThat(listUnits(follower)).isEqualTo(committedUnits);
   }
 
   private void writeRandomUnit() {
     ContextKey context = CONTEXTS.get(random.nextInt(CONTEXTS.size()));
-    byte[] key = createKey(random.nextInt(1 + random.nextInt(300)));
-    byte[] value = new byte[random.nextInt(random.nextInt(40) == 0 ? 6_000 : 300)];
+    int number = random.nextInt(1 + random.nextInt(300));
+    boolean isOutcome = context.equals(SystemContexts.OUTCOMES);
+    byte[] key = isOutcome ? createOutcomeKey(number) : createKey(number);
+    byte[] value = new byte[random.nextInt(!isOutcome && random.nextInt(40) == 0 ? 6_000 : 300)];
     random.nextBytes(value);
     if (random.nextInt(3) == 0) {
       log.writeUnit(context, key, null);
@@ -157,6 +169,12 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
 
   private static String formatName(ContextKey context, byte[] key) {
     return context + "/" + HexFormat.of().formatHex(key);
+  }
+
+  private static byte[] createOutcomeKey(int number) {
+    RequestId id = new RequestId(0, new UUID(1, number % 3), number, /* epoch= */ 0);
+    byte[] key = OutcomeKeys.createKey(id);
+    return number < 9 ? OutcomeKeys.getSessionKey(key) : key;
   }
 
   private static byte[] createKey(int number) {

@@ -203,7 +203,7 @@ class UnitStoreTest {
 
   private void putValue(ContextKey context, byte[] key, byte[] value) {
     NavigableMap<byte[], byte[]> units = getModelUnits(context);
-    if (!store.isInTable(context)) {
+    if (store.getRecords().findLog(context) != null) {
       store.putValue(context, key, value);
       units.compute(key, (_, _) -> value);
       return;
