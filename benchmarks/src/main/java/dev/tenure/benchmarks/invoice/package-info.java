@@ -1,0 +1,2 @@
+/** The invoice workload. Start from {@link InvoiceScenario}. */
+package dev.tenure.benchmarks.invoice;

@@ -1,0 +1,5 @@
+/**
+ * The benchmarks' command line, with one class for each subcommand. Start from {@link
+ * BenchmarkCommand}.
+ */
+package dev.tenure.benchmarks;

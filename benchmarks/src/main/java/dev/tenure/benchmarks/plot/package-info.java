@@ -1,0 +1,2 @@
+/** Draws benchmark results as SVG charts. */
+package dev.tenure.benchmarks.plot;

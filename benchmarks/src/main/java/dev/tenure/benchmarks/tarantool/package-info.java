@@ -1,0 +1,2 @@
+/** Runs Tarantool as a baseline. Start from {@link TarantoolCluster}. */
+package dev.tenure.benchmarks.tarantool;

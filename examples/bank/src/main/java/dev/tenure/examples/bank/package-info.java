@@ -1,0 +1,2 @@
+/** An example application: customers, accounts and transfers. Start from {@link Bank}. */
+package dev.tenure.examples.bank;

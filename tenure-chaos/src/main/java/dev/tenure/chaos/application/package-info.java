@@ -1,0 +1,2 @@
+/** The contexts that the {@code chaos} command deploys for its workloads and faults. */
+package dev.tenure.chaos.application;

@@ -1,0 +1,2 @@
+/** The {@code tenure} command line, with one class for each subcommand. */
+package dev.tenure.server.cli;

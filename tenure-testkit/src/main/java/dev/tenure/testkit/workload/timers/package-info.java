@@ -1,0 +1,2 @@
+/** The context class of the timer workload. */
+package dev.tenure.testkit.workload.timers;
