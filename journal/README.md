@@ -1,6 +1,7 @@
 # Journal
 
 One file for each key design decision: the problem, the options with their numbers, and what failed.
+An entry that is marked as superseded names its successor.
 
 - [Conflicts per unit, acquisition per context](access-per-context.md)
 - [What each optimization gains](admission-and-commit.md)
@@ -22,7 +23,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The onset of contention, and backlogs after an outage](contention-backlogs.md)
 - [CPU per event in the main job](cpu-per-event.md)
 - [Long steps on a loop, and garbage per event](loop-steps-and-garbage.md)
-- [Damage is not a torn tail](damaged-files.md)
+- [Damage is not a torn tail](damaged-files.md) (partly superseded)
 - [Changing the application on a running cluster](deployment.md)
 - [Wrong answers at the edges: JSON, ids, placeholders and futures](edge-conversions.md)
 - [Inferring escrow from bytecode](escrow-inference.md)
@@ -32,10 +33,10 @@ One file for each key design decision: the problem, the options with their numbe
 - [Fault injection on real processes](fault-injection.md)
 - [Tests that give one verdict on any machine](deterministic-tests.md)
 - [The cost of each feature](feature-costs.md)
-- [Follow-ups: order, recipients and scheduling](follow-ups.md)
+- [Follow-ups: order, recipients and scheduling](follow-ups.md) (partly superseded)
 - [Hostile traffic: collapses in the protocol](hostile-traffic.md)
 - [The HTTP endpoint](http-endpoint.md)
-- [Truthful answers for idempotency keys](idempotency-keys.md)
+- [Truthful answers for idempotency keys](idempotency-keys.md) (partly superseded)
 - [An independent check of the promises](independent-check.md)
 - [An independent trial of format 5](format-5-trial.md)
 - [JVM options of a node](jvm-options.md)
@@ -93,6 +94,31 @@ One file for each key design decision: the problem, the options with their numbe
 - [An event's cost, against the budget](event-cost.md)
 - [A review of the tests that were changed](review-of-changed-tests.md)
 - [What the fixes cost the main job](cost-of-fixes.md)
+- [Spellings in a catalog](catalog-spellings.md)
+- [If client code could read missing state, refuse before sending](client-objects-without-state.md)
+- [Comparing every method of a tracked collection with the JDK's](collections-against-the-jdk.md)
+- [Confirming fields that return, and `transient` fields](confirmed-field-changes.md)
+- [Explain an event without slowing the others](diagnostics.md)
+- [One pass orders the ownership edges of earlier formats](edge-order-pass.md)
+- [Fault runs of earlier commits](fault-runs.md)
+- [A drain is final for a data directory](final-drain.md)
+- [Which members JSON has, and which ids a URL can name](json-members.md)
+- [The launcher in other environments](launcher-environments.md)
+- [A witness for the end of the log](log-end-witness.md)
+- [`==` rejects its event once a class has lost its identity](lost-identity.md)
+- [Small rules for a node's start and its connections](node-start.md)
+- [Oversized methods of stored applications: the outliner goes, the stubs stay](oversized-stored-methods.md)
+- [Only distinct, unchanged types verify the order of parameters](parameter-order-by-type.md)
+- [A purge edits bytes and builds no object](purge-edits-bytes.md)
+- [A sender always reads its recipients' headers](recipients-by-incarnation.md)
+- [Decoding never changes a component that is present](record-constructors.md)
+- [Refusal codes, and the event as a state machine](refusal-codes.md)
+- [A result keeps the JDK's comparators](result-comparators.md)
+- [What the manual leaves out](shorter-manual.md)
+- [`cluster start` never deploys](start-never-deploys.md)
+- [A replica leaves a node before that node is full](storage-aware-balancing.md)
+- [`recover` stores its report of partial events](stored-recovery-report.md)
+- [64-bit hashes for idempotency keys, and the order of a linked set](wide-key-fingerprints.md)
 
 ## Bugs
 
@@ -111,7 +137,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
 - [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
 - [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
-- [`deploy` did not check a constant of a box class](bugs/box-constants-are-not-checked.md)
+- [`deploy` did not check a constant of a box class](bugs/box-constants-are-not-checked.md) (partly superseded)
 - [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
 - [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
 - [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
@@ -122,7 +148,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
 - [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
 - [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
-- [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md)
+- [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md) (partly superseded)
 - [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
 - [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
 - [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
@@ -143,9 +169,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
 - [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
-- [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md)
+- [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md) (partly superseded)
 - [A constant in a pending timer was a copy after a deployment added `==`](bugs/timer-argument-first-compared-by-identity.md)
-- [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md)
+- [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md) (partly superseded)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A correct shortcut before `equals` rejected its event](bugs/shortcut-before-type-test-rejected.md)
@@ -168,15 +194,15 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
 - [A follow-up that reached its time limit on a stale cache became a dead letter](bugs/time-limit-on-a-stale-cache.md)
 - [A follow-up was handed away from its target, and failed there](bugs/follow-up-handed-away-from-its-target.md)
-- [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md)
-- [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md)
+- [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md) (superseded)
+- [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md) (partly superseded)
 - [A forced recovery replaces the restored application](bugs/recovery-replaces-restored-application.md)
 - [A forced recovery revives dropped state under a new type](bugs/recovery-revives-dropped-state.md)
 - [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
 - [A full cluster refused to delete a context that shares a member](bugs/full-cluster-refuses-deletion.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
-- [A Java client cannot pass a value whose constructor rejects its own output (open)](bugs/constructor-rejects-its-own-output.md)
+- [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md) (superseded)
 - [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
@@ -197,9 +223,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
-- [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md)
+- [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md) (partly superseded)
 - [A newly assigned constant gets the removed field of a stored one](bugs/assigned-constant-inherits-removed-field.md)
-- [A node ignored a changed override that a record's constructor calls](bugs/constructor-hash-ignores-overrides.md)
+- [A node ignored a changed override that a record's constructor calls](bugs/constructor-hash-ignores-overrides.md) (superseded)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
 - [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
@@ -208,29 +234,29 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
-- [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md)
+- [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md) (partly superseded)
 - [A record of an unassigned collection was rejected as shared](bugs/unassigned-collection-in-record-rejected.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
 - [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
 - [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
 - [A refused start of an old copy makes the current directory look old](bugs/old-copy-discredits-current-directory.md)
-- [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md)
+- [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md) (superseded)
 - [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
-- [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md)
-- [A renamed constant lost its identity in a later deployment](bugs/renamed-constant-loses-identity-later.md)
-- [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md)
+- [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md) (partly superseded)
+- [A renamed constant lost its identity in a later deployment](bugs/renamed-constant-loses-identity-later.md) (partly superseded)
+- [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md) (superseded)
 - [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
 - [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
 - [A repetition in the last seconds of its key is looked up as refused](bugs/late-repetition-is-called-refused.md)
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
 - [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
-- [A rollback to a version that compares strings with `==` needed no confirmation](bugs/first-comparison-of-strings.md)
+- [A rollback to a version that compares strings with `==` needed no confirmation](bugs/first-comparison-of-strings.md) (partly superseded)
 - [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
-- [A sender of follow-ups waited for each unavailable shard in turn](bugs/sender-waits-for-each-silent-shard.md)
+- [A sender of follow-ups waited for each unavailable shard in turn](bugs/sender-waits-for-each-silent-shard.md) (superseded)
 - [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
@@ -240,9 +266,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
 - [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
 - [A stored array lost its class](bugs/array-loses-its-class.md)
-- [A stored constant became another one when a field was removed too](bugs/renumbered-constant-beside-removed-field.md)
-- [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md)
-- [A stored constant silently lost its identity when its content changed](bugs/changed-constant-loses-identity.md)
+- [A stored constant became another one when a field was removed too](bugs/renumbered-constant-beside-removed-field.md) (partly superseded)
+- [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md) (partly superseded)
+- [A stored constant silently lost its identity when its content changed](bugs/changed-constant-loses-identity.md) (partly superseded)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
@@ -256,7 +282,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
 - [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
 - [A valid follow-up became a dead letter](bugs/late-overrun-makes-a-dead-letter.md)
-- [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md)
+- [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md) (superseded)
 - [A view of another field was unreadable after `SortedMap` became `NavigableMap`](bugs/narrowed-view-is-unreadable.md)
 - [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
 - [A write erased a removed component inside a stored constant](bugs/write-erases-removed-field-of-constant-part.md)
@@ -265,7 +291,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
 - [After a plain restore, deleting a member of a large owner was `overloaded` (partly open)](bugs/deletion-is-overloaded-after-restore.md)
 - [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
-- [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md)
+- [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md) (partly superseded)
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
 - [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
@@ -288,7 +314,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [An import that 0.1.0 left in its first phase could not resume](bugs/import-of-the-first-release-cannot-resume.md)
 - [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
 - [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
-- [An older client whose constructor only copies is rejected (partly open)](bugs/copying-constructor-counts-as-converting.md)
+- [An older client whose constructor only copies is rejected](bugs/copying-constructor-counts-as-converting.md) (superseded)
 - [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
@@ -298,7 +324,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Bulk writes starved an unrelated event that read the time](bugs/bulk-writes-advance-unrelated-times.md)
 - [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
-- [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md)
+- [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md) (partly superseded)
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
@@ -346,8 +372,8 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Records that hold plain objects all collided](bugs/records-of-plain-objects-collide.md)
 - [Recovering the metadata group deletes a healthy shard](bugs/metadata-recovery-deletes-shard.md)
 - [Removing a field broke a stored view of it](bugs/removed-field-breaks-its-view.md)
-- [Renaming a static constant made its stored values another constant](bugs/renamed-constant-becomes-another.md)
-- [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md)
+- [Renaming a static constant made its stored values another constant](bugs/renamed-constant-becomes-another.md) (partly superseded)
+- [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md) (partly superseded)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
 - [Scalar keys, strings and boxes did not keep their identity](bugs/scalar-key-loses-identity.md)
@@ -360,7 +386,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
-- [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md)
+- [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md) (partly superseded)
 - [Tens of thousands of owners of one member starved the nodes](bugs/redundant-dominator-refreshes.md)
 - [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
@@ -368,7 +394,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
 - [The days `MTWTF` were imported without Thursday](bugs/repeated-day-letter-drops-a-day.md)
-- [The days `TU`, `FR` and `SU` were imported as two days each](bugs/two-letter-day-is-two-days.md)
+- [The days `TU`, `FR` and `SU` were imported as two days each](bugs/two-letter-day-is-two-days.md) (partly superseded)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
 - [The holder of a reserved seat was rejected with `COURSE_FULL`](bugs/newer-offer-takes-held-seat.md)
@@ -382,33 +408,35 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
 - [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
-- [Tombstones filled the storage of an almost empty cluster](bugs/tombstones-fill-storage.md)
+- [Tombstones filled the storage of an almost empty cluster](bugs/tombstones-fill-storage.md) (superseded)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
 - [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
-- [`Class.isInstance` disagreed with `instanceof` (open)](bugs/class-is-instance-sees-view.md)
-- [`forEach` skipped the last element of a list after a removal (open)](bugs/list-for-each-skips-element.md)
-- [A catalog with a weekend section was refused](bugs/weekend-section-is-refused.md)
-- [A constructor that only validates a context is refused (open)](bugs/validation-of-a-placeholder-is-refused.md)
-- [A constructor's equal copy replaces a record's component (partly open)](bugs/equal-copy-replaces-record-component.md)
+- [`Class.isInstance` disagreed with `instanceof`](bugs/class-is-instance-sees-view.md) (superseded)
+- [`forEach` skipped the last element of a list after a removal](bugs/list-for-each-skips-element.md) (superseded)
+- [A catalog with a weekend section was refused](bugs/weekend-section-is-refused.md) (partly superseded)
+- [A constructor that only validates a context is refused](bugs/validation-of-a-placeholder-is-refused.md) (superseded)
+- [A constructor's equal copy replaces a record's component](bugs/equal-copy-replaces-record-component.md) (superseded)
 - [A course of about 2^31 credits passed the credit limit](bugs/credit-sum-overflows.md)
-- [A current client is told to update its classes (partly open)](bugs/current-client-is-told-to-update.md)
-- [A dropped component keeps its edges beside a removed enum constant (open)](bugs/dropped-component-beside-removed-constant.md)
+- [A current client is told to update its classes](bugs/current-client-is-told-to-update.md) (superseded)
+- [A dropped component keeps its edges beside a removed enum constant](bugs/dropped-component-beside-removed-constant.md) (superseded)
 - [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
-- [A loop over 16 keys threw after a `put` in its last iteration (open)](bugs/iterator-sees-key-after-page.md)
+- [A loop over 16 keys threw after a `put` in its last iteration](bugs/iterator-sees-key-after-page.md) (superseded)
 - [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
-- [A node ignored a changed enum field or `compareTo` that a record's constructor uses](bugs/constructor-hash-ignores-components.md)
-- [A placeholder has the wrong subclass, and its fields read as 0 (partly open)](bugs/placeholder-fields-and-subclass.md)
+- [A node ignored a changed enum field or `compareTo` that a record's constructor uses](bugs/constructor-hash-ignores-components.md) (superseded)
+- [A placeholder has the wrong subclass, and its fields read as 0](bugs/placeholder-fields-and-subclass.md) (superseded)
 - [A priority or LIFO queue in an argument became FIFO](bugs/queue-argument-becomes-fifo.md)
 - [A purge does not count the references that a record's constructor adds](bugs/purge-misses-added-references.md)
-- [A recovery of the metadata group undoes a finished drain (open)](bugs/metadata-recovery-undoes-drain.md)
+- [A recovery of the metadata group undoes a finished drain](bugs/metadata-recovery-undoes-drain.md) (superseded)
 - [A repeated `cluster start` succeeded although no node served](bugs/repeated-start-ignores-running-nodes.md)
 - [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
-- [A timer for an id whose constructor threw vanished (open)](bugs/timer-for-failed-construction-vanishes.md)
+- [A timer for an id whose constructor threw vanished](bugs/timer-for-failed-construction-vanishes.md) (superseded)
 - [After `leaveWaitlist`, an empty course was `COURSE_FULL`](bugs/declined-seat-stays-held.md)
-- [After the clocks are set back, a timer reaches its target's successor (partly open)](bugs/timer-reaches-successor-after-clock-step.md)
+- [After the clocks are set back, a timer reaches its target's successor](bugs/timer-reaches-successor-after-clock-step.md) (superseded)
 - [An export failed although nothing was written](bugs/export-fails-without-writers.md)
-- [An ownership cycle was committed after a raise during an assignment](bugs/cycle-after-raise-during-assignment.md)
+- [An ownership cycle was committed after a raise during an assignment](bugs/cycle-after-raise-during-assignment.md) (partly superseded)
 - [Follow-ups of one event to one target run against the order of their due times](bugs/follow-ups-out-of-due-order.md)
-- [Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected (open)](bugs/unassigned-field-and-partition-rejected.md)
-- [Three changes of box and string constants need no confirmation (open)](bugs/some-box-constants-stay-unchecked.md)
+- [Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected](bugs/unassigned-field-and-partition-rejected.md) (superseded)
+- [Three changes of box and string constants need no confirmation](bugs/some-box-constants-stay-unchecked.md) (partly superseded)
+- [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
+- [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)

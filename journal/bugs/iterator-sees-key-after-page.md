@@ -1,5 +1,7 @@
 # A loop over 16 keys threw after a `put` in its last iteration (open)
 
+Fixed, and superseded by [the comparison with the JDK](../collections-against-the-jdk.md).
+
 **Found by** an independent tester. With 15 keys, or in plain Java, the loop ends normally.
 
 **Cause.** `EntryIterator.hasNext` read the next page after the modification. The JDK's iterators find the next entry beforehand.
