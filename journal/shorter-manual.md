@@ -269,3 +269,67 @@ In the following cases so does a 200, and a 409 has one in place of the exceptio
 
 - The value is beyond a [limit](../docs/limits.md#http), or no longer fits the deployed classes.
 - The node of a look-up or keyed call cannot confirm the deployed version in time. Repeat the request to get the value.
+
+## Pacing
+
+A node has no pacing option. It batches by what is scarce:
+
+| scarce | rule |
+| --- | --- |
+| packets, cores | A loop iteration that writes to peers lasts at least 75 µs for each write, and 16 times the part of the loop's mean wait for a core that exceeds 80 µs; 6 ms at most. A sync that completes meanwhile is acknowledged at once |
+| the disk | After a log sync, the node collects records for the time that its recent syncs spent in the device's queue |
+
+## Failure detection
+
+A group is idle after 2 s without an entry or a read, and then sends 2 heartbeats a second instead of 10.
+Timeouts count timer ticks, so a node that was paused does not suspect its peers. While its ticks are repeatedly over 50 ms late, as under a burst,
+it waits up to 900 ms longer before it abandons a leader or gives up a leadership. An election starts with a
+pre-vote, which a replica with a live leader refuses, so a flapping or returning node does not depose it.
+
+A large message that is still arriving counts as a sign of life from its sender, and a campaign's timeout does not
+run while its syncs are pending. So a slow link or disk causes no election. A leader that answers, but late, is a matter of
+[placement](../docs/placement.md#degraded-nodes). A connection on which nothing
+answers for 4 s is replaced.
+
+Nothing is sent again because it is late. An empty append or a snapshot probe follows the data on each tick, and
+reveals a loss. The leader then sends one message, and the rest once that is acknowledged.
+
+## Damage
+
+A torn frame is the last that its process wrote. So an invalid frame with a successor is damage, as are a missing, truncated or
+unreadable segment, an unreadable snapshot, and a log that ends before the boot marker or the witness. Startup logs the file, and overwrites
+and deletes nothing until the replicas are whole again, so a start during a transient read error loses nothing.
+An old copy keeps the boot marker unchanged until it stores something, so the current directory can still be put back.
+
+Every 100 ms of writing, a **summary** of each replica's last position shares a frame. After a tick without a frame, it gets one of
+its own. It tells which replicas had entries in a damaged frame, and gives the last write a successor.
+
+The boot marker does not survive a reboot, so every 100 ms of writing, and at a planned stop, the node also syncs a **witness**: a file that names
+a frame which is already synced. An intact log cannot end before it, so a power loss needs no operator. No commit waits for it, and it is never a proof
+that the log is current. If it cannot be written, the node logs that, counts `log_witness_failures_total` and continues.
+Each start logs where the log ends, and any later frame that it discards.
+
+## Futures of the Java client
+
+- Futures complete one at a time on a callback thread. A dependent stage may wait for another request, and
+  others then run meanwhile. Beyond 255 waiting stages, a blocking `call` delays the other stages, and `join` throws while its request continues.
+  On `client.withDirectCallbacks()`,
+  stages run on the network thread, which is faster, and must not block. A result over 16 KiB, and a method's first exception of each class, are decoded on another thread first.
+
+## Idempotency keys
+
+- A call with another target, method or arguments than the key's first does not run. It is `Rejected` with `IdempotencyKeyException`.
+  Arguments are compared by value: the class of a collection does not count. The order of a set or map counts only if its declared type
+  is sequenced and not sorted, such as `LinkedHashSet` or `SequencedMap`.
+  They are compared as sent, before any constructor runs on the node. A Java client sends the fields of the built object, so
+  a repetition over HTTP must have those values, computed fields included.
+  The comparison is by 64-bit hashes, which miss one difference in 2^63.
+- If a deployment has changed the result's type, a repetition is `Committed`, and reading its result throws `UnreadableResultException`.
+- An outcome is kept for at least five minutes after the last call that repeated it and reached its shard. If a client has sent a key,
+  and then retries it for longer without an answer, its retries are expired and do not run. That ends five minutes after its last call with the key has completed.
+  Another client does not know of those calls. Once the outcome has expired, its call runs again, and a look-up of a repetition that never arrived can return that later commit.
+- Every stored outcome is repeated, a refusal included. After `Refused`, retry with a new key.
+- After `Unknown`, retry with the same key. An unavailable shard gives `Unknown` rather than `Refused`, since an earlier
+  call with the key may have committed. Prefer the retry to a look-up: if the call never reached its shard, a look-up more than
+  two minutes after the call can be expired, since an earlier call's outcome may be gone. For a call that was never sent and is
+  looked up by another client, those minutes run from the first change of leader, if any, between its own client's last contact with a replica of the shard and the call. An idle client has such contact twice a minute.
