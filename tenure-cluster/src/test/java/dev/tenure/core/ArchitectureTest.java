@@ -29,7 +29,7 @@ class ArchitectureTest {
           Set.of("hook", "listing", "placement", "store"),
           Set.of("access", "cache", "routing", "transaction"),
           Set.of("admin", "client", "collection", "commit", "ownership"),
-          Set.of("backup", "execution"),
+          Set.of("backup", "execution", "read"),
           Set.of("event"),
           Set.of("admission"),
           Set.of("shard"),

@@ -70,6 +70,7 @@ final class EventServices implements EventRuntime {
   public RandomGenerator getRandom() {
     hasReadTimeOrSeed = true;
     if (random == null) {
+      table.getTransaction().getView().recordSeedRead();
       random = new SplittableRandom(input.randomSeed());
     }
     return random;

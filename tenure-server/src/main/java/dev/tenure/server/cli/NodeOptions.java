@@ -56,7 +56,7 @@ final class NodeOptions {
       paramLabel = "FEATURE",
       description =
           "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, own-units-last,"
-              + " escrow, hand-down, standing-access.")
+              + " escrow, hand-down, standing-access, snapshot-reads.")
   List<String> disabledFeatures = new ArrayList<>();
 
   @Option(

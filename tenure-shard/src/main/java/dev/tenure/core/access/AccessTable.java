@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class AccessTable {
   final GuardValidator validator;
   final Scheduler scheduler;
+  final Counters counters;
+  final Gates gates = new Gates(this);
 
   /** Shared by all contexts, since no iteration over claims starts another. */
   final ClaimCursor cursor = new ClaimCursor();
@@ -44,12 +46,17 @@ public final class AccessTable {
   public AccessTable(UnitStore store, Scheduler scheduler, Counters counters) {
     this.validator = new GuardValidator(store);
     this.scheduler = scheduler;
+    this.counters = counters;
     this.waitCounter = counters.getCounter("access.waits");
   }
 
   /** Returns the validator that has found the rows of the latest requests. */
   public GuardValidator getValidator() {
     return validator;
+  }
+
+  public Gates getGates() {
+    return gates;
   }
 
   /** Returns whether nobody holds or awaits any unit of {@code context}. */
@@ -130,6 +137,9 @@ public final class AccessTable {
     if (access != null) {
       if (request.state == ContextRequest.State.HELD) {
         access.removeHolder(request);
+        if (request.claims.hasEffect()) {
+          gates.removeWriter(request);
+        }
       } else {
         access.waiters.remove(request);
       }
@@ -197,6 +207,9 @@ public final class AccessTable {
     request.state = ContextRequest.State.HELD;
     request.access = access;
     access.addHolder(request);
+    if (request.claims.hasEffect()) {
+      gates.addWriter(request);
+    }
   }
 
   private ContextAccess openContext(ContextKey context) {

@@ -66,6 +66,9 @@ public final class Acquisition {
   private boolean isTurnedBack;
   private @Nullable Submission submission;
 
+  /** Present while the demand waits at a gate, and so has no request in the table. */
+  private Gates.@Nullable Waiter gateWaiter;
+
   public Acquisition(AccessTable table, Listener listener) {
     this.table = table;
     this.listener = listener;
@@ -104,10 +107,18 @@ public final class Acquisition {
   }
 
   /**
-   * Like {@link #requestAccess}, but spreads a large demand with a rank over several tasks. The
-   * listener learns when {@link #isSubmitting} has ended.
+   * Like {@link #requestAccess}, but waits at closed {@link Gates}, and spreads a large demand with
+   * a rank over several tasks. The listener learns when {@link #isSubmitting} has ended.
    */
   public void requestAccessInSlices(Demand demand) {
+    if (firstRequest == null && submission == null) {
+      Gates.Waiter waiter = table.gates.tryAddWaiter(this, demand, gateWaiter);
+      if (waiter != null) {
+        gateWaiter = waiter;
+        return;
+      }
+      leaveGate();
+    }
     if (demand.contexts().size() <= SLICE_CONTEXTS || demand.rank() == Demand.SHARED_RANK) {
       requestAccess(demand);
       return;
@@ -134,13 +145,17 @@ public final class Acquisition {
     }
   }
 
-  /** Returns whether slices remain, in which case {@link #getWait} has no meaning. */
+  /**
+   * Returns whether slices remain, or a wait at a gate is still too short to report. {@link
+   * #getWait} has no meaning then.
+   */
   public boolean isSubmitting() {
-    return submission != null;
+    return submission != null || (gateWaiter != null && !gateWaiter.isOutranked);
   }
 
   /**
-   * Returns whether no holder conflicts with {@code demand}. Takes nothing, and ignores waiters.
+   * Returns whether no holder and no drained gate conflicts with {@code demand}. Takes nothing, and
+   * ignores waiters.
    */
   public boolean isAccessFree(Demand demand) {
     for (int index = 0; index < demand.contexts().size(); index++) {
@@ -153,10 +168,11 @@ public final class Acquisition {
         }
       }
     }
-    return true;
+    return !table.gates.blocksInstantCommit(demand);
   }
 
   public void releaseAccess() {
+    leaveGate();
     while (firstRequest != null) {
       ContextRequest request = firstRequest;
       firstRequest = request.nextRequest;
@@ -169,6 +185,10 @@ public final class Acquisition {
 
   /** Returns where this acquisition is queued, or null if it is complete. */
   public @Nullable Wait getWait() {
+    if (gateWaiter != null) {
+      return new Wait(
+          OwnershipOrder.of(gateWaiter.gatedClaims), /* isOutranked= */ true, null, false);
+    }
     ContextRequest request = cursor;
     if (request == null) {
       return null;
@@ -246,6 +266,13 @@ public final class Acquisition {
       cursor = firstRequest;
       advanceCursor(nowNs);
       listener.onProgress();
+    }
+  }
+
+  private void leaveGate() {
+    if (gateWaiter != null) {
+      table.gates.removeWaiter(gateWaiter);
+      gateWaiter = null;
     }
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The holders of one context's units, and the queue of requests that wait for any of them. */
 final class ContextAccess extends HashChains.Entry<ContextAccess> {
   /** A holder is presumed stalled after this long. */
-  private static final long STALL_TIMEOUT_NS = 30_000_000;
+  static final long STALL_TIMEOUT_NS = 30_000_000;
 
   private static final long REPORT_INTERVAL_NS = 10_000_000;
 

@@ -30,7 +30,11 @@ final class ContextRequest {
   @Nullable ContextRequest previousHolder;
   @Nullable ContextRequest nextHolder;
 
-  /** Ascends along that list. */
+  // The holders with an effect form another list, which {@link Gates} has.
+  @Nullable ContextRequest previousWriter;
+  @Nullable ContextRequest nextWriter;
+
+  /** Ascends along the list of a context's holders. */
   long holdNumber;
 
   /** How many of its claims are counted in a {@link UnitAccess}. */

@@ -28,6 +28,7 @@ import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.commit.ShardMessage.Waiting;
@@ -61,7 +62,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     FETCH_PAGE,
     FETCHED_PAGE,
     AWAITED,
-    FOLLOW_UP_HAND_BACK
+    FOLLOW_UP_HAND_BACK,
+    SNAPSHOT_STEP
   }
 
   private static final Type[] TYPES = Type.values();
@@ -150,6 +152,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readBytes(), reader.readLong(), reader.readBytes(), reader.readBoolean());
       case CONTENDED ->
           new Contended(ContextKey.readFrom(reader), reader.readBytes(), reader.readVarInt());
+      case SNAPSHOT_STEP ->
+          new SnapshotStep(AttemptId.readFrom(reader), ReadMessage.readFrom(reader));
       case NOT_LEADER -> new NotLeader();
     };
   }
@@ -257,6 +261,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
         writer.writeBytes(contended.key()).writeVarInt(contended.eventCount());
       }
       case StorageReport report -> writer.writeEnum(Type.STORAGE_REPORT).writeEnum(report.level());
+      case SnapshotStep step ->
+          step.message().writeTo(writeHead(writer, Type.SNAPSHOT_STEP, step.read()));
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
   }

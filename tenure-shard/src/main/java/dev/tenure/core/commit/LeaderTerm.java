@@ -137,6 +137,11 @@ public final class LeaderTerm {
     return accessTable;
   }
 
+  /** Returns the latest time that an event has read and then written to this shard. */
+  public long getLatestTimeUs() {
+    return WriteTimes.readLatestTimeUs(log);
+  }
+
   /** Returns whether the store has only part of a decided event's changes to the outbox. */
   public boolean isOutboxIncomplete() {
     return units.deferredOutboxCount > 0;
@@ -212,6 +217,7 @@ public final class LeaderTerm {
   public void endTerm() {
     isEnded = true;
     memory.close();
+    accessTable.getGates().close();
   }
 
   private Runnable limitToTerm(Runnable task) {

@@ -58,6 +58,7 @@ final class LocalPart extends Part implements AttemptAccess {
   boolean tryHoldAccess(Demand demand) {
     if (state != State.IDLE
         || SlicedValidation.isNeeded(demand, leader.borrowCursor())
+        || leader.getAccessTable().getGates().isGated(demand)
         || awaitedContexts.containsAny(planned, leader.getNowNs())) {
       return false;
     }

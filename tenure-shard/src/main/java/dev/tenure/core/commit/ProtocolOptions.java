@@ -63,7 +63,9 @@ public record ProtocolOptions(
     /** Without it an event is never handed to the shard of a contended unit. */
     HAND_DOWN,
     /** Without it every remote read goes to the unit's own shard. */
-    STANDING_ACCESS;
+    STANDING_ACCESS,
+    /** Without it a large read takes access; see journal/large-reads-on-snapshots.md. */
+    SNAPSHOT_READS;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -161,6 +161,9 @@ public sealed interface ShardMessage {
   /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
   record StorageReport(StorageLevel level) implements ShardMessage {}
 
+  /** Carries a step of the read on snapshots that its coordinator calls {@code read}. */
+  record SnapshotStep(AttemptId read, ReadMessage message) implements ShardMessage {}
+
   /** The node does not lead the shard to which a message was addressed. */
   record NotLeader() implements ShardMessage {}
 }

@@ -51,8 +51,13 @@ final class WriteTimes {
 
   WriteTimes(ShardLog log) {
     this.log = log;
-    latestUs = CounterCodec.decode(log.getStore().getValue(SystemContexts.LATEST_TIME, ANY_UNIT));
+    latestUs = readLatestTimeUs(log);
     Arrays.fill(floorsUs, latestUs);
+  }
+
+  /** Returns the latest time that a writer of the shard in {@code log} has read. */
+  static long readLatestTimeUs(ShardLog log) {
+    return CounterCodec.decode(log.getStore().getValue(SystemContexts.LATEST_TIME, ANY_UNIT));
   }
 
   /** Returns a correction if the time of {@code demand} is too early, else null. */

@@ -574,11 +574,12 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private EventOutcome getOutcome() {
-    return getProposal().getOutcome(attempt, spec, leader.borrowCursor());
+    return getProposal().getOutcome(planner.countShards(attempt), spec, leader.borrowCursor());
   }
 
   private byte[] getEncodedOutcome() {
-    return getProposal().getEncodedOutcome(attempt, spec, leader.borrowCursor());
+    return getProposal()
+        .getEncodedOutcome(planner.countShards(attempt), spec, leader.borrowCursor());
   }
 
   /** Only a client of this shard gains from an answer that precedes the decision. */

@@ -10,6 +10,7 @@ import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.read.SnapshotReads;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.unit.ContextClaims;
@@ -31,6 +32,7 @@ public final class EventCoordinator {
   final EventRunner runner;
   final ContendedUnits contendedUnits;
   final LargeRunQueue largeRuns;
+  final SnapshotReads snapshotReads;
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final Colocation colocation = new Colocation(this);
@@ -56,11 +58,16 @@ public final class EventCoordinator {
     this.runner = runner;
     this.contendedUnits = contendedUnits;
     this.largeRuns = largeRuns;
+    this.snapshotReads = new SnapshotReads(leader, nodeState);
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
     this.spreading = new LoadSpreading(this);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
     this.diagnostics = new EventDiagnostics(leader, runner);
+  }
+
+  public SnapshotReads getSnapshotReads() {
+    return snapshotReads;
   }
 
   public EventDiagnostics getDiagnostics() {

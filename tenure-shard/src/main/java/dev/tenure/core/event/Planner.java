@@ -5,14 +5,18 @@ import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Fetcher;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.environment.Workers;
 import dev.tenure.core.hook.RunAbortedError;
+import dev.tenure.core.read.SnapshotReader;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
@@ -24,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,9 +39,10 @@ import org.slf4j.LoggerFactory;
  * <p>A run starts on the event loop, where a small event costs no thread switch. Rewritten code
  * counts its steps, so a long run is cut off there and repeated on a worker. A run that misses the
  * cache is repeated after the fetch. One that reads a large value is repeated in the node's {@link
- * LargeRunQueue}, with the same few steps.
+ * LargeRunQueue}, with the same few steps. A {@link SnapshotReader} gives a client's first plan on
+ * a worker its view, and may spare a read the validation.
  */
-final class Planner implements Fetcher.Listener {
+final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
   private static final long EVENT_LOOP_STEPS = 2_000;
 
@@ -62,44 +66,22 @@ final class Planner implements Fetcher.Listener {
 
   private static final int MAX_PARTIAL_FETCHES = 8;
 
-  private static final long WORKER_SAMPLE_INTERVAL_NS = 250_000_000;
-
-  /** A run that is in a library call for this long after its time limit yields no footprint. */
-  private static final long ABORT_TIMEOUT_NS = EventSpec.MAX_TIMEOUT_NS;
-
-  /** A run that gets less than one in this many CPU cycles, or blocks, still reaches its limit. */
-  private static final int MAX_CPU_SLOWDOWN = 16;
-
-  /** A shorter run gets enough time from the doubling of an attempt's stuck timeout. */
-  private static final long MIN_LONG_RUN_NS = 200_000_000;
-
-  /** Leaves the events that wait for a repeated run's access time to meet their deadlines. */
-  private static final long MAX_REPETITION_NS = 4_500_000_000L;
-
   private final EventCoordinator events;
   private final EventSpec spec;
   private final Event listener;
   private final UnitCache.Pins pins;
+  private final WorkerTimer timer;
   private long randomSeed;
   private long timeUs;
   private long stepBudget = EVENT_LOOP_STEPS;
   private boolean readsLargeValue;
   private boolean hasQueuedForWorker;
-  private boolean hasWorkerTask;
-  private volatile boolean isOnWorker;
-  private long workerTimeNs;
-  private long totalWorkerTimeNs;
-
-  // The worker writes these before isOnWorker.
-  private long workerStartNs;
-  private LongSupplier cpuTimer = () -> 0;
-
-  /** The duration of the last long run that yielded a plan, or 0. */
-  private long plannedRunNs;
-
-  private long plannedRunEndNs;
   private @Nullable PlanningView view;
   private @Nullable Runnable continuation;
+
+  /** Present from the first run on a worker, if the event may finish without access. */
+  private @Nullable SnapshotReader reader;
+
   private Set<Integer> fetchedShards = Set.of();
   private int homeFetchCount;
   private int fetchCount;
@@ -112,6 +94,7 @@ final class Planner implements Fetcher.Listener {
     this.spec = spec;
     this.listener = listener;
     this.pins = events.nodeState.getCache().createPins();
+    this.timer = new WorkerTimer(events.leader.getEnvironment(), spec.isLongFollowUp());
     long nowUs = events.leader.getEnvironment().clock().takeEventTimeUs();
     this.timeUs =
         spec.isFollowUp() ? Math.max(nowUs, OutboxKeys.getDueMs(spec.payload()) * 1_000) : nowUs;
@@ -119,7 +102,12 @@ final class Planner implements Fetcher.Listener {
   }
 
   /** Passes the result of the first complete run to {@code onResult}, possibly before returning. */
-  void planEvent(Consumer<RunResult> onResult) {
+  @Override
+  public void planEvent(Consumer<RunResult> onResult) {
+    SnapshotReader runReader = findReader(onResult);
+    if (runReader != null && runReader.trySkipFirstRun()) {
+      return;
+    }
     PlanningView runView = createView();
     EventInput input = createInput();
     events.runCounter.increment();
@@ -129,20 +117,19 @@ final class Planner implements Fetcher.Listener {
     } else if (input.isShort()) {
       events.leader.incrementCounter("event.large_value_runs");
       events.largeRuns.submitRun(
-          () -> runOnWorker(input, runView), result -> handleResult(result, runView, onResult));
+          () -> runOnWorker(input, runView, null),
+          result -> handleResult(result, runView, onResult));
     } else {
       events.leader.incrementCounter("event.worker_runs");
-      hasWorkerTask = true;
-      workerTimeNs = 0;
+      timer.recordSubmission();
+      if (runReader != null) {
+        runReader.prepareRun(runView);
+      }
       Workers workers = events.leader.getEnvironment().workers();
       Supplier<RunResult> task =
           () -> {
-            workerStartNs = events.leader.getNowNs();
-            if (spec.isLongFollowUp()) {
-              cpuTimer = workers.startCpuTimer();
-            }
-            isOnWorker = true;
-            return runOnWorker(input, runView);
+            timer.startRun();
+            return runOnWorker(input, runView, runReader);
           };
       if (spec.isFollowUp()) {
         measureWorkerTime(runView, task);
@@ -211,7 +198,8 @@ final class Planner implements Fetcher.Listener {
    * Gives later runs a time after {@code boundUs}. The time changes for no other reason, since a
    * key that is derived from it would miss the cache in every run.
    */
-  void advanceTime(long boundUs) {
+  @Override
+  public void advanceTime(long boundUs) {
     long nowUs = events.leader.getEnvironment().clock().takeEventTimeUs();
     timeUs = Math.max(Math.max(timeUs, nowUs), boundUs + 1);
   }
@@ -225,35 +213,25 @@ final class Planner implements Fetcher.Listener {
     randomSeed++;
   }
 
-  /**
-   * Returns whether the runs of a follow-up's short try have together taken half its timeout, so
-   * that it needs a long try. A run of a long try must have reached the time limit and then failed
-   * to abort, since its reads are validated otherwise.
-   */
   boolean hasReachedTimeLimit() {
-    return spec.isLongFollowUp()
-        ? isOnWorker && getChargedTimeNs() >= EventSpec.MAX_TIMEOUT_NS + ABORT_TIMEOUT_NS
-        : totalWorkerTimeNs >= EventSpec.MAX_TIMEOUT_NS / 2;
+    return timer.hasReachedTimeLimit();
   }
 
-  /**
-   * Returns whether a worker repeats a long run that has time to finish, for less than twice its
-   * last duration. It would starve if it gave up its access meanwhile.
-   */
   boolean isRepetitionOnTime(long deadlineNs) {
-    long availableNs = Math.min(deadlineNs - plannedRunEndNs, MAX_REPETITION_NS);
-    return hasWorkerTask
-        && plannedRunNs > 0
-        && plannedRunNs < availableNs
-        && events.leader.getNowNs() - plannedRunEndNs < Math.min(2 * plannedRunNs, availableNs);
+    return timer.isRepetitionOnTime(deadlineNs);
+  }
+
+  /** Returns how many shards the plan of {@code attempt}, or the run on snapshots, has touched. */
+  int countShards(Attempt attempt) {
+    return Math.max(attempt.getShardCount(), reader == null ? 1 : reader.getShardCount());
   }
 
   boolean hasWorkerTask() {
-    return hasWorkerTask;
+    return timer.hasTask();
   }
 
   boolean isWaitingForWorker() {
-    return hasWorkerTask && !isOnWorker;
+    return timer.isWaitingForWorker();
   }
 
   int getRoutingShard() {
@@ -267,6 +245,9 @@ final class Planner implements Fetcher.Listener {
   void finishPlanning() {
     isFinished = true;
     pins.releaseAll();
+    if (reader != null) {
+      reader.close();
+    }
     if (view != null && !isOnEventLoop()) {
       view.abandonRun();
     }
@@ -301,18 +282,12 @@ final class Planner implements Fetcher.Listener {
     }
   }
 
-  /** Sums scheduled intervals, so a pause of this process or a wait for a worker adds none. */
   private void measureWorkerTime(PlanningView runView, Supplier<RunResult> task) {
     events.leader.scheduleTask(
-        WORKER_SAMPLE_INTERVAL_NS,
+        WorkerTimer.SAMPLE_INTERVAL_NS,
         () -> {
           if (!isFinished && runView.equals(view)) {
-            long sampleNs = isOnWorker ? WORKER_SAMPLE_INTERVAL_NS : 0;
-            workerTimeNs += sampleNs;
-            totalWorkerTimeNs += sampleNs;
-            if (isOnWorker
-                && spec.isLongFollowUp()
-                && getChargedTimeNs() >= EventSpec.MAX_TIMEOUT_NS) {
+            if (timer.addSample()) {
               runView.abandonRun();
               events.leader.getEnvironment().workers().onTaskAbandoned(task);
             }
@@ -325,13 +300,6 @@ final class Planner implements Fetcher.Listener {
         });
   }
 
-  /** A long follow-up is not charged for the CPU time that other threads take from it. */
-  private long getChargedTimeNs() {
-    return spec.isLongFollowUp()
-        ? Math.clamp(cpuTimer.getAsLong(), workerTimeNs / MAX_CPU_SLOWDOWN, workerTimeNs)
-        : workerTimeNs;
-  }
-
   private boolean isOnEventLoop() {
     return stepBudget == EVENT_LOOP_STEPS && !readsLargeValue;
   }
@@ -339,7 +307,8 @@ final class Planner implements Fetcher.Listener {
   /**
    * A follow-up is in the log, so an exception that stopped this node would stop each next leader.
    */
-  private RunResult runEvent(EventInput input, PlanningView runView) {
+  @Override
+  public RunResult runEvent(EventInput input, StateView runView) {
     try {
       return DirectoryScan.isScan(input)
           ? DirectoryScan.runScan(events.leader, input, runView.getShardCount())
@@ -352,10 +321,29 @@ final class Planner implements Fetcher.Listener {
     }
   }
 
-  private RunResult runOnWorker(EventInput input, PlanningView runView) {
-    return runView.isAbandoned()
-        ? RunResult.Incomplete.CACHE_MISS
-        : prepareResult(runEvent(input, runView), runView);
+  /** Returns the reader of the next run, or null if that run gains nothing from a snapshot. */
+  private @Nullable SnapshotReader findReader(Consumer<RunResult> onResult) {
+    if (stepBudget == EVENT_LOOP_STEPS
+        || spec.origin() != EventInput.Origin.CLIENT
+        || listener.hasRank()
+        || !events.leader.isEnabled(Feature.SNAPSHOT_READS)) {
+      return null;
+    } else if (reader == null) {
+      reader = events.snapshotReads.createReader(spec.deadlineNs(), this, onResult);
+    }
+    return reader.isDisabled() ? null : reader;
+  }
+
+  private RunResult runOnWorker(
+      EventInput input, PlanningView runView, @Nullable SnapshotReader runReader) {
+    if (runView.isAbandoned()) {
+      return RunResult.Incomplete.CACHE_MISS;
+    }
+    RunResult result =
+        runReader == null
+            ? runEvent(input, runView)
+            : runReader.executeRun(snapshotView -> runEvent(input, snapshotView));
+    return prepareResult(result, runView);
   }
 
   /** Spares the event loop the sorting of a large plan, and the grouping of many misses. */
@@ -377,7 +365,8 @@ final class Planner implements Fetcher.Listener {
     return view;
   }
 
-  private EventInput createInput() {
+  @Override
+  public EventInput createInput() {
     return new EventInput(
         spec.origin(),
         spec.payload(),
@@ -392,16 +381,13 @@ final class Planner implements Fetcher.Listener {
     if (isFinished) {
       return;
     }
-    if (hasWorkerTask && result instanceof RunResult.Planned) {
-      plannedRunEndNs = events.leader.getNowNs();
-      long durationNs = plannedRunEndNs - workerStartNs;
-      plannedRunNs = durationNs < MIN_LONG_RUN_NS ? 0 : durationNs;
-    }
-    hasWorkerTask = false;
-    isOnWorker = false;
+    long durationNs = timer.hasTask() ? timer.finishRun(result instanceof RunResult.Planned) : 0;
     if (runView.isAbandoned()) {
       listener.validateOverrun(result);
       return;
+    }
+    if (reader != null && result instanceof RunResult.Incomplete) {
+      reader.discardRun();
     }
     if (runView.hasMissedLargeValue()) {
       readsLargeValue = true;
@@ -414,6 +400,8 @@ final class Planner implements Fetcher.Listener {
               ? spec.followUpStepBudget()
               : Math.max(stepBudget, INITIAL_WORKER_STEPS);
       planEvent(onResult);
+    } else if (reader != null && reader.hasRun()) {
+      reader.handleResult(result, durationNs);
     } else {
       onResult.accept(result);
     }
@@ -433,7 +421,7 @@ final class Planner implements Fetcher.Listener {
         }
       }
     }
-    return -1;
+    return reader == null ? -1 : reader.findSilentShard();
   }
 
   private void fetchMisses(PlanningView runView, Runnable next) {

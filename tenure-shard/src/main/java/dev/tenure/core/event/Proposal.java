@@ -1,6 +1,5 @@
 package dev.tenure.core.event;
 
-import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
@@ -59,14 +58,14 @@ final class Proposal {
     return run == null ? 0 : run.result().length;
   }
 
-  /** Returns the run's outcome. The first call counts the shards of {@code attempt}. */
-  EventOutcome getOutcome(Attempt attempt, EventSpec spec, ClaimCursor cursor) {
+  /** Returns the run's outcome. Only the {@code shardCount} of the first call counts. */
+  EventOutcome getOutcome(int shardCount, EventSpec spec, ClaimCursor cursor) {
     if (outcome == null) {
       RunResult.Planned planned = Objects.requireNonNull(run);
       outcome =
           new EventOutcome(
               planned.isRejected() ? Reply.Status.REJECTED : Reply.Status.COMMITTED,
-              attempt.getShardCount(),
+              shardCount,
               planned.result(),
               spec.hasIdempotencyKey(cursor)
                   ? CallFingerprint.computeFingerprint(spec.payload())
@@ -75,9 +74,9 @@ final class Proposal {
     return outcome;
   }
 
-  byte[] getEncodedOutcome(Attempt attempt, EventSpec spec, ClaimCursor cursor) {
+  byte[] getEncodedOutcome(int shardCount, EventSpec spec, ClaimCursor cursor) {
     if (encodedOutcome == null) {
-      encodedOutcome = getOutcome(attempt, spec, cursor).encode();
+      encodedOutcome = getOutcome(shardCount, spec, cursor).encode();
     }
     return encodedOutcome;
   }

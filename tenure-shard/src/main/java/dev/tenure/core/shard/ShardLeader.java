@@ -32,6 +32,7 @@ import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Network;
@@ -129,6 +130,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     return admission.getPendingCount() == 0
         && coordinator.getAttemptCount() == 0
         && participant.getGrantCount() == 0
+        && events.getSnapshotReads().isIdle()
         && leader.getAccessTable().getContextCount() == 0;
   }
 
@@ -196,6 +198,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
           leader.sendReply(
               sender, fromShard, censusPublisher.answerRequest(request), Urgency.IMMEDIATE);
       case FetchedPage page -> cacheWarmer.handlePage(fromShard, page);
+      case SnapshotStep step -> events.getSnapshotReads().handleStep(sender, fromShard, step);
       case Pin pin -> participant.handlePin(sender, pin);
       case Release release -> participant.handleRelease(release);
       case Confirm confirm -> participant.handleConfirm(sender, confirm);

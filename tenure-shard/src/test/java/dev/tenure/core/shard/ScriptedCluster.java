@@ -6,6 +6,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ReadMessage;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
@@ -83,6 +84,8 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     private ContextKey dominator;
     private long acknowledgedBelow;
     private int timeoutMs = 8_000;
+    private int payloadIndex = calls.size();
+    private boolean needsWorker;
     int copyCount;
 
     private Call(RequestId id, Script script) {
@@ -101,6 +104,18 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
       return this;
     }
 
+    Call requireWorker() {
+      needsWorker = true;
+      return this;
+    }
+
+    /** Creates another request with the same payload. */
+    Call createEqualCall() {
+      Call call = createCall(id.shard(), script);
+      call.payloadIndex = payloadIndex;
+      return call;
+    }
+
     Call acknowledgeEarlierCalls() {
       acknowledgedBelow = id.sequence();
       return this;
@@ -111,7 +126,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     }
 
     Call sendCopy(Request.Kind kind, Address destination) {
-      byte[] payload = new ByteWriter().writeVarLong(getCallIndex(id)).toByteArray();
+      byte[] payload = new ByteWriter().writeVarLong(payloadIndex).toByteArray();
       sendMessage(
           CLIENT,
           destination,
@@ -154,6 +169,9 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
   /** Each element starts a run, and returns the action that delivers its result. */
   final List<Supplier<Runnable>> queuedRuns = new ArrayList<>();
+
+  /** How long after its submission a script runs on a worker. */
+  int workerDelayMs;
 
   /** The epoch in the ids of new calls. */
   long callEpoch = 1;
@@ -241,6 +259,21 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
         envelope.fromShard() == fromShard
             && envelope.toShard() == toShard
             && type.isInstance(envelope.message());
+  }
+
+  Gate holdSteps(int fromShard, int toShard, Class<? extends ReadMessage> type) {
+    Gate gate = holdMessages(fromShard, toShard, ShardMessage.SnapshotStep.class);
+    gate.filter = createStepFilter(fromShard, toShard, type);
+    return gate;
+  }
+
+  static Predicate<Envelope> createStepFilter(
+      int fromShard, int toShard, Class<? extends ReadMessage> type) {
+    return envelope ->
+        envelope.fromShard() == fromShard
+            && envelope.toShard() == toShard
+            && envelope.message() instanceof ShardMessage.SnapshotStep step
+            && type.isInstance(step.message());
   }
 
   ScriptedLeader getLeaderNode(int shard) {
@@ -334,10 +367,12 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     if (workerResult != null) {
       return input.isOnEventLoop() ? RunResult.Incomplete.NEEDS_WORKER : workerResult;
     }
-    ScriptedRun run = new ScriptedRun(view);
+    ScriptedRun run = new ScriptedRun(view, input.timeUs());
     if (input.origin() == EventInput.Origin.SYSTEM) {
       // Scripted contexts cannot move.
       return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);
+    } else if (input.isShort() && findCall(input).needsWorker) {
+      return RunResult.Incomplete.NEEDS_WORKER;
     }
     try {
       String result = String.valueOf(findCall(input).script.apply(run));
@@ -358,7 +393,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
     if (workerResult == null) {
-      clock.execute(() -> callback.accept(task.get()));
+      clock.schedule(workerDelayMs * 1_000_000L, () -> callback.accept(task.get()));
       return;
     }
     queuedRuns.add(() -> {

@@ -9,6 +9,7 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
@@ -29,10 +30,29 @@ final class ScriptedRun {
   private record Touched(int shard, long level, TreeMap<byte[], Claim> claims) {}
 
   private final StateView view;
+  private final long timeUs;
   private final Map<ContextKey, Touched> contexts = new LinkedHashMap<>();
 
-  ScriptedRun(StateView view) {
+  ScriptedRun(StateView view, long timeUs) {
     this.view = view;
+    this.timeUs = timeUs;
+  }
+
+  long readTimeUs() {
+    view.recordTimeRead();
+    return timeUs;
+  }
+
+  /** Reads field 0 of the instance of {@code systemContext} at {@code shard}. */
+  long readSystemCounter(int shard, ContextKey systemContext) {
+    contexts.putIfAbsent(systemContext, new Touched(shard, 0, new TreeMap<>(UnitKeys.ORDER)));
+    return readField(systemContext, 0);
+  }
+
+  /** Writes the application's context at {@code shard}, as a deployment does. */
+  long incrementVersion(int shard) {
+    readSystemCounter(shard, SystemContexts.APPLICATION);
+    return incrementField(SystemContexts.APPLICATION, 0);
   }
 
   StateView getView() {

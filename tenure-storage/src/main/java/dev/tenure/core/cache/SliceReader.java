@@ -1,6 +1,6 @@
 package dev.tenure.core.cache;
 
-import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.store.UnitReader;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
@@ -27,14 +27,14 @@ public final class SliceReader {
   /** An answer takes no further read after this many units, and no more of one read. */
   public static final int MAX_ANSWER_UNITS = 8192;
 
-  private final UnitStore store;
+  private final UnitReader store;
   private final List<Slice> slices = new ArrayList<>();
   private final Set<ContextKey> includedOwners = new HashSet<>();
   private final List<RangeRead> remainingReads = new ArrayList<>();
   private int unitCount;
   private long byteCount;
 
-  private SliceReader(UnitStore store) {
+  private SliceReader(UnitReader store) {
     this.store = store;
   }
 
@@ -45,7 +45,7 @@ public final class SliceReader {
    */
   public record Answer(List<Slice> slices, List<RangeRead> remainingReads) {}
 
-  public static Answer answerReads(UnitStore store, List<RangeRead> reads) {
+  public static Answer answerReads(UnitReader store, List<RangeRead> reads) {
     SliceReader reader = new SliceReader(store);
     for (int index = 0; index < reads.size() && reader.byteCount < MAX_REPLY_BYTES; index++) {
       if (reader.unitCount < MAX_ANSWER_UNITS) {
@@ -58,7 +58,7 @@ public final class SliceReader {
   }
 
   /** Returns the slices of the first answer to {@code reads}. */
-  public static List<Slice> readSlices(UnitStore store, List<RangeRead> reads) {
+  public static List<Slice> readSlices(UnitReader store, List<RangeRead> reads) {
     return answerReads(store, reads).slices();
   }
 
@@ -118,7 +118,10 @@ public final class SliceReader {
     byte[] to = UnitKeys.getPrefixEnd(from);
     boolean isSmall =
         UnitKeys.compare(read.to(), to) <= 0
-            && store.scanUnits(read.context(), from, to, false, SMALL_COLLECTION_ENTRIES).size()
+            && store
+                    .scanUnitsUpToBytes(
+                        read.context(), from, to, false, SMALL_COLLECTION_ENTRIES, Long.MAX_VALUE)
+                    .size()
                 < SMALL_COLLECTION_ENTRIES;
     return isSmall
         ? new RangeRead(read.context(), from, to, false, SMALL_COLLECTION_ENTRIES)

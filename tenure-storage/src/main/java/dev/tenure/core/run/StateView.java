@@ -94,6 +94,9 @@ public interface StateView {
   /** Notes that the run depends on the event's time, which then has to be validated. */
   default void recordTimeRead() {}
 
+  /** Notes that the run depends on the event's random seed, so no other call may share it. */
+  default void recordSeedRead() {}
+
   default boolean hasReadTime() {
     return false;
   }

@@ -77,6 +77,7 @@ public final class ShardLog {
   private final UnitStore store;
   private final Replica replica;
   private final Scheduler scheduler;
+  private final ReadSnapshots snapshots;
   private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
 
   /**
@@ -106,6 +107,11 @@ public final class ShardLog {
     this.store = store;
     this.replica = replica;
     this.scheduler = scheduler;
+    this.snapshots = new ReadSnapshots(store);
+  }
+
+  public ReadSnapshots getSnapshots() {
+    return snapshots;
   }
 
   public UnitStore getStore() {
@@ -256,6 +262,7 @@ public final class ShardLog {
   /** Ends the term, and returns the unfinished rollback of its uncommitted writes. */
   Rollback close() {
     isClosed = true;
+    snapshots.closeAll();
     unappended.clear();
     store.discardUncommittedRecords();
     return new Rollback(store, listUndoLogs());
@@ -273,6 +280,7 @@ public final class ShardLog {
     if (isClosed) {
       throw new IllegalStateException("write to " + context + " after leadership ended");
     }
+    snapshots.saveImage(context, keyData, keyOffset, keyLength);
     Buffers buffers = openEntry.buffers;
     buffers.writes.beginWrite(context, keyData, keyOffset, keyLength, buffers.lastWrite);
     return buffers.lastWrite;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the event loop may read the {@link OutcomeUnits} and the {@link ProtocolRecords}. Each read of
  * the latter takes a pass over their log.
  */
-public final class UnitStore {
+public final class UnitStore implements UnitReader {
   /** A row's header, a typical id, and its share of the index. */
   public static final int CONTEXT_OVERHEAD_BYTES = 48;
 
@@ -60,6 +60,7 @@ public final class UnitStore {
     return new RowCursor(this, context);
   }
 
+  @Override
   public byte @Nullable [] getValue(ContextKey context, byte[] key) {
     return getValue(context, null, key);
   }
@@ -84,10 +85,7 @@ public final class UnitStore {
     return scanUnits(context, null, from, to, isDescending, limit, Long.MAX_VALUE);
   }
 
-  /**
-   * Like {@link #scanUnits}, but returns no more units once their keys and values reach {@code
-   * maxBytes}.
-   */
+  @Override
   public List<Unit> scanUnitsUpToBytes(
       ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit, long maxBytes) {
     return scanUnits(context, null, from, to, isDescending, limit, maxBytes);
@@ -183,6 +181,7 @@ public final class UnitStore {
         + (isOutcomes(context) ? outcomes.countResidentUnits() : 0);
   }
 
+  @Override
   public long getByteCount(ContextKey context) {
     RecordLog log = records.findLog(context);
     if (log != null) {

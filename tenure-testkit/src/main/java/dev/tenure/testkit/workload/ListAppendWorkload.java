@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Transactions over a few lists that two owners share, checked by {@link ListAppendChecker}. */
-public final class ListAppendWorkload implements Workload<ListTransaction> {
+public sealed class ListAppendWorkload implements Workload<ListTransaction> permits ReportWorkload {
   private static final int MAX_LIST_COUNT = 8;
   private static final int MAX_STEP_COUNT = 4;
 
@@ -75,6 +75,16 @@ public final class ListAppendWorkload implements Workload<ListTransaction> {
         transaction.steps().stream().map(ListAppendWorkload::toInstruction).toList();
     Ref<ListOwner> target = owners.get(instructions.getFirst().key() % owners.size());
     int lastKey = instructions.getLast().key();
+    int probeCount = countProbes(transaction);
+    if (probeCount > 0) {
+      return client.submit(
+          target,
+          ListOwner::runLargeTransaction,
+          TenureClient.asContext(lists.get(lastKey)),
+          probeCount,
+          instructions,
+          transaction.isRolledBack());
+    }
     return lastKey == 0
         ? client.submit(target, ListOwner::runTransaction, instructions, transaction.isRolledBack())
         : client.submit(
@@ -108,6 +118,15 @@ public final class ListAppendWorkload implements Workload<ListTransaction> {
           finalLists.size(), ((List<?>) values).stream().map(Integer.class::cast).toList());
     }
     ListAppendChecker.checkHistory(history, finalLists);
+  }
+
+  int getListCount() {
+    return lists.size();
+  }
+
+  /** Returns how many absent entries {@code transaction} reads before its steps. */
+  int countProbes(ListTransaction transaction) {
+    return 0;
   }
 
   private static Instruction toInstruction(Step step) {

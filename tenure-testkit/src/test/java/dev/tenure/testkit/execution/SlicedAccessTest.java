@@ -9,6 +9,8 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
@@ -16,18 +18,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event whose access on each shard is taken and validated over several tasks. */
 class SlicedAccessTest {
   private static final int SHARD_COUNT = 3;
   private static final int CELL_COUNT = 3 * SHARD_COUNT * Acquisition.SLICE_CONTEXTS;
+
+  /** Makes a read take access, as it does when its gates have failed. */
+  private static final ProtocolOptions WITHOUT_SNAPSHOTS =
+      ProtocolOptions.DEFAULT.withDisabledFeatures(Set.of(Feature.SNAPSHOT_READS));
 
   /** Cells whose values add up to 0. */
   @Context
@@ -144,7 +152,9 @@ class SlicedAccessTest {
   @Test
   void scanOfFewLargeValuesRunsOnAWorkerAndIsValidatedInATaskOfItsOwn() {
     SimulatedCluster cluster =
-        SimulatedCluster.builder(ApplicationLoader.loadClasses(Album.class)).start();
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Album.class))
+            .configureNodes(config -> config.setProtocolOptions(WITHOUT_SNAPSHOTS))
+            .start();
     TenureClient client = cluster.getClient();
     Ref<Album> album = client.create(Album::new, "album");
     for (int index = 0; index < 4; index++) {
@@ -162,11 +172,15 @@ class SlicedAccessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void largeRemoteRangeIsFetchedAndValidatedInSlices(boolean isDescending) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void largeRemoteRangeIsFetchedAndValidatedInSlices(boolean isDescending, boolean usesSnapshots) {
     int entryCount = 6 * SliceReader.MAX_ANSWER_UNITS;
     SimulatedCluster cluster =
-        SimulatedCluster.builder(ApplicationLoader.loadClasses(Ledger.class, Cell.class)).start();
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Ledger.class, Cell.class))
+            .configureNodes(config ->
+                config.setProtocolOptions(
+                    usesSnapshots ? ProtocolOptions.DEFAULT : WITHOUT_SNAPSHOTS))
+            .start();
     TenureClient client = cluster.getClient();
     Ref<Ledger> ledger = client.create(Ledger::new, "ledger");
     client.call(ledger, Ledger::addBalances, entryCount);
@@ -181,8 +195,12 @@ class SlicedAccessTest {
 
     assertThat(client.call(ledger, Ledger::sumSquares, router, isDescending))
         .containsExactly((long) entryCount, 0L);
-    assertThat(cluster.getCounters().get("access.validation_slices") - sliceCount)
-        .isGreaterThanOrEqualTo(4);
+    if (usesSnapshots) {
+      assertThat(cluster.getCounters().get("read.cuts")).isOne();
+    } else {
+      assertThat(cluster.getCounters().get("access.validation_slices") - sliceCount)
+          .isGreaterThanOrEqualTo(4);
+    }
     assertThat(cluster.getCounters().get("cache.fetches")).isGreaterThanOrEqualTo(6);
 
     // The reader's cache is stale after each move, in other claims of the range.
@@ -193,12 +211,17 @@ class SlicedAccessTest {
     }
   }
 
-  @Test
-  void largeReadIsConsistentAndEndsAmongWriters() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeReadIsConsistentAndEndsAmongWriters(boolean usesSnapshots) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Sheet.class, Cell.class))
-            .configureNodes(
-                config -> config.setShardCount(SHARD_COUNT).setPlacement(PlacementPolicy.SCATTER))
+            .configureNodes(config ->
+                config
+                    .setShardCount(SHARD_COUNT)
+                    .setPlacement(PlacementPolicy.SCATTER)
+                    .setProtocolOptions(
+                        usesSnapshots ? ProtocolOptions.DEFAULT : WITHOUT_SNAPSHOTS))
             .start();
     TenureClient client = cluster.getClient();
     Ref<Sheet> sheet = client.create(Sheet::new, "sheet");
@@ -213,7 +236,8 @@ class SlicedAccessTest {
       assertThat(sum.join().getOrThrow()).isZero();
     }
 
-    assertThat(cluster.getCounters().get("event.stale_plans")).isPositive();
+    assertThat(cluster.getCounters().get(usesSnapshots ? "read.cuts" : "event.stale_plans"))
+        .isPositive();
     cluster.checkInvariants();
   }
 }

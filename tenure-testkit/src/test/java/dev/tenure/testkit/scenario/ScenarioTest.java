@@ -11,6 +11,7 @@ import dev.tenure.testkit.history.Violation;
 import dev.tenure.testkit.workload.GraphWorkload;
 import dev.tenure.testkit.workload.ListAppendWorkload;
 import dev.tenure.testkit.workload.OrderWorkload;
+import dev.tenure.testkit.workload.ReportWorkload;
 import dev.tenure.testkit.workload.TimerWorkload;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 class ScenarioTest {
   private static final int SEED_COUNT = 1_000;
+
+  /** A seed with large reads takes several times as long. */
+  private static final int REPORT_SEED_COUNT = 250;
 
   /** Recovery paths that every workload has to reach, or its seeds prove too little. */
   private static final List<String> COMMON_PATHS =
@@ -75,6 +79,29 @@ class ScenarioTest {
   }
 
   @Test
+  void readsOnSnapshotsAreStrictlySerializable() {
+    Map<String, Long> counters =
+        SeedReport.runSeeds(ReportWorkload::new, 1, REPORT_SEED_COUNT)
+            .requireNoFailures()
+            .counters();
+    assertThat(counters.keySet())
+        .filteredOn(name -> counters.get(name) > 0)
+        .contains(
+            "gate.outranked_writers",
+            "gate.timeouts",
+            "gate.waits",
+            "operator.moves_committed",
+            "participant.recovered_grants",
+            "read.cuts",
+            "read.fallbacks",
+            "read.local_gates",
+            "read.lost_snapshots",
+            "read.shared_runs",
+            "read.snapshot_results",
+            "read.void_gates");
+  }
+
+  @Test
   void ownershipChangesMatchTheSerialModel() {
     assertSeedsPass(GraphWorkload::new, "outbox.started_events", "standing.recalls");
   }
@@ -88,7 +115,7 @@ class ScenarioTest {
   void seedsReplayIdentically() {
     for (Supplier<Workload<?>> workload :
         List.<Supplier<Workload<?>>>of(
-            ListAppendWorkload::new, GraphWorkload::new, TimerWorkload::new)) {
+            ListAppendWorkload::new, ReportWorkload::new, GraphWorkload::new, TimerWorkload::new)) {
       assertThat(SeedReport.runSeeds(workload, 1, 32).requireNoFailures())
           .isEqualTo(SeedReport.runSeeds(workload, 1, 32));
     }

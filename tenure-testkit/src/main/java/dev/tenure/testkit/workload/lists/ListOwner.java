@@ -72,4 +72,18 @@ public class ListOwner {
       AppendList routingContext, List<Instruction> instructions, boolean isRolledBack) {
     return runTransaction(instructions, isRolledBack);
   }
+
+  /** Like {@link #runRoutedTransaction}, but first reads {@code probeCount} absent entries. */
+  public List<List<Integer>> runLargeTransaction(
+      AppendList routingContext,
+      int probeCount,
+      List<Instruction> instructions,
+      boolean isRolledBack) {
+    for (int key = -probeCount; key < 0; key++) {
+      if (lists.containsKey(key)) {
+        throw new IllegalStateException("list " + key + " exists");
+      }
+    }
+    return runTransaction(instructions, isRolledBack);
+  }
 }

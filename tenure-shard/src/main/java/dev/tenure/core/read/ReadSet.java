@@ -1,0 +1,94 @@
+package dev.tenure.core.read;
+
+import dev.tenure.core.access.ContextHashes;
+import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.store.ReadSnapshot;
+import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run without effects has read.
+ *
+ * @param contexts by shard; it always has the coordinator's
+ * @param remoteReads what an equal run would fetch from each other shard; empty unless it is large
+ * @param cost roughly the number of units that an attempt would validate
+ */
+record ReadSet(
+    Map<Integer, ContextHashes> contexts, Map<Integer, List<RangeRead>> remoteReads, long cost) {
+  /** A context's entry in the access table costs about as much as this many claims. */
+  private static final int COST_PER_CONTEXT = 8;
+
+  /** A smaller read delays writers less with its access than with a gate. */
+  private static final long MIN_LARGE_COST = 1 << 10;
+
+  private static final long MIN_HUGE_COST = 1 << 16;
+
+  /** Returns null if {@code footprint} has an effect, or a context that no snapshot covers. */
+  static @Nullable ReadSet of(Footprint footprint, int coordinatorShard) {
+    ClaimCursor cursor = new ClaimCursor();
+    Map<Integer, List<ContextKey>> keys = new TreeMap<>();
+    keys.put(coordinatorShard, new ArrayList<>());
+    long cost = 0;
+    for (ContextClaims claims : footprint.contexts()) {
+      if (claims.hasEffect() || !ReadSnapshot.coversContext(claims.context())) {
+        return null;
+      }
+      keys.computeIfAbsent(claims.shard(), _ -> new ArrayList<>()).add(claims.context());
+      cost += COST_PER_CONTEXT + claims.getClaimCount() + claims.sumRangeCosts(cursor);
+    }
+    Map<Integer, ContextHashes> contexts = new TreeMap<>();
+    keys.forEach((shard, shardKeys) -> contexts.put(shard, ContextHashes.of(shardKeys)));
+    Map<Integer, List<RangeRead>> reads = new TreeMap<>();
+    for (ContextClaims claims : footprint.contexts()) {
+      if (claims.shard() != coordinatorShard && cost >= MIN_LARGE_COST) {
+        addReads(claims, cursor, reads.computeIfAbsent(claims.shard(), _ -> new ArrayList<>()));
+      }
+    }
+    return new ReadSet(contexts, reads, cost);
+  }
+
+  boolean spansShards() {
+    return contexts.size() > 1;
+  }
+
+  /** Returns whether the read is worth a gate. */
+  boolean isLarge() {
+    return cost >= MIN_LARGE_COST;
+  }
+
+  boolean isHuge() {
+    return cost >= MIN_HUGE_COST;
+  }
+
+  /**
+   * Returns whether the read may take access if its gates fail. A huge read of several shards would
+   * hold it for so long that writers were refused, so it is refused instead.
+   */
+  boolean mayTakeAccess() {
+    return !isHuge() || !spansShards();
+  }
+
+  private static void addReads(ContextClaims claims, ClaimCursor claim, List<RangeRead> reads) {
+    reads.add(RangeRead.ofSummary(claims.context()));
+    for (claim.moveTo(claims); claim.advance(); ) {
+      if (claim.isRange()) {
+        reads.add(
+            new RangeRead(
+                claims.context(), claim.copyKey(), claim.copyRangeEnd(), false, Integer.MAX_VALUE));
+      } else if (UnitKeys.compare(
+              claim.getData(), claim.getKeyOffset(), claim.getKeyLength(), UnitKeys.ENTRIES)
+          >= 0) {
+        byte[] key = claim.copyKey();
+        reads.add(new RangeRead(claims.context(), key, UnitKeys.getSuccessor(key), false, 1));
+      }
+    }
+  }
+}

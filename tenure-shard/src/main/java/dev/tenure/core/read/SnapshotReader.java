@@ -1,0 +1,195 @@
+package dev.tenure.core.read;
+
+import dev.tenure.core.cache.PlanningView;
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.run.EventInput;
+import dev.tenure.core.run.RunResult;
+import dev.tenure.core.run.StateView;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries to finish one event without access. Event loop only, except for {@link #executeRun}.
+ *
+ * <p>The event's run on a worker reads a snapshot of its own shard. If it writes nothing, and reads
+ * only stable contexts of that shard, its result is final once the shard has confirmed its term.
+ * Otherwise a large read runs again behind gates, as a {@link GatedRead}, and any other event
+ * prepares its plan.
+ */
+public final class SnapshotReader {
+  /** After this many gates the event takes access, if {@link ReadSet#mayTakeAccess}. */
+  private static final int MAX_GATE_COUNT = 4;
+
+  /** Each open snapshot slows the shard's writes. Further first runs only find their contexts. */
+  private static final int MAX_OPEN_SNAPSHOTS = 16;
+
+  /** The part of the event that plans. */
+  public interface Listener {
+    /** Returns the input of a run on a worker. */
+    EventInput createInput();
+
+    /** Gives later inputs the current time, or one after {@code boundUs} if that is later. */
+    void advanceTime(long boundUs);
+
+    /** Runs the event's code. Thread-safe. */
+    RunResult runEvent(EventInput input, StateView view);
+
+    /** Plans again, starting with a run on a worker. */
+    void planEvent(Consumer<RunResult> onResult);
+
+    /** Refuses the event, because the state of another shard cannot be fetched. */
+    void onFetchFailed(Refusal refusal);
+  }
+
+  final Listener listener;
+
+  /** The read whose result this event awaits. */
+  @Nullable GatedRead gatedRead;
+
+  private final SnapshotReads reads;
+  private final LeaderTerm leader;
+  private final long deadlineNs;
+  private final Consumer<RunResult> onResult;
+  private @Nullable ShardSnapshot snapshot;
+  private @Nullable SnapshotRun run;
+  private int gateCount;
+  private int shardCount = 1;
+  private boolean isDisabled;
+
+  /** Whether a gated run has missed the cache, from which only a first run can fetch. */
+  private boolean needsFirstRun;
+
+  SnapshotReader(
+      SnapshotReads reads, long deadlineNs, Listener listener, Consumer<RunResult> onResult) {
+    this.reads = reads;
+    this.leader = reads.leader;
+    this.deadlineNs = deadlineNs;
+    this.listener = listener;
+    this.onResult = onResult;
+  }
+
+  /** Returns whether the event has to take access, and so has no use for a snapshot. */
+  public boolean isDisabled() {
+    return isDisabled;
+  }
+
+  /** Returns how many shards the accepted result has read. */
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  /** Returns a silent shard for which the event waits, or -1. */
+  public int findSilentShard() {
+    return gatedRead == null ? -1 : gatedRead.findSilentShard();
+  }
+
+  /** Skips the first run, and returns true, if an equal call has lately needed a gate. */
+  public boolean trySkipFirstRun() {
+    ReadSet recent = needsFirstRun ? null : reads.recentReads.findReadSet(createKey());
+    if (recent != null) {
+      awaitGate(recent, /* isShareable= */ true);
+    }
+    return recent != null;
+  }
+
+  /** Takes the snapshot for a first run, which reads the other shards from {@code base}. */
+  public void prepareRun(PlanningView base) {
+    snapshot = new ShardSnapshot(leader);
+    snapshot.openSnapshot();
+    run =
+        new SnapshotRun(leader, base, snapshot, Map.of(leader.getShard(), snapshot.takeSnapshot()));
+    if (leader.getLog().getSnapshots().getOpenCount() > MAX_OPEN_SNAPSHOTS) {
+      snapshot.close();
+    }
+  }
+
+  /** Applies {@code code} to the view of {@link #prepareRun}, on the calling worker. */
+  public RunResult executeRun(Function<StateView, RunResult> code) {
+    return Objects.requireNonNull(run).executeRun(code);
+  }
+
+  /** Continues after a first run that was complete, and took {@code durationNs}. */
+  public void handleResult(RunResult result, long durationNs) {
+    SnapshotRun finished = Objects.requireNonNull(run);
+    ReadSet readSet = finished.readSet;
+    boolean isValid =
+        finished.hasStableReads() && !finished.hasEarlyTime(listener.createInput().timeUs());
+    discardRun();
+    needsFirstRun = false;
+    if (isValid) {
+      acceptValidResult(result, 1);
+    } else if (readSet != null && readSet.isLarge() && isWorthGate(readSet, durationNs)) {
+      awaitGate(readSet, !finished.view.hasReadSeed());
+    } else {
+      // A small read may be small only because the cache is stale.
+      isDisabled = readSet == null || readSet.isLarge();
+      onResult.accept(result);
+    }
+  }
+
+  /** Returns whether a first run has been prepared, and has not been handled or discarded. */
+  public boolean hasRun() {
+    return run != null;
+  }
+
+  /** Closes the snapshot of a first run that has ended. */
+  public void discardRun() {
+    run = null;
+    closeSnapshot();
+  }
+
+  private void closeSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+
+  /** Releases everything, because the event has ended. */
+  public void close() {
+    closeSnapshot();
+    if (gatedRead != null) {
+      gatedRead.removeCaller(this);
+    }
+  }
+
+  CallKey createKey() {
+    return CallKey.of(listener.createInput());
+  }
+
+  void acceptValidResult(RunResult result, int readShardCount) {
+    leader.incrementCounter("read.snapshot_results");
+    shardCount = readShardCount;
+    onResult.accept(SnapshotRun.removeFootprint(result));
+  }
+
+  /** Waits for a gate on {@code readSet}, unless the event has had too many. */
+  void awaitGate(ReadSet readSet, boolean isShareable) {
+    if (!readSet.isLarge() || (++gateCount > MAX_GATE_COUNT && readSet.mayTakeAccess())) {
+      takeAccess();
+    } else {
+      reads.addCaller(this, readSet, isShareable);
+    }
+  }
+
+  void repeatFirstRun() {
+    needsFirstRun = true;
+    listener.planEvent(onResult);
+  }
+
+  /** Continues as an ordinary event. */
+  void takeAccess() {
+    leader.incrementCounter("read.fallbacks");
+    isDisabled = true;
+    listener.planEvent(onResult);
+  }
+
+  /** The plan of a run may still be valid, which is the better chance if no other run can end. */
+  private boolean isWorthGate(ReadSet readSet, long durationNs) {
+    return !readSet.mayTakeAccess() || deadlineNs - leader.getNowNs() > 2 * durationNs;
+  }
+}

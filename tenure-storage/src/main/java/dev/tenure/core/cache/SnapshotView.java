@@ -1,0 +1,182 @@
+package dev.tenure.core.cache;
+
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.run.PageSink;
+import dev.tenure.core.run.StateView;
+import dev.tenure.core.store.ReadSnapshot;
+import dev.tenure.core.store.RowCursor;
+import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view of a run on a worker that reads its coordinator's shard from a {@link ReadSnapshot}, and
+ * the other shards from a {@link PlanningView}, which also records the misses.
+ */
+public final class SnapshotView implements StateView {
+  private final PlanningView base;
+  private final int ownShard;
+  private final UnitStore store;
+  private final ReadSnapshot snapshot;
+  private final boolean hasRemoteSnapshots;
+  private @Nullable RowCursor lastRow;
+  private boolean hasAssumedValue;
+  private boolean hasReadSeed;
+
+  /**
+   * Creates a view of {@code snapshot}, which belongs to {@code store}.
+   *
+   * @param hasRemoteSnapshots whether {@code base} is a view of a {@link SnapshotCache}
+   */
+  public SnapshotView(
+      PlanningView base, UnitStore store, ReadSnapshot snapshot, boolean hasRemoteSnapshots) {
+    this.base = base;
+    this.ownShard = base.getCoordinatorShard();
+    this.store = store;
+    this.snapshot = snapshot;
+    this.hasRemoteSnapshots = hasRemoteSnapshots;
+  }
+
+  /**
+   * Returns whether the run continued with an assumed value of a remote snapshot. No prepare will
+   * validate that value, so the run counts as a miss.
+   */
+  public boolean hasAssumedValue() {
+    return hasAssumedValue;
+  }
+
+  public boolean hasReadSeed() {
+    return hasReadSeed;
+  }
+
+  /** A context may have moved or been deleted since the snapshot, so its header there decides. */
+  @Override
+  public int locateContext(ContextKey context) {
+    if (base.getRoutingShard() >= 0) {
+      byte[] header = readUnit(ownShard, context, UnitKeys.HEADER);
+      if (Header.isResident(header)) {
+        return ownShard;
+      } else if (hasRemoteSnapshots && context.getHashShard(getShardCount()) == ownShard) {
+        return Header.findHomeShard(ownShard, header);
+      }
+    }
+    return base.locateContext(context);
+  }
+
+  @Override
+  public void openPage(int shard, ContextKey context, boolean isCopied, PageSink sink) {
+    if (shard == ownShard) {
+      snapshot.openPage(context, findRow(context), sink);
+    } else {
+      base.openPage(shard, context, isCopied, sink);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readUnit(int shard, ContextKey context, byte[] key) {
+    return shard == ownShard
+        ? snapshot.getValue(context, findRow(context), key)
+        : base.readUnit(shard, context, key);
+  }
+
+  @Override
+  public byte @Nullable [] readUnitOrAssume(
+      int shard, ContextKey context, byte[] key, byte @Nullable [] assumed) {
+    if (shard != ownShard && !hasRemoteSnapshots) {
+      return base.readUnitOrAssume(shard, context, key, assumed);
+    }
+    try {
+      return readUnit(shard, context, key);
+    } catch (CacheMissException _) {
+      hasAssumedValue = true;
+      return assumed;
+    }
+  }
+
+  @Override
+  public List<Unit> scanUnits(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return shard == ownShard
+        ? snapshot.scanUnitsUpToBytes(context, from, to, isDescending, limit, Long.MAX_VALUE)
+        : base.scanUnits(shard, context, from, to, isDescending, limit);
+  }
+
+  @Override
+  public List<Unit> scanPage(
+      int shard, ContextKey context, byte[] from, byte[] to, boolean isDescending, int limit) {
+    return shard == ownShard
+        ? snapshot.scanUnitsUpToBytes(context, from, to, isDescending, limit, MAX_PAGE_BYTES)
+        : base.scanPage(shard, context, from, to, isDescending, limit);
+  }
+
+  @Override
+  public void recordSeedRead() {
+    hasReadSeed = true;
+  }
+
+  @Override
+  public int getShardCount() {
+    return base.getShardCount();
+  }
+
+  @Override
+  public int getCoordinatorShard() {
+    return ownShard;
+  }
+
+  @Override
+  public boolean isPlacedByOwnership() {
+    return base.isPlacedByOwnership();
+  }
+
+  @Override
+  public boolean mayHaveStaleEdges() {
+    return base.mayHaveStaleEdges();
+  }
+
+  @Override
+  public void announceFullScan(int shard, ContextKey context) {
+    base.announceFullScan(shard, context);
+  }
+
+  @Override
+  public void prefetchContext(ContextKey context) {
+    base.prefetchContext(context);
+  }
+
+  @Override
+  public void omitLargeFields() {
+    base.omitLargeFields();
+  }
+
+  @Override
+  public boolean omitsLargeFields() {
+    return base.omitsLargeFields();
+  }
+
+  @Override
+  public void recordTimeRead() {
+    base.recordTimeRead();
+  }
+
+  @Override
+  public boolean hasReadTime() {
+    return base.hasReadTime();
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return base.isAbandoned();
+  }
+
+  private RowCursor findRow(ContextKey context) {
+    if (lastRow == null) {
+      lastRow = store.openCursor(context);
+    }
+    return lastRow.moveTo(store, context);
+  }
+}
