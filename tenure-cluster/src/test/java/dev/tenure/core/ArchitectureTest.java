@@ -28,6 +28,7 @@ class ArchitectureTest {
           Set.of("replication", "schema"),
           Set.of("hook", "listing", "placement", "store"),
           Set.of("access", "cache", "routing", "transaction"),
+          Set.of("flow"),
           Set.of("admin", "client", "collection", "commit", "ownership"),
           Set.of("backup", "execution", "read"),
           Set.of("event"),

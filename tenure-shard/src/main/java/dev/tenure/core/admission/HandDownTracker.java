@@ -9,16 +9,15 @@ import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.flow.SendWindow;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.ResendBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,8 +33,6 @@ final class HandDownTracker {
   private final BiConsumer<PendingRequest, EventOutcome> onOutcome;
   private final Consumer<PendingRequest> onTakenBack;
   private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
-  private final Map<Integer, HandDownWindow> windows = new TreeMap<>();
-  private boolean isServiceScheduled;
 
   /**
    * Creates a tracker that ends each hand-down with at most one of two callbacks.
@@ -62,15 +59,14 @@ final class HandDownTracker {
     pending.handedToShard = target.shard();
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
-    pending.handDownSequence = 0;
+    pending.handDownTimer = null;
     Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), target.context());
     handedDown.add(pending);
     leader.requestTick();
-    HandDownWindow window = getWindow(target.shard());
-    boolean isLagging = leader.getLinks().isLagging(target.shard());
-    if (window.backlog.isEmpty() && window.hasRoom(isLagging)) {
+    SendWindow window = leader.getLinks().getSendWindow(target.shard());
+    if (!window.isFull()) {
       sendFirstCopy(pending);
-    } else if (!window.tryEnqueue(pending, isLagging, leader.getNowNs())) {
+    } else if (!window.tryDefer(isOverdue -> resumeHandDown(pending, target.shard(), isOverdue))) {
       refuseAsOverloaded(pending);
     }
   }
@@ -80,7 +76,7 @@ final class HandDownTracker {
       return;
     }
     if (outcome.status() == Reply.Status.READY) {
-      acknowledgeHandDown(pending);
+      leaveSendWindow(pending);
     } else if (outcome.status() == Reply.Status.NOT_LEADER) {
       events.forgetContext(pending.handedToShard, pending.handedFor);
       pending.declineCount++;
@@ -105,64 +101,49 @@ final class HandDownTracker {
     for (PendingRequest pending : new ArrayList<>(handedDown)) {
       checkHandDown(pending, nowNs);
     }
-    serveBacklogs();
     return !handedDown.isEmpty();
   }
 
   /** Ends the hand-down of {@code pending}, and returns false if it has none. */
   boolean removeRequest(PendingRequest pending) {
-    boolean wasHandedDown = handedDown.remove(pending);
-    if (wasHandedDown && pending.handDownSequence > 0) {
-      getWindow(pending.handedToShard).unfinishedCount--;
-      acknowledgeHandDown(pending);
-    }
-    return wasHandedDown;
+    leaveSendWindow(pending);
+    return handedDown.remove(pending);
   }
 
-  private HandDownWindow getWindow(int shard) {
-    return windows.computeIfAbsent(shard, _ -> new HandDownWindow());
+  /** The send windows outlive the term. */
+  void close() {
+    List.copyOf(handedDown).forEach(this::removeRequest);
   }
 
-  private void acknowledgeHandDown(PendingRequest pending) {
-    HandDownWindow window = getWindow(pending.handedToShard);
-    window.acknowledgeUpTo(pending.handDownSequence);
-    if (!window.backlog.isEmpty() && !isServiceScheduled) {
-      isServiceScheduled = true;
-      leader.runBeforeFlush(this::serveBacklogs);
+  private void leaveSendWindow(PendingRequest pending) {
+    if (pending.isInSendWindow) {
+      pending.isInSendWindow = false;
+      leader.getLinks().getSendWindow(pending.handedToShard).removeMessage(pending.handDownSentNs);
     }
   }
 
-  private void serveBacklogs() {
-    isServiceScheduled = false;
-    List.copyOf(windows.keySet()).forEach(this::serveBacklog);
-  }
-
-  private void serveBacklog(int shard) {
-    HandDownWindow window = getWindow(shard);
-    long nowNs = leader.getNowNs();
-    while (!window.backlog.isEmpty()) {
-      boolean isOverdue = window.backlog.isFirstOverdue(nowNs);
-      if (!isOverdue && !window.hasRoom(leader.getLinks().isLagging(shard))) {
-        return;
-      }
-      PendingRequest first = window.backlog.removeFirst(nowNs);
-      // It may have ended, or been taken back and handed down again, since it was queued.
-      if (handedDown.contains(first)
-          && first.handDownSequence == 0
-          && first.handedToShard == shard) {
-        if (isOverdue) {
-          refuseAsOverloaded(first);
-        } else {
-          sendFirstCopy(first);
-        }
-      }
+  private void resumeHandDown(PendingRequest pending, int shard, boolean isOverdue) {
+    // It may have ended, or been taken back and handed down again, since it was deferred.
+    if (!handedDown.contains(pending)
+        || pending.handDownTimer != null
+        || pending.handedToShard != shard) {
+      return;
+    }
+    if (isOverdue) {
+      refuseAsOverloaded(pending);
+    } else {
+      sendFirstCopy(pending);
     }
   }
 
   private void sendFirstCopy(PendingRequest pending) {
-    getWindow(pending.handedToShard).unfinishedCount++;
+    SendWindow window = leader.getLinks().getSendWindow(pending.handedToShard);
+    boolean needsAcknowledgment = window.needsAcknowledgment();
+    window.addMessage();
+    pending.isInSendWindow = true;
+    pending.handDownSentNs = leader.getNowNs();
     pending.handDownTimer = new RetryTimer(leader.getNowNs());
-    sendHandDown(pending);
+    sendHandDown(pending, needsAcknowledgment);
   }
 
   private void refuseAsOverloaded(PendingRequest pending) {
@@ -176,12 +157,12 @@ final class HandDownTracker {
         links.findHandDownRefusal(shard, pending.handedDownNs, pending.deadlineNs, nowNs);
     if (refusal != null) {
       refuseHandedDown(pending, refusal);
-    } else if (pending.handDownSequence > 0
-        && Objects.requireNonNull(pending.handDownTimer).isDue(nowNs)
+    } else if (pending.handDownTimer != null
+        && pending.handDownTimer.isDue(nowNs)
         && resendBudget.tryAcquirePermit(nowNs)
         && pending.handDownTimer.pollDue(links, shard, nowNs)) {
       leader.incrementCounter("admission.resent_hand_downs");
-      sendHandDown(pending);
+      sendHandDown(pending, /* needsAcknowledgment= */ true);
     }
   }
 
@@ -191,8 +172,7 @@ final class HandDownTracker {
     }
   }
 
-  private void sendHandDown(PendingRequest pending) {
-    pending.handDownSequence = getWindow(pending.handedToShard).takeSequence();
+  private void sendHandDown(PendingRequest pending, boolean needsAcknowledgment) {
     int timeoutMs =
         (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - leader.getNowNs()));
     leader.sendMessage(
@@ -201,7 +181,7 @@ final class HandDownTracker {
             Objects.requireNonNull(pending.handedFor),
             pending.outcomeKey,
             timeoutMs,
-            Objects.requireNonNull(pending.ticket).isWindowCongested(),
+            needsAcknowledgment,
             pending.request.payload(),
             Objects.requireNonNull(pending.handedSlices),
             /* followUpStepBudget= */ 0),

@@ -12,14 +12,12 @@ import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.flow.AdmissionQueue;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventInput;
-import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.OutboxKeys;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Coordinates the requests, or the follow-ups, that other shards have handed down to this one.
  * Event loop only.
  *
- * <p>Each contended context has its own {@link AdmissionQueue}, so that its overload delays neither
- * the shard's own requests nor those of another context. A commit carries the outcome back, and any
- * other end is handed back.
+ * <p>They have their own {@link AdmissionQueue}, so that an overloaded context does not delay the
+ * shard's own requests. A commit carries the outcome back, and any other end is handed back.
  */
 public final class HandedEvents {
-  /** Further contexts share one queue. */
-  private static final int MAX_CONTEXT_QUEUES = 16;
-
   /**
    * Identifies a request at the leader that handed it down, which may resend it. The short and the
    * long try of a follow-up differ in {@code stepBudget}.
@@ -44,8 +38,7 @@ public final class HandedEvents {
 
   private final LeaderTerm leader;
   private final EventCoordinator events;
-  private final Map<ContextKey, AdmissionQueue> contextQueues = new LinkedHashMap<>();
-  private final AdmissionQueue sharedQueue;
+  private final AdmissionQueue queue;
 
   /** The event of each accepted origin, or null until it has started. */
   private final Map<Origin, @Nullable RunningEvent> acceptedOrigins = new HashMap<>();
@@ -53,7 +46,7 @@ public final class HandedEvents {
   public HandedEvents(LeaderTerm leader, EventCoordinator events) {
     this.leader = leader;
     this.events = events;
-    this.sharedQueue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+    this.queue = AdmissionQueue.createForHandDowns(leader);
   }
 
   public void handleHandDown(Address sender, int fromShard, HandDown message) {
@@ -64,13 +57,16 @@ public final class HandedEvents {
             ByteBuffer.wrap(message.outcomeKey()),
             message.isFollowUp(),
             message.followUpStepBudget());
-    if (acceptedOrigins.containsKey(origin)) {
-      // Without an answer, the sender would take a long event for a silent shard.
+    boolean isDuplicate = acceptedOrigins.containsKey(origin);
+    // Without an answer to a resend, the sender would take a long event for a silent shard.
+    if (isDuplicate || message.needsAcknowledgment()) {
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY), false);
+    }
+    if (isDuplicate) {
       return;
     }
     acceptedOrigins.put(origin, null);
-    events.recordHandDown(fromShard, message.contended(), message.isSenderCongested());
+    events.recordHandDown(fromShard, message.contended());
     boolean isFollowUp = message.isFollowUp();
     EventSpec spec =
         new EventSpec(
@@ -84,35 +80,25 @@ public final class HandedEvents {
             false,
             message.contended(),
             message.followUpStepBudget());
-    selectQueue(message.contended())
-        .admitEvent(
-            message.payload().length + message.slices().length,
-            spec.deadlineNs(),
-            ticket -> {
-              events.cacheSlices(fromShard, message.slices());
-              RunningEvent event = events.startEvent(spec, end -> endEvent(origin, ticket, end));
-              ticket.setEvent(event);
-              acceptedOrigins.replace(origin, event);
-            },
-            refusal -> {
-              acceptedOrigins.remove(origin);
-              handBack(origin, refusal, false);
-            });
+    queue.admitEvent(
+        message.payload().length + message.slices().length,
+        spec.deadlineNs(),
+        ticket -> {
+          events.cacheSlices(fromShard, message.slices());
+          RunningEvent event = events.startEvent(spec, end -> endEvent(origin, ticket, end));
+          ticket.setEvent(event);
+          acceptedOrigins.replace(origin, event);
+        },
+        refusal -> {
+          acceptedOrigins.remove(origin);
+          handBack(origin, EventOutcome.createRefusal(refusal), false);
+        });
   }
 
-  /** Reviews every queue's window, and returns whether any event is running or queued. */
+  /** Reviews the queue's window, and returns whether any event is running or queued. */
   public boolean reviewQueues() {
-    contextQueues.values().removeIf(AdmissionQueue::isUnused);
-    new ArrayList<>(contextQueues.values()).forEach(AdmissionQueue::reviewWindow);
-    sharedQueue.reviewWindow();
+    queue.reviewWindow();
     return !acceptedOrigins.isEmpty();
-  }
-
-  private AdmissionQueue selectQueue(ContextKey context) {
-    return contextQueues.size() < MAX_CONTEXT_QUEUES
-        ? contextQueues.computeIfAbsent(
-            context, _ -> new AdmissionQueue(leader, AdmissionQueue.Kind.CONTEXT))
-        : contextQueues.getOrDefault(context, sharedQueue);
   }
 
   private void endEvent(Origin origin, AdmissionQueue.Ticket ticket, EventEnd end) {

@@ -5,6 +5,7 @@ import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.flow.AdmissionQueue;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ContextKey;
@@ -60,11 +61,14 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   int declineCount;
 
   long handedDownNs;
+  long handDownSentNs;
   byte @Nullable [] handedSlices;
+
+  /** Null while its hand-down waits for room in the send window. */
   @Nullable RetryTimer handDownTimer;
 
-  /** That of its last message in the {@link HandDownWindow}, or 0 while it waits for room there. */
-  long handDownSequence;
+  /** Whether its hand-down counts in the send window of {@link #handedToShard}. */
+  boolean isInSendWindow;
 
   /**
    * The reply has {@code replyId}, which may differ from the id of {@code request} in its epoch.

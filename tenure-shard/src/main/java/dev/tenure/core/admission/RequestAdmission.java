@@ -19,6 +19,7 @@ import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.flow.AdmissionQueue;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.OutcomeKeys;
@@ -96,8 +97,8 @@ public final class RequestAdmission {
     this.startedCounter = leader.getEnvironment().counters().getCounter(STARTED_COUNTER_NAME);
     this.outcomes = new OutcomeTable(leader);
     this.refusedKeys = new RefusedKeyFilter(leader);
-    this.queue = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
-    this.versionQueries = new AdmissionQueue(leader, AdmissionQueue.Kind.SHARD);
+    this.queue = AdmissionQueue.createForRequests(leader);
+    this.versionQueries = AdmissionQueue.createForRequests(leader);
     this.handDowns =
         new HandDownTracker(
             leader,
@@ -234,6 +235,7 @@ public final class RequestAdmission {
   /** Tells the clients with pending requests to look for the next leader. */
   public void close() {
     outcomes.close();
+    handDowns.close();
     // The id is that of a probe, so the reply ends no copy: a pending request may still commit.
     RequestId probeId = RequestId.createAnonymous(leader.getShard());
     Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
@@ -288,7 +290,7 @@ public final class RequestAdmission {
         payload.length,
         pending.deadlineNs,
         ticket -> startRequest(pending, ticket),
-        refusal -> settleRequest(pending, refusal, -1));
+        refusal -> settleRequest(pending, EventOutcome.createRefusal(refusal), -1));
   }
 
   private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {

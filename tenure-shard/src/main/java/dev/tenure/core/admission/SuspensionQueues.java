@@ -1,7 +1,7 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.Stall;
+import dev.tenure.core.flow.Stall;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

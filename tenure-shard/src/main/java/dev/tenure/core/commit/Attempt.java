@@ -12,6 +12,7 @@ import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextClaims;

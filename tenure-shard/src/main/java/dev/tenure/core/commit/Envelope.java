@@ -239,7 +239,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
         writer
             .writeBytes(handDown.outcomeKey())
             .writeVarInt(handDown.timeoutMs())
-            .writeBoolean(handDown.isSenderCongested())
+            .writeBoolean(handDown.needsAcknowledgment())
             .writeBytes(handDown.payload())
             .writeBytes(handDown.slices())
             .writeVarLong(handDown.followUpStepBudget());

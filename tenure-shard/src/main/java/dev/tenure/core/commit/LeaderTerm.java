@@ -5,6 +5,10 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.flow.FlowHost;
+import dev.tenure.core.flow.Stall;
+import dev.tenure.core.flow.Ticker;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
@@ -14,11 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** What the components of one shard's leader share during one term. Event loop only. */
-public final class LeaderTerm {
-  private static final long TICK_INTERVAL_NS = 15_000_000;
-  private static final long MAX_TICK_DELAY_NS = 40_000_000;
-  private static final int SATURATED_TICK_COUNT = 2;
-
+public final class LeaderTerm implements FlowHost {
   /** The parts of the leader that lie above the commit protocol. */
   public interface Hooks {
     /** Checks timeouts, and returns whether any are still pending. */
@@ -63,9 +63,7 @@ public final class LeaderTerm {
   private final Hooks hooks;
   private final TermMemory memory;
   private final ClaimCursor cursor = new ClaimCursor();
-  private boolean isTickScheduled;
-  private long tickDueNs;
-  private int lateTickCount;
+  private final Ticker ticker;
   private boolean isEnded;
 
   public LeaderTerm(
@@ -89,6 +87,7 @@ public final class LeaderTerm {
             .sum();
     this.log = log;
     this.hooks = hooks;
+    this.ticker = new Ticker(environment.scheduler(), nowNs -> !isEnded && hooks.onTick(nowNs));
     this.memory = new TermMemory(nodeMemory, environment.scheduler());
     this.records = new AttemptRecords(log);
     this.history = new CommitHistory(log, shard, links.getShardCount());
@@ -97,6 +96,7 @@ public final class LeaderTerm {
     this.units = new ShardUnits(this, log, accessTable.getValidator());
   }
 
+  @Override
   public int getShard() {
     return shard;
   }
@@ -105,6 +105,7 @@ public final class LeaderTerm {
     return term;
   }
 
+  @Override
   public Environment getEnvironment() {
     return environment;
   }
@@ -176,38 +177,39 @@ public final class LeaderTerm {
     return environment.scheduler().schedule(delayNs, limitToTerm(task));
   }
 
-  /** Runs {@code task} at the end of this loop iteration, unless the term has ended by then. */
+  @Override
   public void runBeforeFlush(Runnable task) {
     environment.scheduler().runBeforeFlush(limitToTerm(task));
   }
 
   /** Starts ticking, which continues while timeouts are pending. An idle shard has no tick. */
   public void requestTick() {
-    if (!isTickScheduled) {
-      isTickScheduled = true;
-      tickDueNs = getNowNs() + TICK_INTERVAL_NS;
-      scheduleTask(
-          TICK_INTERVAL_NS,
-          () -> {
-            lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
-            isTickScheduled = false;
-            if (hooks.onTick(getNowNs())) {
-              requestTick();
-            }
-          });
-    }
+    ticker.requestTick();
   }
 
-  /**
-   * Returns whether the latest ticks were all late, which one collection or pause does not cause.
-   */
-  public boolean isLoopSaturated() {
-    return lateTickCount >= SATURATED_TICK_COUNT;
+  @Override
+  public Ticker getTicker() {
+    return ticker;
   }
 
-  /** Returns whether the loop is behind with its timers, which also send the heartbeats. */
-  public boolean isTickLate() {
-    return isTickScheduled && getNowNs() - tickDueNs > MAX_TICK_DELAY_NS;
+  @Override
+  public boolean hasRoomForRequest(long byteCount) {
+    return memory.hasRoomForRequest(byteCount);
+  }
+
+  @Override
+  public void addRequestBytes(long byteCount) {
+    memory.addRequestBytes(byteCount);
+  }
+
+  @Override
+  public boolean isShardSilent(int otherShard) {
+    return links.isSilent(otherShard);
+  }
+
+  @Override
+  public Refusal createStallRefusal(Stall stall) {
+    return links.createStallRefusal(stall);
   }
 
   boolean isEnded() {

@@ -3,6 +3,7 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextClaims;

@@ -15,8 +15,6 @@ import java.util.Set;
  * @param outcomeEpochNs the length of an outcome epoch
  * @param standingReadThreshold how often a shard reads an unchanged remote unit before it asks for
  *     standing access
- * @param maxEventsInFlight the most events that one shard runs at once, however long they have
- *     waited
  * @param cacheCapacityBytes the largest size of a loop's cache of remote units
  * @param heapBytes the memory from which a node's limits derive; see {@link NodeMemory}
  * @param spreadsLoad whether a shard with too many prepares moves its busy subtrees away
@@ -27,7 +25,6 @@ public record ProtocolOptions(
     Set<Feature> disabledFeatures,
     long outcomeEpochNs,
     int standingReadThreshold,
-    int maxEventsInFlight,
     long cacheCapacityBytes,
     long heapBytes,
     boolean spreadsLoad,
@@ -38,7 +35,6 @@ public record ProtocolOptions(
           Set.of(),
           RequestId.MIN_EPOCH_NS,
           32,
-          2048,
           1L << 30,
           Runtime.getRuntime().maxMemory(),
           false,
@@ -91,7 +87,6 @@ public record ProtocolOptions(
         features,
         outcomeEpochNs,
         standingReadThreshold,
-        maxEventsInFlight,
         cacheCapacityBytes,
         heapBytes,
         spreadsLoad,
@@ -105,7 +100,6 @@ public record ProtocolOptions(
         disabledFeatures,
         outcomeEpochNs,
         standingReadThreshold,
-        maxEventsInFlight,
         cacheCapacityBytes,
         heapBytes,
         isSpreadingEnabled,
@@ -119,7 +113,6 @@ public record ProtocolOptions(
         disabledFeatures,
         outcomeEpochNs,
         standingReadThreshold,
-        maxEventsInFlight,
         cacheCapacityBytes,
         byteCount,
         spreadsLoad,

@@ -64,7 +64,7 @@ final class RemotePart extends Part {
     int prepareSequence = ++sequence;
     if (!isInWindow) {
       isInWindow = true;
-      leader.getLinks().getPrepareWindow(shard).addPrepare();
+      leader.getLinks().getSendWindow(shard).addMessage();
     }
     if (contexts.size() <= Acquisition.SLICE_CONTEXTS) {
       sendPrepare(demand, isLogged);
@@ -132,7 +132,7 @@ final class RemotePart extends Part {
   void leaveWindow() {
     if (isInWindow) {
       isInWindow = false;
-      leader.getLinks().getPrepareWindow(shard).removePrepare(lastContactNs);
+      leader.getLinks().getSendWindow(shard).removeMessage(lastContactNs);
     }
   }
 

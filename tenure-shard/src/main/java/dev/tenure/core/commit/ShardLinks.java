@@ -4,9 +4,11 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.flow.ResendLimiter;
+import dev.tenure.core.flow.SendWindow;
+import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
-import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +33,17 @@ public final class ShardLinks {
 
   private static final long MAX_REPORT_GAP_NS = 1_000_000_000;
 
-  private static final long BLIND_RESEND_INTERVAL_NS = 20_000_000;
-  private static final int MAX_BLIND_RESEND_BURST = 16;
-
   private static final class Link {
-    final PrepareWindow prepareWindow;
-    final ResendBudget blindResends;
-    final ResendBudget laggingResends = ResendBudget.createForLaggingShard();
-
-    /** When the latest request that has been answered was sent. */
-    long answeredUpToNs;
-
+    final SendWindow sendWindow;
+    final ResendLimiter resends;
     long lastHeardNs;
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
 
-    Link(PrepareWindow prepareWindow, long nowNs) {
-      this.prepareWindow = prepareWindow;
-      this.blindResends = new ResendBudget(BLIND_RESEND_INTERVAL_NS, MAX_BLIND_RESEND_BURST, nowNs);
+    Link(SendWindow sendWindow, long nowNs) {
+      this.sendWindow = sendWindow;
+      this.resends = new ResendLimiter(nowNs);
     }
   }
 
@@ -67,15 +61,14 @@ public final class ShardLinks {
     for (int shard = 0; shard < shardCount; shard++) {
       links[shard] =
           new Link(
-              new PrepareWindow(environment.scheduler(), shardCount),
+              new SendWindow(environment.scheduler(), shardCount),
               environment.scheduler().getNowNs());
       recordContact(shard);
-      links[shard].answeredUpToNs = links[shard].lastHeardNs;
     }
   }
 
-  public PrepareWindow getPrepareWindow(int shard) {
-    return links[shard].prepareWindow;
+  public SendWindow getSendWindow(int shard) {
+    return links[shard].sendWindow;
   }
 
   /** Returns the refusal of an event because too many others wait for {@code shard}. */
@@ -83,7 +76,7 @@ public final class ShardLinks {
     Link link = links[shard];
     return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
         ? createUnreachableRefusal(shard)
-        : createOverloadRefusal(shard);
+        : link.sendWindow.addRetryAfter(createOverloadRefusal(shard));
   }
 
   private Refusal createOverloadRefusal(int shard) {
@@ -108,10 +101,6 @@ public final class ShardLinks {
    */
   public boolean isSilent(int shard) {
     return links[shard].isSilent;
-  }
-
-  public boolean isLagging(int shard) {
-    return router.getLagNs(shard) > 0;
   }
 
   /** Returns how often to tell {@code shard} that others wait for one of its attempts. */
@@ -187,21 +176,12 @@ public final class ShardLinks {
 
   void recordAnswer(int shard, long sentNs) {
     meanRoundTripNs += (environment.scheduler().getNowNs() - sentNs - meanRoundTripNs) / 64;
-    links[shard].answeredUpToNs = Math.max(links[shard].answeredUpToNs, sentNs);
+    links[shard].resends.recordAnswer(sentNs);
   }
 
-  /**
-   * Returns whether to resend a request whose answer has been overdue since {@code dueNs}. It is
-   * lost if the shard has answered one that was sent after that. Otherwise the shard may just be
-   * slow, and resending everything would make it slower, so such resends are few. So are all to a
-   * shard that lags.
-   */
+  /** Returns whether to resend a request whose answer has been overdue since {@code dueNs}. */
   boolean tryResend(int shard, long dueNs, long nowNs) {
-    Link link = links[shard];
-    if (isLagging(shard)) {
-      return link.laggingResends.tryAcquirePermit(nowNs);
-    }
-    return link.answeredUpToNs >= dueNs || link.blindResends.tryAcquirePermit(nowNs);
+    return links[shard].resends.tryResend(dueNs, router.getLagNs(shard) > 0, nowNs);
   }
 
   /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */

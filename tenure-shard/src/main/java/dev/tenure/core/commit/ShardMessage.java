@@ -121,6 +121,7 @@ public sealed interface ShardMessage {
   /**
    * Asks the shard of a contended unit to coordinate a request that the sender admitted.
    *
+   * @param needsAcknowledgment whether the receiver answers READY on arrival
    * @param slices what the sender's plan read from its own shard, so that no fetch is needed
    * @param followUpStepBudget 0 for a request. For a follow-up, {@code outcomeKey} is its outbox
    *     key and {@code payload} is empty
@@ -129,7 +130,7 @@ public sealed interface ShardMessage {
       ContextKey contended,
       byte[] outcomeKey,
       int timeoutMs,
-      boolean isSenderCongested,
+      boolean needsAcknowledgment,
       byte[] payload,
       byte[] slices,
       long followUpStepBudget)

@@ -26,8 +26,7 @@ final class Colocation {
 
   /**
    * Among many contended contexts no pair is frequent, but their queues block each other and do not
-   * drain. So a few waits for one remote context suffice if the events are of this age, or their
-   * senders are congested.
+   * drain. So a few waits for one remote context suffice if the events are of this age.
    */
   private static final long BACKLOG_AGE_NS = 200_000_000;
 
@@ -44,18 +43,12 @@ final class Colocation {
   private final Map<ContextKey, Integer> backlogWaitCounts = new HashMap<>();
   private long period;
   private long backlogPeriod;
-  private long congestedUntilNs = Long.MIN_VALUE;
 
   /** The contexts that are being moved, or whose move has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
 
   Colocation(EventCoordinator events) {
     this.events = events;
-  }
-
-  /** Reports a congested sender, whose backlog waits there and so leaves its events young. */
-  void recordCongestion() {
-    congestedUntilNs = events.leader.getNowNs() + PERIOD_NS;
   }
 
   /**
@@ -84,7 +77,7 @@ final class Colocation {
     boolean isPairHot =
         waitCounts.merge(new Pair(local, remote.context()), 1, Integer::sum) >= WAIT_THRESHOLD;
     boolean isBacklogged =
-        (eventAgeNs > BACKLOG_AGE_NS || nowNs < congestedUntilNs)
+        eventAgeNs > BACKLOG_AGE_NS
             && backlogWaitCounts.merge(remote.context(), 1, Integer::sum) >= BACKLOG_WAIT_THRESHOLD;
     if (!isPairHot && !isBacklogged) {
       return;

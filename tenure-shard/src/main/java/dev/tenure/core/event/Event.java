@@ -8,9 +8,9 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
-import dev.tenure.core.commit.Stall;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
+import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
@@ -145,8 +145,7 @@ final class Event implements Attempt.Listener, RunningEvent {
     return hasEnded() ? null : attempt.findAwaitedContext();
   }
 
-  @Override
-  public boolean hasRank() {
+  boolean hasRank() {
     return priority != Priority.SHARED;
   }
 

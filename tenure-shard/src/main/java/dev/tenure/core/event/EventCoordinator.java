@@ -117,10 +117,7 @@ public final class EventCoordinator {
   }
 
   /** Reports that {@code fromShard} handed an event down for {@code context}. */
-  public void recordHandDown(int fromShard, ContextKey context, boolean isSenderCongested) {
-    if (isSenderCongested) {
-      colocation.recordCongestion();
-    }
+  public void recordHandDown(int fromShard, ContextKey context) {
     contention.recordHandDown(fromShard, context);
   }
 

@@ -3,7 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Coordinator;
-import dev.tenure.core.commit.Stall;
+import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;

@@ -2,12 +2,12 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.commit.PrepareWindow;
 import dev.tenure.core.commit.ShardLinks;
+import dev.tenure.core.flow.SendWindow;
 import org.jspecify.annotations.Nullable;
 
 /** Delays an event's first prepare while a shard has too many that are unanswered. */
-final class PrepareDeferral implements PrepareWindow.Waiter {
+final class PrepareDeferral implements SendWindow.Waiter {
   private final LeaderTerm leader;
   private final Event event;
   private final int shard;
@@ -24,7 +24,7 @@ final class PrepareDeferral implements PrepareWindow.Waiter {
   static @Nullable PrepareDeferral createIfNeeded(LeaderTerm leader, Event event, Plan plan) {
     for (int index = 0; index < plan.contexts().size(); index++) {
       int shard = plan.contexts().get(index).shard();
-      if (shard != leader.getShard() && leader.getLinks().getPrepareWindow(shard).isFull()) {
+      if (shard != leader.getShard() && leader.getLinks().getSendWindow(shard).isFull()) {
         return new PrepareDeferral(leader, event, shard);
       }
     }
@@ -37,7 +37,7 @@ final class PrepareDeferral implements PrepareWindow.Waiter {
 
   /** Submits the event's plan again once the shard has room, or refuses the event. */
   void awaitRoom() {
-    if (leader.getLinks().getPrepareWindow(shard).tryDefer(this)) {
+    if (leader.getLinks().getSendWindow(shard).tryDefer(this)) {
       leader.incrementCounter("event.deferred_prepares");
     } else {
       event.refuseEvent(leader.getLinks().createBacklogRefusal(shard));

@@ -1,7 +1,6 @@
 package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
@@ -16,12 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Admission queues, prepare windows and resends, under overload and beside a silent shard. */
+/** Admission queues, send windows and resends, under overload and beside a silent shard. */
 class OverloadTest {
   private final ScriptedCluster cluster =
       new ScriptedCluster(getShardCount(), ProtocolOptions.DEFAULT);
@@ -30,18 +26,14 @@ class OverloadTest {
   private final ContextKey first = cluster.createContext(1, 2);
   private final ContextKey second = cluster.createContext(2, 3);
 
-  /** With this many shards a prepare window holds 64 prepares, fewer than an admission window. */
+  /** With this many shards a send window holds 64 prepares, fewer than an admission window. */
   int getShardCount() {
     return 64;
   }
 
-  /** Skips the calling test if {@code test} fails with {@code message}, and otherwise fails it. */
-  static void expectFailure(String message, Runnable test) {
-    assertThatThrownBy(test::run)
-        .as("the expected failure")
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining(message);
-    Assumptions.abort("failed as expected: " + message);
+  /** Returns the capacity for a shard that has lately answered. */
+  private int getSendWindowCapacity() {
+    return 4_096 / getShardCount();
   }
 
   @AfterEach
@@ -51,16 +43,6 @@ class OverloadTest {
 
   @Test
   void burstIsQueuedBehindBothWindowsAndNotRefused() {
-    assertBurstIsQueued(320);
-  }
-
-  /** Is expected to fail: the window grows until its events are 100 ms old. */
-  @Test
-  void shardWindowStaysAt128EventsWhileNoneFinishes() {
-    expectFailure("started events", () -> assertBurstIsQueued(128));
-  }
-
-  private void assertBurstIsQueued(int expectedRunCount) {
     cluster.submitEvent(0, addTo(first)).awaitResult();
     long initialRunCount = cluster.getCount("event.runs");
     cluster.sentEnvelopes.clear();
@@ -72,8 +54,8 @@ class OverloadTest {
     long prepareCount = countMessages(ShardMessage.Prepare.class);
     answers.deliverMessages();
     calls.forEach(Call::awaitResult);
-    assertThat(runCount).as("started events").isEqualTo(expectedRunCount);
-    assertThat(prepareCount).isEqualTo(64);
+    assertThat(runCount).as("started events").isEqualTo(128);
+    assertThat(prepareCount).isEqualTo(getSendWindowCapacity());
   }
 
   @Test
@@ -101,7 +83,7 @@ class OverloadTest {
                 .filter(envelope ->
                     envelope.toShard() == 1 && envelope.message() instanceof ShardMessage.Prepare)
                 .count())
-        .isBetween(64L, 70L);
+        .isBetween((long) getSendWindowCapacity(), getSendWindowCapacity() + 6L);
   }
 
   @Test
@@ -174,35 +156,49 @@ class OverloadTest {
   }
 
   @Test
-  void contextWindowGrowsWhileItsEventsAreSlowButNotQueued() {
-    assertThat(countHandedRunsOfABurst()).isEqualTo(162);
+  void receiverRunsOneWindowOfHandedEvents() {
+    assertThat(countHandedRunsOfABurst()).isEqualTo(128);
   }
 
-  /** Is expected to fail: a window that grows this fast lets hand-downs depose a slow leader. */
   @Test
-  void contextWindowReaches256EventsWithin60Ms() {
-    long handedRunCount = countHandedRunsOfABurst();
-
-    expectFailure(
-        "handed events",
-        () -> assertThat(handedRunCount).as("handed events").isBetween(256L, 512L));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 256, 1000", "100, 16, 272"})
-  void excessHandDownsWaitOrAreRefusedAtTheirSender(int lagMs, int sentCount, int acceptedCount) {
+  void excessHandDownsWaitAtTheirSender() {
     makeContended(first);
-    cluster.setLagMs(lagMs);
     cluster.sentEnvelopes.clear();
     Gate input = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
     List<Call> calls = submitEvents(1_000, 0, increment(first));
     cluster.clock.runFor(50);
 
-    assertThat(countMessages(ShardMessage.HandDown.class)).isEqualTo(sentCount);
+    assertThat(countMessages(ShardMessage.HandDown.class)).isEqualTo(getSendWindowCapacity());
     input.deliverMessages();
-    assertThat(listRefusals(calls))
-        .hasSize(calls.size() - acceptedCount)
-        .allMatch(reason -> reason.startsWith("overloaded"));
+    assertThat(listRefusals(calls)).isEmpty();
+  }
+
+  @Test
+  void handDownsThatWaitAtTheirReceiverDelayNoPrepare() {
+    makeContended(first);
+    ContextKey neighbor = cluster.createContext(1, 2);
+    Gate decision = cluster.holdMessages(2, 1, ShardMessage.Commit.class);
+    cluster.submitEvent(2, increment(first)).awaitResult();
+    List<Call> blocked = submitEvents(100, 0, increment(first));
+    cluster.clock.runFor(30);
+    Call probe = cluster.submitEvent(0, addTo(neighbor));
+    cluster.clock.runFor(20);
+
+    assertThat(probe.replies).extracting(Reply::status).containsExactly(Reply.Status.COMMITTED);
+    decision.deliverMessages();
+    assertThat(listRefusals(blocked)).isEmpty();
+  }
+
+  @Test
+  void retryAfterIsTheWaitOfTheOldestQueuedRequest() {
+    cluster.getLeaderNode(0).stallReplication();
+    List<Call> earlier = submitEvents(3_000, 0, addTo(local));
+    Call late =
+        cluster.createCall(0, addTo(local)).setTimeoutMs(600).sendCopy(Request.Kind.ONLY_COPY);
+
+    assertThat(Refusal.decode(late.awaitReply().body()).retryAfterMs()).isBetween(300, 320);
+    cluster.getLeaderNode(0).resumeReplication();
+    earlier.forEach(Call::awaitResult);
   }
 
   @Test
@@ -252,14 +248,15 @@ class OverloadTest {
   void preparesAreResentInBulkOnlyOnceALaterOneIsAnswered() {
     cluster.submitEvent(0, addTo(first)).awaitResult();
     Gate loss = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
-    List<Call> calls = submitEvents(60, 0, addTo(first));
+    List<Call> calls = submitEvents(getSendWindowCapacity() - 4, 0, addTo(first));
     cluster.clock.runFor(400);
     assertThat(cluster.getCount("coordinator.resent_requests")).isBetween(1L, 25L);
 
     loss.stopHolding();
     cluster.submitEvent(0, addTo(first)).awaitResult();
     cluster.clock.runFor(60);
-    assertThat(cluster.getCount("coordinator.resent_requests")).isEqualTo(60);
+    assertThat(cluster.getCount("coordinator.resent_requests"))
+        .isEqualTo(getSendWindowCapacity() - 4);
     calls.forEach(Call::awaitResult);
   }
 

@@ -70,7 +70,6 @@ record ScenarioSettings(
         disabledFeatures,
         ProtocolOptions.DEFAULT.outcomeEpochNs(),
         /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
-        ProtocolOptions.DEFAULT.maxEventsInFlight(),
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
         ProtocolOptions.DEFAULT.heapBytes(),
         ProtocolOptions.DEFAULT.spreadsLoad(),

@@ -58,7 +58,7 @@ class CpuOverloadTest {
 
   @Test
   void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
-    assertThreefoldLoadKeepsGoodput(CAPACITY * 11 / 10, /* expectedHandoverCount= */ 0);
+    assertThreefoldLoadKeepsGoodput(CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
   }
 
   @Nested

@@ -154,7 +154,6 @@ class CacheWarmingTest {
             defaults.disabledFeatures(),
             defaults.outcomeEpochNs(),
             defaults.standingReadThreshold(),
-            defaults.maxEventsInFlight(),
             /* cacheCapacityBytes= */ 256 << 10,
             defaults.heapBytes(),
             defaults.spreadsLoad(),

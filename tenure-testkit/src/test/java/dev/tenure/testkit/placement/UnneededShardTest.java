@@ -87,7 +87,6 @@ class UnneededShardTest {
             Set.of(),
             ProtocolOptions.DEFAULT.outcomeEpochNs(),
             ProtocolOptions.DEFAULT.standingReadThreshold(),
-            ProtocolOptions.DEFAULT.maxEventsInFlight(),
             cacheBytes,
             ProtocolOptions.DEFAULT.heapBytes(),
             false,

@@ -16,8 +16,8 @@ final class OverloadThrottle {
   private static final int PERMITS_PER_EXECUTION = 2;
   private static final int MAX_PERMITS = 256;
 
-  /** One request per interval needs no permit, so that the client notices a recovery. */
-  private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(2);
+  /** One request per retry-after needs no permit, so that the client notices a recovery. */
+  private long probeIntervalNs;
 
   private long throttledUntilNs = Long.MIN_VALUE;
   private long nextProbeNs = Long.MIN_VALUE;
@@ -26,8 +26,12 @@ final class OverloadThrottle {
   void recordOutcome(Reply reply, long nowNs) {
     if (reply.status() != Reply.Status.REFUSED) {
       permitCount = Math.min(permitCount + PERMITS_PER_EXECUTION, MAX_PERMITS);
-    } else if (isShardOverload(Refusal.decode(reply.body()))) {
+      return;
+    }
+    Refusal refusal = Refusal.decode(reply.body());
+    if (isShardOverload(refusal)) {
       throttledUntilNs = nowNs + THROTTLE_DURATION_NS;
+      probeIntervalNs = MILLISECONDS.toNanos(refusal.retryAfterMs());
     }
   }
 
@@ -43,7 +47,7 @@ final class OverloadThrottle {
       return true;
     }
     if (nowNs >= nextProbeNs) {
-      nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+      nextProbeNs = nowNs + probeIntervalNs;
     } else if (permitCount > 0) {
       permitCount--;
     } else {

@@ -1,4 +1,4 @@
-package dev.tenure.core.commit;
+package dev.tenure.core.flow;
 
 import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;

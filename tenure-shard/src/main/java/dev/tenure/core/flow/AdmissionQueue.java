@@ -1,12 +1,8 @@
-package dev.tenure.core.admission;
+package dev.tenure.core.flow;
 
-import dev.tenure.core.commit.Backlog;
-import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
-import dev.tenure.core.event.EventOutcome;
-import dev.tenure.core.event.RunningEvent;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
-import dev.tenure.core.request.Request;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.Objects;
@@ -19,89 +15,57 @@ import org.jspecify.annotations.Nullable;
  * <p>A running event costs kilobytes here and at each participant, and a queued one only its
  * request. So only a small {@link EventWindow} of events runs.
  */
-final class AdmissionQueue {
-  private static final int MAX_QUEUED_EVENTS = 16_384;
-  private static final long MAX_BYTES = 8L * Request.MAX_PAYLOAD_BYTES;
+public final class AdmissionQueue {
+  private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
   private static final int TICKET_OVERHEAD_BYTES = 256;
   private static final int SMALL_REQUEST_BYTES = 2 << 10;
 
-  /** Which events share a queue. */
-  enum Kind {
-    /** The unrelated events of one shard. */
-    SHARD(128, 128, "overloaded: shard %d receives more events than it can finish"),
-    /**
-     * The events of one contended context. Those that queue for access stay in the window, because
-     * starting more would only lengthen that queue. The window can be small, since a shard has many
-     * such queues.
-     */
-    CONTEXT(16, 32, "overloaded: a context on shard %d receives more events than it can finish");
-
-    private final int minWindowEvents;
-    private final int initialWindowEvents;
-    private final String refusalFormat;
-
-    Kind(int minWindowEvents, int initialWindowEvents, String refusalFormat) {
-      this.minWindowEvents = minWindowEvents;
-      this.initialWindowEvents = initialWindowEvents;
-      this.refusalFormat = refusalFormat;
-    }
-  }
-
   /** One accepted event. */
-  final class Ticket {
+  public final class Ticket {
     private final int byteCount;
     private final long latestStartNs;
     private final Consumer<Ticket> starter;
-    private final Consumer<EventOutcome> onRefused;
+    private final Consumer<Refusal> onRefused;
 
     /** Set once the event has started. */
     private EventWindow.@Nullable Slot slot;
 
     private Ticket(
-        int byteCount,
-        long latestStartNs,
-        Consumer<Ticket> starter,
-        Consumer<EventOutcome> onRefused) {
+        int byteCount, long latestStartNs, Consumer<Ticket> starter, Consumer<Refusal> onRefused) {
       this.byteCount = byteCount;
       this.latestStartNs = latestStartNs;
       this.starter = starter;
       this.onRefused = onRefused;
     }
 
-    void setEvent(RunningEvent started) {
+    public void setEvent(AdmittedEvent started) {
       Objects.requireNonNull(slot).setEvent(started);
     }
 
     /**
      * Reports that the event continues on {@code shard}, which has the contended {@code context}.
      */
-    void recordHandDown(int shard, ContextKey context) {
+    public void recordHandDown(int shard, ContextKey context) {
       window.recordHandDown(Objects.requireNonNull(slot), shard, context);
-      scheduleStart();
-    }
-
-    boolean isWindowCongested() {
-      return window.isCongested();
     }
 
     /** Reports, once, that the event has ended. */
-    void releaseTicket() {
+    public void releaseTicket() {
       totalByteCount -= byteCount;
-      leader.getMemory().addRequestBytes(-byteCount);
+      host.addRequestBytes(-byteCount);
       if (slot != null) {
-        window.removeSlot(slot);
+        window.removeSlot(slot, getNowNs());
         scheduleStart();
       }
     }
   }
 
-  private final LeaderTerm leader;
-  private final Kind kind;
+  private final FlowHost host;
+  private final String refusalReason;
   private final EventWindow window;
   private final Backlog<Ticket> queue = new Backlog<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
-  private @Nullable EventOutcome refusal;
 
   /** No queued event expires before this. */
   private long nextExpiryNs = Long.MAX_VALUE;
@@ -109,68 +73,80 @@ final class AdmissionQueue {
   private long totalByteCount;
   private boolean isStartScheduled;
 
-  AdmissionQueue(LeaderTerm leader, Kind kind) {
-    this.leader = leader;
-    this.kind = kind;
-    this.window =
-        new EventWindow(
-            leader,
-            new WindowCapacity(kind.minWindowEvents, kind.initialWindowEvents),
-            /* keepsWaitingEvents= */ kind == Kind.CONTEXT);
-    this.queuedCounter = leader.getEnvironment().counters().getCounter("admission.queued_events");
+  private AdmissionQueue(FlowHost host, boolean isForHandDowns, String refusalFormat) {
+    this.host = host;
+    this.refusalReason = refusalFormat.formatted(host.getShard());
+    this.window = new EventWindow(host, isForHandDowns);
+    this.queuedCounter = host.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
-        leader.getEnvironment().counters().getCounter("admission.overload_refusals");
+        host.getEnvironment().counters().getCounter("admission.overload_refusals");
+  }
+
+  /** Creates a queue for a shard's own requests, which are mostly unrelated. */
+  public static AdmissionQueue createForRequests(FlowHost host) {
+    return new AdmissionQueue(
+        host,
+        /* isForHandDowns= */ false,
+        "overloaded: shard %d receives more events than it can finish");
+  }
+
+  /**
+   * Creates a queue for the events that other shards hand down. One context may have all its slots,
+   * because starting more of its events would only lengthen their wait for access.
+   */
+  public static AdmissionQueue createForHandDowns(FlowHost host) {
+    return new AdmissionQueue(
+        host,
+        /* isForHandDowns= */ true,
+        "overloaded: a context on shard %d receives more events than it can finish");
   }
 
   /**
    * Runs {@code starter} now or when its turn comes, or else passes a refusal to {@code onRefused}.
    */
-  void admitEvent(
-      int byteCount, long deadlineNs, Consumer<Ticket> starter, Consumer<EventOutcome> onRefused) {
-    long nowNs = leader.getNowNs();
+  public void admitEvent(
+      int byteCount, long deadlineNs, Consumer<Ticket> starter, Consumer<Refusal> onRefused) {
+    long nowNs = getNowNs();
     // An event that starts with little time left is likely to take access and still be refused.
     long latestStartNs = nowNs + (deadlineNs - nowNs) / 2;
     Ticket ticket =
         new Ticket(byteCount + TICKET_OVERHEAD_BYTES, latestStartNs, starter, onRefused);
-    boolean isWithinLimits = totalByteCount <= MAX_BYTES && queue.getSize() < MAX_QUEUED_EVENTS;
+    boolean isWithinLimits =
+        totalByteCount <= LIMITS.maxRequestBytes() && queue.getSize() < LIMITS.maxQueuedEvents();
     boolean canStart = queue.isEmpty() && window.hasRoom();
     // The windows bound the small requests that start at once, so large ones cannot shut them out.
     isWithinLimits &=
-        (canStart && byteCount <= SMALL_REQUEST_BYTES)
-            || leader.getMemory().hasRoomForRequest(ticket.byteCount);
+        (canStart && byteCount <= SMALL_REQUEST_BYTES) || host.hasRoomForRequest(ticket.byteCount);
     if (!isWithinLimits || !(canStart || queue.tryAdd(ticket, nowNs))) {
       refuseTicket(ticket);
       return;
     }
     totalByteCount += ticket.byteCount;
-    leader.getMemory().addRequestBytes(ticket.byteCount);
+    host.addRequestBytes(ticket.byteCount);
     if (canStart) {
       startEvent(ticket);
     } else {
       nextExpiryNs = Math.min(nextExpiryNs, latestStartNs);
       queuedCounter.increment();
-      leader.requestTick();
+      host.getTicker().requestTick();
     }
   }
 
-  boolean hasQueuedEvents() {
+  public boolean hasQueuedEvents() {
     return !queue.isEmpty();
   }
 
-  boolean isUnused() {
-    return totalByteCount == 0;
-  }
-
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
-  void reviewWindow() {
-    long nowNs = leader.getNowNs();
-    window.updateCapacity(!queue.isEmpty());
-    if (window.isCongested()) {
+  public void reviewWindow() {
+    long nowNs = getNowNs();
+    window.updateCapacity(nowNs);
+    if (window.isShrunk()) {
+      // A window that shrinks starts nothing, but that is overload and no failover.
       queue.recordService(nowNs);
     }
     do {
       startQueuedEvents();
-    } while (!queue.isEmpty() && window.evictEvents(queue.isOverloaded(nowNs)));
+    } while (!queue.isEmpty() && window.evictEvents(nowNs));
     while (queue.isFirstOverdue(nowNs)) {
       refuseQueuedTicket(queue.removeFirst(nowNs));
     }
@@ -193,33 +169,32 @@ final class AdmissionQueue {
   }
 
   private void refuseTicket(Ticket ticket) {
-    if (refusal == null) {
-      refusal =
-          EventOutcome.createRefusal(
-              RefusalCause.ADMISSION_QUEUE.createRefusal(
-                  kind.refusalFormat.formatted(leader.getShard())));
-    }
     refusalCounter.increment();
-    ticket.onRefused.accept(refusal);
+    ticket.onRefused.accept(
+        queue.addRetryAfter(RefusalCause.ADMISSION_QUEUE.createRefusal(refusalReason), getNowNs()));
   }
 
   private void scheduleStart() {
     if (!queue.isEmpty() && !isStartScheduled) {
       isStartScheduled = true;
-      leader.runBeforeFlush(this::startQueuedEvents);
+      host.runBeforeFlush(this::startQueuedEvents);
     }
   }
 
   private void startQueuedEvents() {
     isStartScheduled = false;
-    long nowNs = leader.getNowNs();
+    long nowNs = getNowNs();
     while (!queue.isEmpty() && window.hasRoom()) {
       startEvent(queue.removeFirst(nowNs));
     }
   }
 
+  private long getNowNs() {
+    return host.getEnvironment().scheduler().getNowNs();
+  }
+
   private void startEvent(Ticket ticket) {
-    ticket.slot = window.addSlot();
+    ticket.slot = window.addSlot(getNowNs());
     ticket.starter.accept(ticket);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tenure.core.commit;
+package dev.tenure.core.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,20 @@
+package dev.tenure.core.flow;
+
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
+/** An event that an {@link AdmissionQueue} has started. */
+public interface AdmittedEvent {
+  /** Returns why the event makes no progress, or null if it progresses, is decided or has ended. */
+  @Nullable Stall findStall();
+
+  /**
+   * Returns a context in whose queue the event waits, however briefly, or null. A wait for a holder
+   * that needs a silent shard does not count.
+   */
+  @Nullable ContextKey findAwaitedContext();
+
+  /** Refuses the event, unless it is decided or has ended. */
+  void refuseEvent(Refusal refusal);
+}

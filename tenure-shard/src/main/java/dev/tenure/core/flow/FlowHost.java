@@ -1,0 +1,27 @@
+package dev.tenure.core.flow;
+
+import dev.tenure.core.environment.Environment;
+import dev.tenure.core.refusal.Refusal;
+
+/** What flow control needs from the leader of a shard, during one term. */
+public interface FlowHost {
+  int getShard();
+
+  Environment getEnvironment();
+
+  Ticker getTicker();
+
+  /** Runs {@code task} at the end of this loop iteration, unless the term has ended by then. */
+  void runBeforeFlush(Runnable task);
+
+  /** Returns whether the node has memory for a request of {@code byteCount}. */
+  boolean hasRoomForRequest(long byteCount);
+
+  /** Reserves memory for requests, or releases it if {@code byteCount} is negative. */
+  void addRequestBytes(long byteCount);
+
+  boolean isShardSilent(int shard);
+
+  /** Returns the refusal of an event with {@code stall} because too many events are stalled. */
+  Refusal createStallRefusal(Stall stall);
+}
