@@ -228,18 +228,7 @@ public final class VersionedRunner implements EventRunner {
 
   /** Adds {@code claims}, at the coordinator's shard, to {@code footprint}, and returns that. */
   private static Footprint addClaims(Footprint footprint, ContextClaims claims, StateView view) {
-    footprint
-        .contexts()
-        .addFirst(
-            new ContextClaims(
-                view.getCoordinatorShard(),
-                claims.context(),
-                claims.level(),
-                claims.getClaimCount(),
-                claims.hasEffect(),
-                claims.getData(),
-                claims.getStart(),
-                claims.getEnd()));
+    footprint.contexts().addFirst(claims.withShard(view.getCoordinatorShard()));
     return footprint;
   }
 }

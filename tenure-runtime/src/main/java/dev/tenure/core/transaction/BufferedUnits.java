@@ -180,26 +180,24 @@ final class BufferedUnits {
    * Encodes the claim of a unit or range, unless it needs none.
    *
    * @param isNewContext whether the unit is known to be absent without a guard
-   * @return the claim's effect, or null if nothing was written
    */
-  @Nullable EffectTag writeClaim(
-      int unit, byte[] page, boolean isNewContext, FootprintWriter footprint) {
+  void writeClaim(int unit, byte[] page, boolean isNewContext, FootprintWriter footprint) {
     ByteWriter output = footprint.output;
     if (records.isRange(unit)) {
       if (!isLoaded(unit)) {
-        return null;
+        return;
       }
       writeKey(unit, output)
           .writeRaw(records.bytes.getBuffer(), getStoredOffset(unit), getStoredLength(unit))
           .writeEnum(EffectTag.NONE);
-      return EffectTag.NONE;
+      return;
     }
     Counter counter = findCounter(unit);
     GuardTag guard = isNewContext ? GuardTag.ANY : selectGuard(unit, counter);
     EffectTag effect =
         selectEffect(unit, counter, page, isNewContext, footprint.keepsEqualAssignments);
     if (guard == GuardTag.ANY && effect == EffectTag.NONE) {
-      return null;
+      return;
     }
     writeKey(unit, output);
     if (guard == GuardTag.EXACT) {
@@ -218,7 +216,6 @@ final class BufferedUnits {
     } else if (effect == EffectTag.PUT) {
       output.writeBytes(Objects.requireNonNull(getWrittenValue(unit)));
     }
-    return effect;
   }
 
   /** Returns {@link GuardTag#EXACT} for any guard on the whole stored value. */

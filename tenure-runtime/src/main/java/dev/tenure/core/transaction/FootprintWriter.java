@@ -3,6 +3,7 @@ package dev.tenure.core.transaction;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
+import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
@@ -24,10 +25,8 @@ final class FootprintWriter {
   // The fields of a context's descriptor.
   private static final int SHARD = 0;
   private static final int LEVEL = 1;
-  private static final int CLAIM_COUNT = 2;
-  private static final int HAS_EFFECT = 3;
-  private static final int END = 4;
-  private static final int DESCRIPTOR_SIZE = 5;
+  private static final int END = 2;
+  private static final int DESCRIPTOR_SIZE = 3;
 
   private record LargeDigest(int contextIndex, Guard.Digest guard) {}
 
@@ -37,15 +36,14 @@ final class FootprintWriter {
   boolean keepsEqualAssignments;
 
   private final BufferedUnits buffer;
+  private final ClaimCursor cursor = new ClaimCursor();
   private ContextKey[] keys = new ContextKey[1];
   private long[] descriptors = new long[DESCRIPTOR_SIZE];
   private int contextCount;
   private @Nullable List<LargeDigest> largeDigests;
 
-  // The context that is being written.
+  /** The offset of the context that is being written. */
   private int start;
-  private int claimCount;
-  private boolean hasEffect;
 
   FootprintWriter(BufferedUnits buffer) {
     this.buffer = buffer;
@@ -58,6 +56,7 @@ final class FootprintWriter {
     Arrays.fill(keys, 0, Math.min(contextCount, keys.length), null);
     contextCount = 0;
     largeDigests = null;
+    cursor.moveTo(UnitKeys.MIN, 0, 0);
     start = 0;
     discardContext();
     output.clear();
@@ -71,7 +70,6 @@ final class FootprintWriter {
     } else {
       output.writeEnum(GuardTag.EXACT).writeVarInt(length).writeRaw(data, offset, length);
     }
-    claimCount++;
   }
 
   /** Ends the claim on the header, which becomes {@code written} if {@code isChanged}. */
@@ -80,7 +78,6 @@ final class FootprintWriter {
       output.writeEnum(EffectTag.NONE);
       return;
     }
-    hasEffect = true;
     if (written == null) {
       output.writeEnum(EffectTag.DELETE);
     } else {
@@ -91,17 +88,13 @@ final class FootprintWriter {
   /** Writes the claims of the records in the tree {@code root}. Returns whether there were any. */
   boolean writeUnitClaims(int root, byte[] page, boolean isNewContext) {
     UnitRecords records = buffer.records;
-    int previousCount = claimCount;
+    int previousSize = output.getSize();
     for (int record = records.findFirst(root);
         record != UnitRecords.NONE;
         record = records.findNext(record, /* isDescending= */ false)) {
-      EffectTag effect = buffer.writeClaim(record, page, isNewContext, this);
-      if (effect != null) {
-        claimCount++;
-        hasEffect |= effect != EffectTag.NONE;
-      }
+      buffer.writeClaim(record, page, isNewContext, this);
     }
-    return claimCount > previousCount;
+    return output.getSize() > previousSize;
   }
 
   void addLargeDigest(Guard.Digest guard) {
@@ -121,17 +114,12 @@ final class FootprintWriter {
     start = output.getSize();
     descriptors[descriptor + SHARD] = shard;
     descriptors[descriptor + LEVEL] = level;
-    descriptors[descriptor + CLAIM_COUNT] = claimCount;
-    descriptors[descriptor + HAS_EFFECT] = hasEffect ? 1 : 0;
     descriptors[descriptor + END] = start;
-    discardContext();
   }
 
   /** Drops the claims that were written since the last context. */
   void discardContext() {
     output.truncate(start);
-    claimCount = 0;
-    hasEffect = false;
   }
 
   Footprint finishFootprint() {
@@ -146,11 +134,10 @@ final class FootprintWriter {
               (int) descriptors[descriptor + SHARD],
               keys[index],
               descriptors[descriptor + LEVEL],
-              (int) descriptors[descriptor + CLAIM_COUNT],
-              descriptors[descriptor + HAS_EFFECT] != 0,
               data,
               offset,
-              end));
+              end,
+              cursor));
       offset = end;
     }
     if (largeDigests != null) {

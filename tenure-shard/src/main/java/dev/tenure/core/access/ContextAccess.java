@@ -2,8 +2,9 @@ package dev.tenure.core.access;
 
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.unit.KeyGroups;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,12 +12,21 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The holders of one context's units, and the queue of requests that wait for any of them. */
+/**
+ * The holders of one context's units, and the queue of requests that wait for any of them.
+ *
+ * <p>Most reads are of units that nobody writes, such as headers, edges, flags and empty
+ * collections. So all reads of a holder are one mask of {@link KeyGroups}, and are neither parsed
+ * nor indexed until an update of one of those groups arrives. Conflicts are then judged per unit.
+ */
 final class ContextAccess extends HashChains.Entry<ContextAccess> {
   /** A holder is presumed stalled after this long. */
   static final long STALL_TIMEOUT_NS = 30_000_000;
 
   private static final long REPORT_INTERVAL_NS = 10_000_000;
+
+  /** Amortizes {@link #recomputeUpdateBits}, which visits every held unit. */
+  private static final int PARSED_REQUESTS_PER_UNIT = 8;
 
   final ContextKey context;
 
@@ -37,19 +47,17 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
   /** Most contexts only ever have one holder, whose claims are not indexed until another comes. */
   private boolean isIndexed;
 
-  /**
-   * Most shared claims are on units that nobody writes, such as headers and edges. So they are only
-   * summarized in {@link #readKeyBits}, until a claim in another mode matches that Bloom filter.
-   */
-  private boolean areReadsIndexed;
+  /** The reads of the holders up to this {@link ContextRequest#holdNumber} are indexed. */
+  private long indexedHoldNumber;
 
-  private long readKeyBits;
+  /** Includes the groups of the later holders' reads. */
+  private long unindexedReadBits;
 
-  /**
-   * Has a bit for the first byte of each key that has been in {@link #units} since the context was
-   * last free, so that a claim on a header or an edge normally needs no search.
-   */
-  private long unitKindBits;
+  /** Includes the groups of all held updates. */
+  private long updateBits;
+
+  /** How many requests have had their reads parsed since {@link #updateBits} was last exact. */
+  private int parsedRequestCount;
 
   ContextAccess(AccessTable table, ContextKey context) {
     this.table = table;
@@ -108,12 +116,23 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   /** Decides whether the current holders allow {@code request}. */
   Verdict evaluateHolders(ContextRequest request, long nowNs) {
-    if (firstHolder == null) {
+    ContextClaims claims = request.claims;
+    boolean parsesReads = (claims.getReadBits() & updateBits) != 0;
+    if (firstHolder == null || (!parsesReads && claims.getUpdateBits() == 0)) {
       return Verdict.GRANT;
     }
     indexSoleHolder();
+    if ((claims.getUpdateBits() & unindexedReadBits) != 0) {
+      indexReads();
+    }
+    if (parsesReads && ++parsedRequestCount > PARSED_REQUESTS_PER_UNIT * (units.getSize() + 1)) {
+      recomputeUpdateBits();
+    }
     Verdict verdict = Verdict.GRANT;
-    for (ClaimCursor claim = openClaims(request); claim.advance(); ) {
+    for (ClaimCursor claim = openClaims(request); advanceClaim(claim, parsesReads); ) {
+      if (!claim.isUpdate() && (KeyGroups.computeClaimBits(claim) & updateBits) == 0) {
+        continue;
+      }
       Verdict next =
           claim.isRange()
               ? evaluateRange(request, claim, nowNs)
@@ -153,11 +172,13 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   void addHolder(ContextRequest request) {
     request.holdNumber = ++lastHoldNumber;
+    unindexedReadBits |= request.claims.getReadBits();
+    updateBits |= request.claims.getUpdateBits();
     if (lastHolder == null) {
       firstHolder = request;
     } else {
       indexSoleHolder();
-      indexClaims(request);
+      indexUpdates(request);
       request.previousHolder = lastHolder;
       lastHolder.nextHolder = request;
     }
@@ -182,24 +203,21 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     }
     if (firstHolder == null) {
       isIndexed = false;
-      areReadsIndexed = false;
-      readKeyBits = 0;
-      unitKindBits = 0;
+      unindexedReadBits = 0;
+      updateBits = 0;
     }
   }
 
   private void indexSoleHolder() {
     if (!isIndexed && firstHolder != null) {
       isIndexed = true;
-      indexClaims(firstHolder);
+      indexUpdates(firstHolder);
     }
   }
 
-  private void indexClaims(ContextRequest request) {
-    for (ClaimCursor claim = openClaims(request); claim.advance(); ) {
-      if (isSummarized(request, claim)) {
-        readKeyBits |= computeKeyBit(claim);
-      } else {
+  private void indexUpdates(ContextRequest request) {
+    if (request.claims.getUpdateBits() != 0) {
+      for (ClaimCursor claim = openClaims(request); claim.advanceToUpdate(); ) {
         indexClaim(request, claim);
       }
     }
@@ -213,19 +231,35 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   private void indexReads() {
     indexSoleHolder();
-    if (areReadsIndexed || firstHolder == null) {
-      return;
+    ContextRequest oldest = null;
+    for (ContextRequest holder = lastHolder;
+        holder != null && !areReadsIndexed(holder);
+        holder = holder.previousHolder) {
+      oldest = holder;
     }
-    // The table's cursor may be in use.
-    ClaimCursor claim = new ClaimCursor();
-    for (ContextRequest holder = firstHolder; holder != null; holder = holder.nextHolder) {
-      for (claim.moveTo(holder.claims); claim.advance(); ) {
-        if (isSummarized(holder, claim)) {
+    for (ContextRequest holder = oldest; holder != null; holder = holder.nextHolder) {
+      for (ClaimCursor claim = openClaims(holder); claim.advance(); ) {
+        if (!claim.isUpdate()) {
           indexClaim(holder, claim);
         }
       }
     }
-    areReadsIndexed = true;
+    indexedHoldNumber = lastHoldNumber;
+    unindexedReadBits = 0;
+  }
+
+  private boolean areReadsIndexed(ContextRequest holder) {
+    return holder.holdNumber <= indexedHoldNumber;
+  }
+
+  /** Drops the groups of released updates, which a context that is never free would keep. */
+  private void recomputeUpdateBits() {
+    parsedRequestCount = 0;
+    updateBits = 0;
+    for (int index = 0; index < units.getSize(); index++) {
+      UnitAccess unit = units.getUnit(index);
+      updateBits |= unit.mode == AccessMode.SHARED ? 0 : unit.computeGroupBit();
+    }
   }
 
   private void indexClaim(ContextRequest request, ClaimCursor claim) {
@@ -233,7 +267,6 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       ranges = ranges.toMutable();
     } else {
       units = units.toMutable();
-      unitKindBits |= computeKindBit(claim);
     }
     HeldUnits held = claim.isRange() ? ranges : units;
     int index = held.findIndex(claim);
@@ -242,30 +275,14 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       held.insertUnit(index, new UnitAccess(claim, request));
     }
     held.getUnit(index).addHolder(claim);
-    request.indexedClaimCount++;
   }
 
-  private boolean isSummarized(ContextRequest request, ClaimCursor claim) {
-    return !areReadsIndexed
-        && !claim.isRange()
-        && request.demand.getMode(claim) == AccessMode.SHARED;
-  }
-
-  private static long computeKeyBit(ClaimCursor claim) {
-    return 1L << UnitKeys.hashKey(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
-  }
-
-  private static long computeKindBit(ClaimCursor claim) {
-    return claim.getKeyLength() == 0 ? 1 : 1L << claim.getData()[claim.getKeyOffset()];
+  private static boolean advanceClaim(ClaimCursor claim, boolean includesReads) {
+    return includesReads ? claim.advance() : claim.advanceToUpdate();
   }
 
   private void removeClaims(ContextRequest request) {
-    for (ClaimCursor claim = openClaims(request);
-        request.indexedClaimCount > 0 && claim.advance(); ) {
-      if (isSummarized(request, claim)) {
-        continue;
-      }
-      request.indexedClaimCount--;
+    for (ClaimCursor claim = openClaims(request); advanceClaim(claim, areReadsIndexed(request)); ) {
       HeldUnits held = claim.isRange() ? ranges : units;
       int index = held.findIndex(claim);
       UnitAccess unit = held.getUnit(index);
@@ -299,13 +316,8 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   private Verdict evaluateUnit(ContextRequest request, ClaimCursor claim, long nowNs) {
     AccessMode mode = request.demand.getMode(claim);
-    if (mode != AccessMode.SHARED
-        && !areReadsIndexed
-        && (readKeyBits & computeKeyBit(claim)) != 0) {
-      indexReads();
-    }
     Verdict verdict = Verdict.GRANT;
-    int index = (unitKindBits & computeKindBit(claim)) == 0 ? -1 : units.findIndex(claim);
+    int index = units.findIndex(claim);
     UnitAccess unit = index < 0 ? null : units.getUnit(index);
     if (unit != null && (mode != AccessMode.SHARED || unit.mode != AccessMode.SHARED)) {
       verdict =

@@ -37,9 +37,6 @@ final class ContextRequest {
   /** Ascends along the list of a context's holders. */
   long holdNumber;
 
-  /** How many of its claims are counted in a {@link UnitAccess}. */
-  int indexedClaimCount;
-
   /** The context's entry in the table, while this request is waiting or held. */
   @Nullable ContextAccess access;
 

@@ -5,6 +5,7 @@ import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.KeyGroups;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
 import java.util.List;
@@ -67,6 +68,10 @@ final class UnitAccess {
 
   int getHolderCount() {
     return holderCount;
+  }
+
+  long computeGroupBit() {
+    return KeyGroups.computeKeyBit(firstWord);
   }
 
   byte[] copyKey() {

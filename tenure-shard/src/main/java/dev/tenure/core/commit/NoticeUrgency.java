@@ -30,7 +30,7 @@ final class NoticeUrgency {
     if (claims.context().isSystem()) {
       return isOwn;
     }
-    for (claim.moveTo(claims); claim.advance(); ) {
+    for (claim.moveTo(claims); claim.advanceToUpdate(); ) {
       if (claim.hasEffect()
           && !claim.isKeyOfKind(UnitKeys.ENTRIES)
           && !(claim.isKeyOfKind(UnitKeys.FIELDS)

@@ -6,6 +6,7 @@ import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
+import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.List;
@@ -72,6 +73,12 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect, long timeUs)
         .writeEnum(EffectTag.PUT)
         .writeVarInt(0);
     return new ContextClaims(
-        shard, SystemContexts.OUTCOMES, 0, 1, true, writer.getBuffer(), 0, writer.getSize());
+        shard,
+        SystemContexts.OUTCOMES,
+        0,
+        writer.getBuffer(),
+        0,
+        writer.getSize(),
+        new ClaimCursor());
   }
 }

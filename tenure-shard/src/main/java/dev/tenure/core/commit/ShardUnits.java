@@ -170,7 +170,7 @@ final class ShardUnits {
   private void writeUnits(ContextClaims claims, int start, int end, EffectFilter filter) {
     ContextKey context = claims.context();
     byte[] data = claims.getData();
-    for (claim.moveTo(data, start, end); claim.advance(); ) {
+    for (claim.moveTo(claims, start, end); claim.advanceToUpdate(); ) {
       int keyOffset = claim.getKeyOffset();
       int keyLength = claim.getKeyLength();
       EffectTag effect = claim.getEffectTag();

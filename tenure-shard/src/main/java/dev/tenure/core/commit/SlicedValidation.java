@@ -56,7 +56,7 @@ final class SlicedValidation {
     for (int index = 0; index < demand.contexts().size(); index++) {
       ContextClaims claims = demand.contexts().get(index);
       cost += (long) CLAIM_COST * claims.getClaimCount();
-      rangeCost += cost > SLICE_COST ? 0 : claims.sumRangeCosts(cursor);
+      rangeCost += claims.getRangeCost();
       if (cost + rangeCost > SLICE_COST || rangeCost > MAX_UNSLICED_RANGE_COST) {
         return true;
       }

@@ -81,7 +81,7 @@ public final class WriteLimits {
       return 0;
     }
     long byteCount = (long) FRAMING_BYTES + claims.context().getByteCount();
-    for (claim.moveTo(claims); claim.advance(); ) {
+    for (claim.moveTo(claims); claim.advanceToUpdate(); ) {
       if (claim.hasEffect()) {
         byteCount += (long) FRAMING_BYTES + claim.getKeyLength() + getValueBytes(claim);
       }

@@ -18,8 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the table with a pairwise check of all claims, under random requests and releases. */
 class AccessModelTest {
@@ -63,8 +64,10 @@ class AccessModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 40, 250})
-  void grantsExactlyTheRequestsThatConflictWithNoHolder(int keyCount) {
+  @CsvSource({"6,false", "40,false", "250,false", "12,true", "60,true", "250,true"})
+  void grantsExactlyTheRequestsThatConflictWithNoHolder(int keyCount, boolean hasCollections) {
+    IntFunction<byte[]> keys =
+        hasCollections ? AccessModelTest::createCollectionKey : AccessModelTest::createKey;
     Random random = new Random(keyCount);
     Set<Holder> expectedAwaitedHolders = new HashSet<>();
     int grantCount = 0;
@@ -73,7 +76,7 @@ class AccessModelTest {
       while (holders.size() > random.nextInt(1 + step % 500)) {
         holders.remove(random.nextInt(holders.size())).acquisition.releaseAccess();
       }
-      Holder next = new Holder(createClaims(random, keyCount));
+      Holder next = new Holder(createClaims(random, keyCount, keys));
       List<Holder> blockers = holders.stream().filter(next::conflictsWith).toList();
       Demand demand = new Demand(List.of(next.claims), Demand.SHARED_RANK, true);
 
@@ -109,11 +112,11 @@ class AccessModelTest {
         && (write.getMode() == AccessMode.EXCLUSIVE || other.getMode() != AccessMode.ESCROW);
   }
 
-  private static ContextClaims createClaims(Random random, int keyCount) {
+  private static ContextClaims createClaims(Random random, int keyCount, IntFunction<byte[]> keys) {
     List<Claim> claims = new ArrayList<>();
     claims.add(new Claim(UnitKeys.HEADER, Guard.ABSENT, Effect.NONE));
     for (int index : random.ints(0, keyCount).distinct().limit(1 + random.nextInt(4)).toArray()) {
-      byte[] key = createKey(index);
+      byte[] key = keys.apply(index);
       claims.add(
           switch (random.nextInt(4)) {
             case 0 -> new Claim(key, Guard.ANY, new Effect.Put(new byte[1]));
@@ -122,13 +125,19 @@ class AccessModelTest {
             default -> new Claim(key, Guard.ABSENT, Effect.NONE);
           });
       while (random.nextInt(5) == 0) {
-        byte[] end = createKey(index + 1 + random.nextInt(3));
+        byte[] end = keys.apply(index + 1 + random.nextInt(3));
         claims.add(new Claim(key, Guard.ofRange(end, List.of()), Effect.NONE));
       }
     }
     claims.sort(Claim.KEY_ORDER);
     return new ContextClaims(
         0, new ContextKey(1000, "c" + random.nextInt(CONTEXT_COUNT)), 0, claims);
+  }
+
+  /** Returns ascending keys, so that ranges end inside, at the end of and beyond a collection. */
+  private static byte[] createCollectionKey(int index) {
+    byte[] prefix = UnitKeys.createEntryPrefix(index / 4);
+    return index % 4 == 0 ? prefix : UnitKeys.concatenate(prefix, new byte[] {(byte) (index % 4)});
   }
 
   /** Some keys are too long for a pooled buffer. */

@@ -7,6 +7,7 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
+import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Digests;
@@ -170,6 +171,7 @@ class GuardValidatorTest {
       writer.writeBytes(Digests.digestValue(encodedUnits.toByteArray())).writeVarInt(units.size());
     }
     writer.writeEnum(EffectTag.NONE);
-    return new ContextClaims(0, CONTEXT, 1, 2, false, writer.getBuffer(), 0, writer.getSize());
+    return new ContextClaims(
+        0, CONTEXT, 1, writer.getBuffer(), 0, writer.getSize(), new ClaimCursor());
   }
 }

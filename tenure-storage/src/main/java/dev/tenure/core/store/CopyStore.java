@@ -143,15 +143,14 @@ public final class CopyStore {
     }
     long stamp = table.beginWrite();
     try {
-      claim.moveTo(claims);
-      if (!claims.context().isSystem() && claim.advance() && claim.hasEffect()) {
-        removeRow();
-        return;
-      }
-      while (claim.advance()) {
-        if (claim.hasEffect()) {
-          applyEffect();
+      for (claim.moveTo(claims); claim.advanceToUpdate(); ) {
+        if (!claim.hasEffect()) {
+          continue;
+        } else if (!claims.context().isSystem() && claim.getClaimOffset() == claims.getStart()) {
+          removeRow();
+          return;
         }
+        applyEffect();
       }
     } finally {
       table.endWrite(stamp);

@@ -20,7 +20,6 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
-import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Digests;
@@ -209,9 +208,7 @@ final class SerialCluster implements Connection {
 
   /** Returns how many small units the ranges of the last validated claims contain. */
   long sumLastRangeCosts() {
-    return lastFootprint.contexts().stream()
-        .mapToLong(claims -> claims.sumRangeCosts(new ClaimCursor()))
-        .sum();
+    return lastFootprint.contexts().stream().mapToLong(ContextClaims::getRangeCost).sum();
   }
 
   /** Returns the last validated claims, in the form {@code Node/a count ESCROW}. */

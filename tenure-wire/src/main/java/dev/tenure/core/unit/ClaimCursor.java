@@ -37,6 +37,12 @@ public final class ClaimCursor {
   private int position;
   private int end;
 
+  /** The offset before the first claim, to which {@link #updateOffsets} are relative. */
+  private int updateBase;
+
+  /** The remaining ones of {@link ClaimSummary#updateOffsets}. */
+  private long updateOffsets;
+
   // The tags are ordinals, because storing a reference in a long-lived object costs a GC barrier.
   private int guardOrdinal;
   private int effectOrdinal;
@@ -55,7 +61,17 @@ public final class ClaimCursor {
 
   /** Positions this cursor before the first claim of {@code claims}. */
   public ClaimCursor moveTo(ContextClaims claims) {
-    return moveTo(claims.getData(), claims.getStart(), claims.getEnd());
+    moveTo(claims.getData(), claims.getStart(), claims.getEnd());
+    updateBase = position - 1;
+    updateOffsets = claims.updateOffsets;
+    return this;
+  }
+
+  /** Positions this cursor before those of {@code claims} from {@code start} up to {@code end}. */
+  public ClaimCursor moveTo(ContextClaims claims, int start, int end) {
+    return start == claims.getStart() && end == claims.getEnd()
+        ? moveTo(claims)
+        : moveTo(claims.getData(), start, end);
   }
 
   /** Positions this cursor before the claim that starts at {@code start}. */
@@ -67,6 +83,7 @@ public final class ClaimCursor {
     }
     this.position = start;
     this.end = end;
+    this.updateOffsets = ClaimSummary.UNLISTED;
     return this;
   }
 
@@ -81,6 +98,27 @@ public final class ClaimCursor {
     if (position >= end) {
       return false;
     }
+    readClaim();
+    return true;
+  }
+
+  /**
+   * Moves to the next claim that {@link #isUpdate}, and returns whether there is one. It normally
+   * parses no other. It must not follow {@link #advance}.
+   */
+  public boolean advanceToUpdate() {
+    if (updateOffsets == ClaimSummary.UNLISTED) {
+      while (advance()) {
+        if (isUpdate()) {
+          return true;
+        }
+      }
+      return false;
+    } else if (updateOffsets == 0) {
+      return false;
+    }
+    position = updateBase + (int) (updateOffsets & ClaimSummary.OFFSET_MASK);
+    updateOffsets >>>= ClaimSummary.OFFSET_BITS;
     readClaim();
     return true;
   }
@@ -139,6 +177,11 @@ public final class ClaimCursor {
 
   public boolean isRange() {
     return guardOrdinal >= RANGE;
+  }
+
+  /** See {@link ClaimSummary}. */
+  public boolean isUpdate() {
+    return effectOrdinal != NONE || guardOrdinal == INTERVAL;
   }
 
   /** See {@link Claim#getMode}. */

@@ -15,16 +15,13 @@ import org.jspecify.annotations.Nullable;
  * which may overlap anything. Except in a system context, the first is on the header, with an exact
  * or absent guard.
  */
-public final class ContextClaims {
+public final class ContextClaims extends ClaimSummary {
   private final int shard;
   private final ContextKey context;
   private final long level;
-  private final int claimCount;
-  private final boolean hasEffect;
   private final byte[] data;
   private final int start;
-  private final int end;
-  private boolean mayHaveRange = true;
+  private int end;
 
   /** The guards that refer to the large values that were digested in this process. */
   private @Nullable List<Guard.Digest> largeDigests;
@@ -38,44 +35,37 @@ public final class ContextClaims {
       int shard,
       ContextKey context,
       long level,
-      int claimCount,
-      boolean hasEffect,
       byte[] data,
       int start,
-      int end) {
-    this.shard = shard;
-    this.context = context;
-    this.level = level;
-    this.claimCount = claimCount;
-    this.hasEffect = hasEffect;
-    this.data = data;
-    this.start = start;
+      int end,
+      ClaimCursor cursor) {
+    this(shard, context, level, data, start);
     this.end = end;
+    for (cursor.moveTo(data, start, end); cursor.advance(); ) {
+      addClaim(cursor, start);
+    }
   }
 
   /** Encodes {@code claims}, which must not change. */
   public ContextClaims(int shard, ContextKey context, long level, List<Claim> claims) {
     ByteWriter writer = new ByteWriter();
-    boolean hasAnyEffect = false;
     for (Claim claim : claims) {
       ClaimCodec.writeClaim(writer, claim);
-      hasAnyEffect |= claim.hasEffect();
     }
-    this(
-        shard,
-        context,
-        level,
-        claims.size(),
-        hasAnyEffect,
-        writer.getBuffer(),
-        0,
-        writer.getSize());
-
+    this(shard, context, level, writer.getBuffer(), 0, writer.getSize(), new ClaimCursor());
     for (Claim claim : claims) {
       if (claim.guard() instanceof Guard.Digest digest && digest.source() != null) {
         addLargeDigest(digest);
       }
     }
+  }
+
+  private ContextClaims(int shard, ContextKey context, long level, byte[] data, int start) {
+    this.shard = shard;
+    this.context = context;
+    this.level = level;
+    this.data = data;
+    this.start = start;
   }
 
   /** Reads what {@link #writeTo} wrote. The result refers to the reader's buffer. */
@@ -85,19 +75,21 @@ public final class ContextClaims {
     int claimCount = reader.readCount();
     int start = reader.getPosition();
     cursor.moveTo(reader.getBuffer(), start, start + reader.getRemaining());
-    boolean hasEffect = false;
-    boolean hasRange = false;
+    ContextClaims claims = new ContextClaims(shard, context, level, reader.getBuffer(), start);
     for (int index = 0; index < claimCount; index++) {
       cursor.advanceChecked();
-      hasEffect |= cursor.hasEffect();
-      hasRange |= cursor.isRange();
+      claims.addClaim(cursor, start);
     }
-    int end = cursor.getClaimEnd();
-    reader.skipBytes(end - start);
-    ContextClaims claims =
-        new ContextClaims(
-            shard, context, level, claimCount, hasEffect, reader.getBuffer(), start, end);
-    claims.mayHaveRange = hasRange;
+    claims.end = cursor.getClaimEnd();
+    reader.skipBytes(claims.end - start);
+    return claims;
+  }
+
+  /** Returns the same claims at {@code otherShard}. */
+  public ContextClaims withShard(int otherShard) {
+    ContextClaims claims = new ContextClaims(otherShard, context, level, data, start);
+    claims.end = end;
+    claims.copySummary(this);
     return claims;
   }
 
@@ -135,7 +127,7 @@ public final class ContextClaims {
 
   public void writeTo(ByteWriter writer) {
     context.writeTo(writer);
-    writer.writeVarLong(level).writeVarInt(claimCount).writeRaw(data, start, end - start);
+    writer.writeVarLong(level).writeVarInt(getClaimCount()).writeRaw(data, start, end - start);
   }
 
   public int shard() {
@@ -150,31 +142,14 @@ public final class ContextClaims {
     return level;
   }
 
-  public int getClaimCount() {
-    return claimCount;
-  }
-
   /** Returns how many bytes {@link #writeTo} writes. */
   public int getByteCount() {
     return context.getByteCount()
         + ByteWriter.measureVarLong(context.getByteCount() - Integer.BYTES)
         + ByteWriter.measureVarLong(level)
-        + ByteWriter.measureVarLong(claimCount)
+        + ByteWriter.measureVarLong(getClaimCount())
         + end
         - start;
-  }
-
-  public boolean hasEffect() {
-    return hasEffect;
-  }
-
-  /** Returns the sum of {@link ClaimCursor#getRangeCost} over the claims. */
-  public long sumRangeCosts(ClaimCursor cursor) {
-    long cost = 0;
-    for (cursor.moveTo(this); mayHaveRange && cursor.advance(); ) {
-      cost += cursor.getRangeCost();
-    }
-    return cost;
   }
 
   public byte[] getData() {
@@ -191,7 +166,7 @@ public final class ContextClaims {
 
   /** Decodes the claims into objects, which is too slow for the path of an ordinary event. */
   public List<Claim> claims() {
-    List<Claim> claims = new ArrayList<>(claimCount);
+    List<Claim> claims = new ArrayList<>(getClaimCount());
     for (ClaimCursor cursor = new ClaimCursor().moveTo(this); cursor.advance(); ) {
       claims.add(cursor.decodeClaim());
     }
@@ -200,16 +175,15 @@ public final class ContextClaims {
 
   /** Returns the claims without effects, up to the one at which they reach {@code maxBytes}. */
   public ContextClaims copyGuards(int maxBytes, ClaimCursor cursor) {
-    if (!hasEffect && end - start <= maxBytes) {
+    if (!hasEffect() && end - start <= maxBytes) {
       return this;
     }
     ByteWriter writer = new ByteWriter();
-    int count = 0;
-    for (cursor.moveTo(this); writer.getSize() < maxBytes && cursor.advance(); count++) {
+    for (cursor.moveTo(this); writer.getSize() < maxBytes && cursor.advance(); ) {
       cursor.writeGuardOnly(writer);
     }
     return new ContextClaims(
-        shard, context, level, count, false, writer.getBuffer(), 0, writer.getSize());
+        shard, context, level, writer.getBuffer(), 0, writer.getSize(), cursor);
   }
 
   @Override
@@ -228,6 +202,6 @@ public final class ContextClaims {
 
   @Override
   public String toString() {
-    return claimCount + " claims on " + context + " at shard " + shard;
+    return getClaimCount() + " claims on " + context + " at shard " + shard;
   }
 }
