@@ -21,7 +21,7 @@ public final class AccessInspector {
   /** Returns the holders of a unit and of the ranges that start at its key. */
   public static List<UnitUse> listHolders(AccessTable table, ContextKey context, byte[] key) {
     List<UnitUse> holders = new ArrayList<>();
-    ContextAccess access = table.findContext(context);
+    ContextAccess access = table.findContext(context, key);
     if (access != null) {
       access.visitHolders(key, (holder, mode) -> holders.add(createUse(table, holder, key, mode)));
     }

@@ -6,6 +6,8 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,13 +61,13 @@ public final class AccessTable {
     return gates;
   }
 
-  /** Returns whether nobody holds or awaits any unit of {@code context}. */
+  /** Returns whether nobody holds or awaits any unit of the application context {@code context}. */
   public boolean isUnused(ContextKey context) {
-    return findContext(context) == null;
+    return findContext(context, UnitKeys.MIN) == null;
   }
 
   public boolean isHeld(ContextKey context, byte[] key) {
-    ContextAccess access = findContext(context);
+    ContextAccess access = findContext(context, key);
     return access != null && access.isHeld(key);
   }
 
@@ -106,8 +108,37 @@ public final class AccessTable {
     return scheduler.getNowNs();
   }
 
-  @Nullable ContextAccess findContext(ContextKey context) {
-    ContextAccess access = contexts.findFirstMatch(context.hashCode());
+  /** Returns the entry that has the holders of the unit {@code key}. */
+  @Nullable ContextAccess findContext(ContextKey context, byte[] key) {
+    return findContext(context, computeHash(context, key, 0, key.length));
+  }
+
+  @Nullable ContextAccess findContext(ContextClaims claims) {
+    return findContext(claims.context(), computeHash(claims));
+  }
+
+  /**
+   * Each outcome has an entry of its own. Every event in progress holds one, and in a common entry
+   * they would all have to be indexed in key order.
+   */
+  private static int computeHash(ContextKey context, byte[] keyData, int offset, int length) {
+    return context.equals(SystemContexts.OUTCOMES)
+        ? UnitKeys.hashKey(keyData, offset, length)
+        : context.hashCode();
+  }
+
+  private int computeHash(ContextClaims claims) {
+    if (!claims.context().equals(SystemContexts.OUTCOMES)) {
+      return claims.context().hashCode();
+    } else if (cursor.moveToFirst(claims).isRange() || claims.getClaimCount() != 1) {
+      throw new IllegalArgumentException("expected a claim on one outcome, got " + claims);
+    }
+    return computeHash(
+        claims.context(), cursor.getData(), cursor.getKeyOffset(), cursor.getKeyLength());
+  }
+
+  private @Nullable ContextAccess findContext(ContextKey context, int hash) {
+    ContextAccess access = contexts.findFirstMatch(hash);
     while (access != null && !access.context.equals(context)) {
       access = access.findNextMatch();
     }
@@ -116,7 +147,7 @@ public final class AccessTable {
 
   /** Grants an idle {@code request}, turns it back or queues it. */
   void submitRequest(ContextRequest request, long nowNs) {
-    ContextAccess access = openContext(request.claims.context());
+    ContextAccess access = openContext(request.claims);
     Verdict verdict = access.evaluateRequest(request, nowNs);
     if (verdict != Verdict.WAIT) {
       applyVerdict(access, request, verdict, nowNs);
@@ -128,7 +159,7 @@ public final class AccessTable {
 
   /** Grants an idle {@code request} regardless of the other holders. */
   void grantRequest(ContextRequest request) {
-    applyVerdict(openContext(request.claims.context()), request, Verdict.GRANT, getNowNs());
+    applyVerdict(openContext(request.claims), request, Verdict.GRANT, getNowNs());
   }
 
   /** Releases {@code request} if it is held, or removes it from its queue. */
@@ -212,11 +243,12 @@ public final class AccessTable {
     }
   }
 
-  private ContextAccess openContext(ContextKey context) {
-    ContextAccess access = findContext(context);
+  private ContextAccess openContext(ContextClaims claims) {
+    int hash = computeHash(claims);
+    ContextAccess access = findContext(claims.context(), hash);
     if (access == null) {
-      access = new ContextAccess(this, context);
-      contexts.addEntry(access, context.hashCode());
+      access = new ContextAccess(this, claims.context());
+      contexts.addEntry(access, hash);
     }
     return access;
   }

@@ -160,7 +160,7 @@ public final class Acquisition {
   public boolean isAccessFree(Demand demand) {
     for (int index = 0; index < demand.contexts().size(); index++) {
       ContextClaims claims = demand.contexts().get(index);
-      ContextAccess access = table.findContext(claims.context());
+      ContextAccess access = table.findContext(claims);
       if (access != null) {
         ContextRequest request = new ContextRequest(this, demand, claims);
         if (access.evaluateHolders(request, table.getNowNs()) != Verdict.GRANT) {

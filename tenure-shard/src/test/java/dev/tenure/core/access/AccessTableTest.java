@@ -11,6 +11,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,21 @@ class AccessTableTest implements Acquisition.Listener {
     assertThat(requestAccess(WRITE).isTurnedBack()).isTrue();
   }
 
+  @Test
+  void outcomeExcludesOnlyOtherClaimsOnTheSameOutcome() {
+    byte[] otherKey = UnitKeys.createFieldKey(2);
+    Acquisition first = requestOutcome(KEY);
+    Acquisition other = requestOutcome(otherKey);
+    Acquisition duplicate = requestOutcome(KEY);
+
+    assertThat(first.getWait()).isNull();
+    assertThat(other.getWait()).isNull();
+    assertThat(duplicate.getWait()).isNotNull();
+    other.releaseAccess();
+    assertThat(table.isHeld(SystemContexts.OUTCOMES, KEY)).isTrue();
+    assertThat(table.isHeld(SystemContexts.OUTCOMES, otherKey)).isFalse();
+  }
+
   @Override
   public void onProgress() {}
 
@@ -87,6 +103,14 @@ class AccessTableTest implements Acquisition.Listener {
   private Acquisition requestAccess(Claim claim) {
     Acquisition acquisition = new Acquisition(table, this);
     acquisition.requestAccess(new Demand(List.of(createClaims(claim)), Demand.SHARED_RANK, true));
+    return acquisition;
+  }
+
+  private Acquisition requestOutcome(byte[] key) {
+    Claim claim = new Claim(key, Guard.ABSENT, new Effect.Put(new byte[0]));
+    ContextClaims claims = new ContextClaims(0, SystemContexts.OUTCOMES, 0, List.of(claim));
+    Acquisition acquisition = new Acquisition(table, this);
+    acquisition.requestAccess(new Demand(List.of(claims), Demand.SHARED_RANK, true));
     return acquisition;
   }
 
