@@ -41,6 +41,7 @@ final class CopyExpiry {
   private final Set<Integer> busyShards = new HashSet<>();
 
   private boolean isSweepScheduled;
+  private long intervalNumber;
 
   CopyExpiry(LeaderTerm leader, Coordinator coordinator) {
     this.leader = leader;
@@ -51,6 +52,11 @@ final class CopyExpiry {
   void recordUse(byte[] copyKey) {
     usedKeys.add(ByteBuffer.wrap(copyKey));
     scheduleSweep();
+  }
+
+  /** Returns a number that is constant while a recorded use needs no repetition. */
+  long getIntervalNumber() {
+    return intervalNumber;
   }
 
   private void scheduleSweep() {
@@ -81,6 +87,7 @@ final class CopyExpiry {
       leader.scheduleTask(0, () -> sweepPage(UnitKeys.getSuccessor(page.getLast().key())));
     } else {
       usedKeys = new HashSet<>();
+      intervalNumber++;
       isSweepScheduled = false;
       scheduleSweep();
     }

@@ -49,6 +49,7 @@ final class StandingAccess {
   private final Coordinator coordinator;
   private final UnitCache cache;
   private final CopyExpiry expiry;
+  private final Substitutions substitutions;
   private final Map<byte[], Candidate> candidates = new TreeMap<>(UnitKeys.ORDER);
   private final Counters.Counter readCounter;
 
@@ -61,6 +62,7 @@ final class StandingAccess {
     this.coordinator = coordinator;
     this.cache = cache;
     this.expiry = new CopyExpiry(leader, coordinator);
+    this.substitutions = new Substitutions(leader.getAccessTable().getValidator(), expiry);
     this.copyRow = leader.getStore().openCursor(SystemContexts.STANDING_COPIES);
     this.readCounter = leader.getEnvironment().counters().getCounter("standing.reads");
   }
@@ -70,9 +72,37 @@ final class StandingAccess {
    * copies. Returns whether a part remains that copies could cover.
    */
   boolean substituteCopies(List<ContextClaims> contexts) {
+    int copyableCount = 0;
+    int copyableIndex = -1;
+    for (int index = 0; index < contexts.size() && isEligible(contexts); index++) {
+      if (isInCopyablePart(contexts, index)) {
+        copyableCount++;
+        copyableIndex = index;
+      }
+    }
+    if (copyableCount != 1) {
+      return copyableCount > 0 && substituteParts(contexts);
+    }
+    ContextClaims original = contexts.get(copyableIndex);
+    ContextClaims copies = substitutions.findCopies(original);
+    if (copies != null) {
+      readCounter.increment();
+      contexts.set(copyableIndex, copies);
+      return false;
+    } else if (substituteParts(contexts)) {
+      return true;
+    }
+    substitutions.putCopies(original, contexts.getLast());
+    return false;
+  }
+
+  /**
+   * Like {@link #substituteCopies}. The claims on the copies become the last of {@code contexts}.
+   */
+  private boolean substituteParts(List<ContextClaims> contexts) {
     boolean hasUncopiedPart = false;
     List<Claim> copyClaims = null;
-    for (int index = 0; index < contexts.size() && isEligible(contexts); index++) {
+    for (int index = 0; index < contexts.size(); index++) {
       if (!startsCopyablePart(contexts, index)) {
         continue;
       }
@@ -124,32 +154,34 @@ final class StandingAccess {
 
   /** Returns whether {@code index} is the first of a remote shard whose claims are all copyable. */
   private boolean startsCopyablePart(List<ContextClaims> contexts, int index) {
+    for (int otherIndex = 0; otherIndex < index; otherIndex++) {
+      if (contexts.get(otherIndex).shard() == contexts.get(index).shard()) {
+        return false;
+      }
+    }
+    return isInCopyablePart(contexts, index);
+  }
+
+  private boolean isInCopyablePart(List<ContextClaims> contexts, int index) {
     int shard = contexts.get(index).shard();
-    if (shard == leader.getShard()) {
+    if (shard == leader.getShard() || contexts.get(index).hasEffect()) {
       return false;
     }
     for (int otherIndex = 0; otherIndex < contexts.size(); otherIndex++) {
       ContextClaims other = contexts.get(otherIndex);
-      if (other.shard() == shard && (otherIndex < index || !isCopyable(other))) {
+      if (other.shard() == shard && !isCopyable(other)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean isCopyable(ContextClaims claims) {
-    if (claims.hasEffect()
-        || claims.context().isSystem()
-        || claims.level() == 0
-        || claims.getClaimCount() > MAX_CONTEXT_CLAIMS) {
-      return false;
-    }
-    for (cursor.moveTo(claims); cursor.advance(); ) {
-      if (cursor.isRange()) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isCopyable(ContextClaims claims) {
+    return !claims.hasEffect()
+        && !claims.hasRange()
+        && !claims.context().isSystem()
+        && claims.level() > 0
+        && claims.getClaimCount() <= MAX_CONTEXT_CLAIMS;
   }
 
   /** Returns the claims on the copies that cover the part of {@code shard}, or null if none do. */
