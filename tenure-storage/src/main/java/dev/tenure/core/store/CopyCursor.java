@@ -29,11 +29,11 @@ public final class CopyCursor extends TableCursor {
   }
 
   public CopyCursor moveTo(int nextShard, ContextKey nextContext) {
-    if (shard != nextShard || (context != nextContext && !context.equals(nextContext))) {
+    if (shard != nextShard) {
       shard = nextShard;
-      context = nextContext;
       version = NO_VERSION;
     }
+    moveToContext(nextContext);
     return this;
   }
 

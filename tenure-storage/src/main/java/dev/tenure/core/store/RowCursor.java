@@ -23,14 +23,12 @@ public final class RowCursor extends TableCursor {
   /** Reuses this cursor for {@code nextContext} in {@code nextStore}. */
   @SuppressWarnings("ReferenceEquality")
   public RowCursor moveTo(UnitStore nextStore, ContextKey nextContext) {
-    if (store != nextStore || (context != nextContext && !context.equals(nextContext))) {
-      if (store != nextStore) {
-        store = nextStore;
-        table = nextStore.sharedTable;
-      }
-      context = nextContext;
+    if (store != nextStore) {
+      store = nextStore;
+      table = nextStore.sharedTable;
       version = NO_VERSION;
     }
+    moveToContext(nextContext);
     return this;
   }
 

@@ -28,6 +28,9 @@ public abstract class TableCursor extends EntryView {
   SharedTable table;
   ContextKey context;
 
+  /** That of {@link #context}, which has usually left the processor's cache by the next move. */
+  private int contextHash;
+
   /** The row's address when the table had {@link #version}. */
   long row;
 
@@ -39,6 +42,7 @@ public abstract class TableCursor extends EntryView {
   TableCursor(SharedTable table, ContextKey context) {
     this.table = table;
     this.context = context;
+    this.contextHash = context.hashCode();
   }
 
   /** Returns the shard to which the context's header forwards, or one of the negative constants. */
@@ -71,6 +75,15 @@ public abstract class TableCursor extends EntryView {
 
   /** Returns whether the absence of {@code key} from the row shows that the context lacks it. */
   abstract boolean isKnown(RowTable rows, long address, byte[] key);
+
+  @SuppressWarnings("ReferenceEquality")
+  final void moveToContext(ContextKey next) {
+    if (context != next && (contextHash != next.hashCode() || !context.equals(next))) {
+      context = next;
+      contextHash = next.hashCode();
+      version = NO_VERSION;
+    }
+  }
 
   final long findRow(RowTable rows) {
     if (version != rows.getVersion()) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.ObjectOutput;
 import java.io.ObjectOutputStream;
 import java.lang.invoke.MethodHandle;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +29,19 @@ final class SerialFields extends ObjectOutputStream {
         }
       };
 
-  private final Map<String, @Nullable Object> values = new HashMap<>(4);
+  private final String fieldName;
+  private @Nullable Object fieldValue;
 
-  private SerialFields() throws IOException {}
+  private SerialFields(String fieldName) throws IOException {
+    this.fieldName = fieldName;
+  }
 
   /** Returns the reference or {@code boolean} field {@code name} that {@code owner} declares. */
   static @Nullable Object readField(Class<?> owner, String name, Object object) {
     try {
-      SerialFields fields = new SerialFields();
+      SerialFields fields = new SerialFields(name);
       FIELD_WRITERS.get(owner).invoke(object, fields);
-      return fields.values.get(name);
+      return fields.fieldValue;
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
@@ -67,12 +68,14 @@ final class SerialFields extends ObjectOutputStream {
     return new PutField() {
       @Override
       public void put(String name, @Nullable Object value) {
-        values.put(name, value);
+        if (name.equals(fieldName)) {
+          fieldValue = value;
+        }
       }
 
       @Override
       public void put(String name, boolean value) {
-        values.put(name, value);
+        put(name, Boolean.valueOf(value));
       }
 
       @Override

@@ -176,6 +176,10 @@ public final class ShapeClassifier {
    * view, or null if there is none.
    */
   static @Nullable Object findMutableState(Object root) {
+    if (root.getClass() == LinkedHashMap.class) {
+      // Its shape takes a slow read of a private field, and is modifiable in either case.
+      return root;
+    }
     ContainerShape shape = classifyRoot(root);
     if (ARRAY_VIEW_CLASS.isInstance(root)) {
       return ((List<?>) root).isEmpty()
