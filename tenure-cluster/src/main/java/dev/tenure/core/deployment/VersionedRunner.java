@@ -149,7 +149,9 @@ public final class VersionedRunner implements EventRunner {
       loaded = loadVersion(code);
     } catch (IllegalArgumentException e) {
       return new RunResult.LimitExceeded(
-          addClaims(new Footprint(new ArrayList<>()), createClaims(version), view),
+          new Footprint(
+              new ArrayList<>(
+                  List.of(createClaims(version).withShard(view.getCoordinatorShard())))),
           RefusalCause.RUN_LIMIT.createRefusal(String.valueOf(e.getMessage())));
     }
     return runWithVersion(loaded, input, view);
@@ -194,10 +196,15 @@ public final class VersionedRunner implements EventRunner {
 
   private static RunResult runWithVersion(LoadedVersion version, EventInput input, StateView view) {
     RunResult result = runPinnedEvent(version.application, input, view);
+    ContextClaims claims = version.claims.withShard(view.getCoordinatorShard());
+    if (input.isOnEventLoop()) {
+      // The caller has just read the version.
+      claims.markValidAt(view.getWriteSequence());
+    }
     if (result instanceof RunResult.Planned planned) {
-      addClaims(planned.footprint(), version.claims, view);
+      planned.footprint().contexts().addFirst(claims);
     } else if (result instanceof RunResult.LimitExceeded exceeded) {
-      addClaims(exceeded.footprint(), version.claims, view);
+      exceeded.footprint().contexts().addFirst(claims);
     }
     return result;
   }
@@ -224,11 +231,5 @@ public final class VersionedRunner implements EventRunner {
   private static ContextClaims createClaims(byte[] version) {
     Claim claim = new Claim(ApplicationKeys.VERSION, Guard.ofValue(version), Effect.NONE);
     return new ContextClaims(0, SystemContexts.APPLICATION, 0, List.of(claim));
-  }
-
-  /** Adds {@code claims}, at the coordinator's shard, to {@code footprint}, and returns that. */
-  private static Footprint addClaims(Footprint footprint, ContextClaims claims, StateView view) {
-    footprint.contexts().addFirst(claims.withShard(view.getCoordinatorShard()));
-    return footprint;
   }
 }

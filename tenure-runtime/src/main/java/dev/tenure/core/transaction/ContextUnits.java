@@ -460,7 +460,7 @@ public final class ContextUnits extends ContextRow {
       if (!isCreated || shard != hashShard) {
         footprint.writeHeaderGuard(UnitKeys.MIN, 0, 0);
         footprint.writeHeaderEffect(isCreated, new Header.Forward(shard));
-        footprint.finishContext(hashShard, context, 0);
+        footprint.finishContext(hashShard, context, 0, /* isReadInPlace= */ false);
       }
       if (!isCreated) {
         return;
@@ -473,7 +473,11 @@ public final class ContextUnits extends ContextRow {
     }
     footprint.keepsEqualAssignments = getTransaction().getView().hasReadTime();
     if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
-      footprint.finishContext(shard, context, isStoredResident() ? storedHeader.getLevel() : 0);
+      // Without a page, the header is an assumption, as at the destination of a move.
+      boolean isReadInPlace =
+          hasPage() && shard == getTransaction().getView().getCoordinatorShard();
+      footprint.finishContext(
+          shard, context, isStoredResident() ? storedHeader.getLevel() : 0, isReadInPlace);
     } else {
       footprint.discardContext();
     }

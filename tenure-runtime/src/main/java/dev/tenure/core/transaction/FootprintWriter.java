@@ -26,7 +26,8 @@ final class FootprintWriter {
   private static final int SHARD = 0;
   private static final int LEVEL = 1;
   private static final int END = 2;
-  private static final int DESCRIPTOR_SIZE = 3;
+  private static final int IS_READ_IN_PLACE = 3;
+  private static final int DESCRIPTOR_SIZE = 4;
 
   private record LargeDigest(int contextIndex, Guard.Digest guard) {}
 
@@ -104,8 +105,12 @@ final class FootprintWriter {
     largeDigests.add(new LargeDigest(contextCount, guard));
   }
 
-  /** Assigns the claims that were written since the last context to {@code context}. */
-  void finishContext(int shard, ContextKey context, long level) {
+  /**
+   * Assigns the claims that were written since the last context to {@code context}.
+   *
+   * @param isReadInPlace whether every guard is of what the coordinator's store had
+   */
+  void finishContext(int shard, ContextKey context, long level, boolean isReadInPlace) {
     if (contextCount == keys.length) {
       resizeArrays(2 * contextCount);
     }
@@ -115,6 +120,7 @@ final class FootprintWriter {
     descriptors[descriptor + SHARD] = shard;
     descriptors[descriptor + LEVEL] = level;
     descriptors[descriptor + END] = start;
+    descriptors[descriptor + IS_READ_IN_PLACE] = isReadInPlace ? 1 : 0;
   }
 
   /** Drops the claims that were written since the last context. */
@@ -122,7 +128,8 @@ final class FootprintWriter {
     output.truncate(start);
   }
 
-  Footprint finishFootprint() {
+  /** {@code writeSequence} is that of the coordinator's store throughout the run, if it has one. */
+  Footprint finishFootprint(long writeSequence) {
     byte[] data = output.toByteArray();
     List<ContextClaims> contexts = new ArrayList<>(contextCount + SPARE_CONTEXT_COUNT);
     int offset = 0;
@@ -138,6 +145,9 @@ final class FootprintWriter {
               offset,
               end,
               cursor));
+      if (descriptors[descriptor + IS_READ_IN_PLACE] != 0) {
+        contexts.getLast().markValidAt(writeSequence);
+      }
       offset = end;
     }
     if (largeDigests != null) {

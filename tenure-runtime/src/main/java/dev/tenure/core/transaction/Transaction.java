@@ -8,6 +8,7 @@ import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Header;
@@ -252,7 +253,8 @@ public final class Transaction implements AutoCloseable {
         units.writeClaims(footprint);
       }
     }
-    return footprint.finishFootprint();
+    return footprint.finishFootprint(
+        isViewAtomic ? view.getWriteSequence() : ContextClaims.NO_SEQUENCE);
   }
 
   Counter createCounter(long base, CounterProfile profile) {

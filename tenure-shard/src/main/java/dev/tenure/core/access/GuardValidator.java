@@ -70,12 +70,46 @@ public final class GuardValidator {
       int end,
       boolean isHeaderChecked,
       List<Correction> corrections) {
+    if (claims.isValidAt(store.getWriteSequence())) {
+      assert areGuardsValid(claims, start, end) : claims + " are marked valid, but are stale";
+    } else if (!validateGuards(claims, start, end, isHeaderChecked, corrections)) {
+      return;
+    }
+    if (end == claims.getEnd()) {
+      findMissingRecalls(claims, corrections);
+    }
+  }
+
+  /** Returns whether the guards of {@code claims} hold, and spares them a repeated validation. */
+  public boolean tryMarkValid(ContextClaims claims) {
+    if (!claims.isValidAt(store.getWriteSequence())) {
+      if (!areGuardsValid(claims, claims.getStart(), claims.getEnd())) {
+        return false;
+      }
+      claims.markValidAt(store.getWriteSequence());
+    }
+    return true;
+  }
+
+  private boolean areGuardsValid(ContextClaims claims, int start, int end) {
+    List<Correction> corrections = new ArrayList<>();
+    return validateGuards(claims, start, end, /* isHeaderChecked= */ false, corrections)
+        && corrections.isEmpty();
+  }
+
+  /** Returns false if the header is stale, which makes it the only correction. */
+  private boolean validateGuards(
+      ContextClaims claims,
+      int start,
+      int end,
+      boolean isHeaderChecked,
+      List<Correction> corrections) {
     ContextKey context = claims.context();
-    if (!isHeaderChecked && !isHeaderValid(claims)) {
+    if (!isHeaderChecked && !isStoredHeaderValid(claims)) {
       corrections.add(
           new Correction(
               Correction.Kind.HEADER, context, UnitKeys.HEADER, row.getValue(UnitKeys.HEADER)));
-      return;
+      return false;
     }
     selectRow(context);
     claim.moveTo(claims.getData(), start, end);
@@ -94,9 +128,7 @@ public final class GuardValidator {
         corrections.add(createCorrection(context, corrections.size() + 1));
       }
     }
-    if (end == claims.getEnd()) {
-      findMissingRecalls(claims, corrections);
-    }
+    return true;
   }
 
   /**
@@ -142,6 +174,10 @@ public final class GuardValidator {
   }
 
   boolean isHeaderValid(ContextClaims claims) {
+    return claims.isValidAt(store.getWriteSequence()) || isStoredHeaderValid(claims);
+  }
+
+  private boolean isStoredHeaderValid(ContextClaims claims) {
     if (claims.context().isSystem()) {
       return true;
     }

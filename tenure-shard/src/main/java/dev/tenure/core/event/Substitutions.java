@@ -1,12 +1,9 @@
 package dev.tenure.core.event;
 
-import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.GuardValidator;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +20,6 @@ final class Substitutions {
   private final @Nullable Substitution[] entries = new Substitution[CAPACITY];
   private final GuardValidator validator;
   private final CopyExpiry expiry;
-  private final List<Correction> corrections = new ArrayList<>();
 
   Substitutions(GuardValidator validator, CopyExpiry expiry) {
     this.validator = validator;
@@ -38,10 +34,7 @@ final class Substitutions {
         || !entry.original().equals(original)) {
       return null;
     }
-    validator.validateClaims(entry.copies(), corrections);
-    boolean isValid = corrections.isEmpty();
-    corrections.clear();
-    return isValid ? entry.copies() : null;
+    return validator.tryMarkValid(entry.copies()) ? entry.copies() : null;
   }
 
   /** The use of {@code copies} must have been recorded in this task. */

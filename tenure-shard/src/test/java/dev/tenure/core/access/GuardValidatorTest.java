@@ -56,6 +56,25 @@ class GuardValidatorTest {
   }
 
   @Test
+  void claimsThatWereMarkedValidAreValidatedAgainAfterAWrite() {
+    ContextClaims claims =
+        new ContextClaims(
+            0,
+            CONTEXT,
+            1,
+            List.of(
+                new Claim(UnitKeys.HEADER, Guard.ofValue(HEADER), Effect.NONE),
+                new Claim(UNIT_KEY, Guard.ABSENT, Effect.NONE)));
+    assertThat(validator.tryMarkValid(claims)).isTrue();
+    assertThat(isValid(claims)).isTrue();
+
+    store.putValue(CONTEXT, UNIT_KEY, new byte[1]);
+
+    assertThat(validator.tryMarkValid(claims)).isFalse();
+    assertThat(isValid(claims)).isFalse();
+  }
+
+  @Test
   void onlyTheFirstCorrectionsCopyLargeValues() {
     List<Claim> claims =
         new ArrayList<>(List.of(new Claim(UnitKeys.HEADER, Guard.ofValue(HEADER), Effect.NONE)));

@@ -7,6 +7,7 @@ import dev.tenure.core.store.CopyCursor;
 import dev.tenure.core.store.RowCursor;
 import dev.tenure.core.store.TableCursor;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.SystemContexts;
@@ -62,6 +63,12 @@ public final class PlanningView implements StateView {
   @Override
   public int getCoordinatorShard() {
     return coordinatorShard;
+  }
+
+  @Override
+  public long getWriteSequence() {
+    UnitStore store = state.getLedStore(coordinatorShard);
+    return store == null ? ContextClaims.NO_SEQUENCE : store.getWriteSequence();
   }
 
   @Override

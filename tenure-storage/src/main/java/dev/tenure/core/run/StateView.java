@@ -1,5 +1,6 @@
 package dev.tenure.core.run;
 
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import java.util.List;
@@ -26,6 +27,14 @@ public interface StateView {
 
   /** Returns the shard that coordinates this run. Reads of it never miss. */
   int getCoordinatorShard();
+
+  /**
+   * Returns the write sequence of the coordinator's store if this view reads that shard's current
+   * units and assumes none, else {@link ContextClaims#NO_SEQUENCE}. Event loop only.
+   */
+  default long getWriteSequence() {
+    return ContextClaims.NO_SEQUENCE;
+  }
 
   /** Returns whether a new context with a single owner is placed on that owner's shard. */
   boolean isPlacedByOwnership();

@@ -49,6 +49,11 @@ final class SharedTable {
     return rows;
   }
 
+  /** Event loop only. */
+  long getSequence() {
+    return sequence;
+  }
+
   long beginWrite() {
     long stamp = starvingReaderCount == 0 ? 0 : lock.writeLock();
     SEQUENCE.setOpaque(this, sequence + 1);

@@ -156,6 +156,11 @@ public final class UnitStore implements UnitReader {
     return records.prepares.getRecordBytes();
   }
 
+  /** Returns a non-negative number that every write increases. Event loop only. */
+  public long getWriteSequence() {
+    return sharedTable.getSequence();
+  }
+
   /** Returns the memory that counts against the node's storage limit. Event loop only. */
   public long getHeapBytes() {
     return meteredBytes;

@@ -16,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  * or absent guard.
  */
 public final class ContextClaims extends ClaimSummary {
+  /** Equals the write sequence of no store. */
+  public static final long NO_SEQUENCE = -1;
+
   private final int shard;
   private final ContextKey context;
   private final long level;
   private final byte[] data;
   private final int start;
   private int end;
+  private long validSequence = NO_SEQUENCE;
 
   /** The guards that refer to the large values that were digested in this process. */
   private @Nullable List<Guard.Digest> largeDigests;
@@ -91,6 +95,18 @@ public final class ContextClaims extends ClaimSummary {
     claims.end = end;
     claims.copySummary(this);
     return claims;
+  }
+
+  /**
+   * Records that every guard holds while the store of {@link #shard} has {@code writeSequence}. It
+   * is neither sent nor logged.
+   */
+  public void markValidAt(long writeSequence) {
+    validSequence = writeSequence;
+  }
+
+  public boolean isValidAt(long writeSequence) {
+    return validSequence == writeSequence;
   }
 
   /** Lets validation in this process compare a value with the source of {@code guard}. */
