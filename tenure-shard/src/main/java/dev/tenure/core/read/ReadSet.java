@@ -42,7 +42,7 @@ record ReadSet(
         return null;
       }
       keys.computeIfAbsent(claims.shard(), _ -> new ArrayList<>()).add(claims.context());
-      cost += COST_PER_CONTEXT + claims.getClaimCount() + claims.sumRangeCosts(cursor);
+      cost += COST_PER_CONTEXT + claims.getClaimCount() + claims.getRangeCost();
     }
     Map<Integer, ContextHashes> contexts = new TreeMap<>();
     keys.forEach((shard, shardKeys) -> contexts.put(shard, ContextHashes.of(shardKeys)));
