@@ -1,20 +1,28 @@
 package dev.tenure.core.read;
 
 import dev.tenure.core.commit.LeaderTerm;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the calls that have lately run behind a gate have read. Event loop only. */
 final class RecentReads {
-  private static final int MAX_ENTRY_COUNT = 64;
+  private static final int MAX_ENTRY_COUNT = 256;
+
+  /** A read of several shards retains about 10 bytes for each unit of its cost. */
+  private static final long MAX_TOTAL_COST = 1 << 22;
+
   private static final int MAX_PAYLOAD_BYTES = 16 << 10;
-  private static final long LIFETIME_NS = 1_000_000_000;
+  private static final long LIFETIME_NS = 10_000_000_000L;
 
   private record Entry(ReadSet readSet, long recordedNs) {}
 
   private final LeaderTerm leader;
-  private final Map<CallKey, Entry> entries = new HashMap<>();
+
+  /** From the oldest to the newest. */
+  private final SequencedMap<CallKey, Entry> entries = new LinkedHashMap<>();
+
+  private long totalCost;
   private boolean isExpiryScheduled;
 
   RecentReads(LeaderTerm leader) {
@@ -28,27 +36,33 @@ final class RecentReads {
 
   /** Replaces the entry of {@code key}. A null {@code readSet} only removes it. */
   void recordReadSet(CallKey key, @Nullable ReadSet readSet) {
-    entries.remove(key);
-    // A huge read of several shards retains a request for each of its contexts.
-    if (readSet != null
-        && readSet.isLarge()
-        && (readSet.mayTakeAccess() ? entries.size() < MAX_ENTRY_COUNT : entries.isEmpty())
-        && key.payload().capacity() <= MAX_PAYLOAD_BYTES) {
+    removeEntry(key);
+    if (readSet != null && readSet.isLarge() && key.payload().capacity() <= MAX_PAYLOAD_BYTES) {
       entries.put(key, new Entry(readSet, leader.getNowNs()));
-      scheduleExpiry();
+      totalCost += readSet.cost();
+      evictEntries();
     }
   }
 
-  private void scheduleExpiry() {
+  private void removeEntry(CallKey key) {
+    Entry removed = entries.remove(key);
+    totalCost -= removed == null ? 0 : removed.readSet().cost();
+  }
+
+  private void evictEntries() {
+    while (!entries.isEmpty()
+        && (entries.size() > MAX_ENTRY_COUNT
+            || totalCost > MAX_TOTAL_COST
+            || leader.getNowNs() - entries.firstEntry().getValue().recordedNs() >= LIFETIME_NS)) {
+      removeEntry(entries.firstEntry().getKey());
+    }
     if (!isExpiryScheduled && !entries.isEmpty()) {
       isExpiryScheduled = true;
       leader.scheduleTask(
-          LIFETIME_NS,
+          entries.firstEntry().getValue().recordedNs() + LIFETIME_NS - leader.getNowNs(),
           () -> {
             isExpiryScheduled = false;
-            long nowNs = leader.getNowNs();
-            entries.values().removeIf(entry -> nowNs - entry.recordedNs() >= LIFETIME_NS);
-            scheduleExpiry();
+            evictEntries();
           });
     }
   }

@@ -164,6 +164,7 @@ class SnapshotReadTest extends LargeReadScenario {
     cluster.clock.runFor(5);
     notices.deliverMessages();
     earlier.awaitResult();
+    cluster.clock.runFor(5_000);
     notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
     Call later = earlier.createEqualCall().sendCopy(Request.Kind.ONLY_COPY);
     cluster.clock.runFor(30);
@@ -171,6 +172,9 @@ class SnapshotReadTest extends LargeReadScenario {
 
     assertThat(later.awaitResult()).isEqualTo("[2, 0]");
     assertThat(cluster.getCount("event.worker_runs")).isEqualTo(3);
+    cluster.clock.runFor(10_000);
+    earlier.createEqualCall().sendCopy(Request.Kind.ONLY_COPY).awaitResult();
+    assertThat(cluster.getCount("read.local_gates")).isEqualTo(2);
   }
 
   /** The first runs neither write nor read the seed, so the calls do join one gate. */
