@@ -148,8 +148,12 @@ class SnapshotReadTest extends LargeReadScenario {
     cluster.workerDelayMs = 50;
     notices.deliverMessages();
     cluster.clock.runFor(1);
-    submitIncrement(0, first).awaitResult();
+    cluster.workerDelayMs = 0;
+    // The late call's first run is void, so it needs a gate while the shared run is under way.
+    notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
     Call late = earliest.createEqualCall().sendCopy(Request.Kind.ONLY_COPY);
+    cluster.clock.runFor(10);
+    notices.deliverMessages();
 
     assertThat(earliest.awaitResult()).isEqualTo("[1, 0]");
     assertThat(joining.awaitResult()).isEqualTo("[1, 0]");
