@@ -95,9 +95,7 @@ final class ShardUnits {
   }
 
   void prefetchContexts(List<ContextClaims> contexts) {
-    for (int index = 0; index < contexts.size(); index++) {
-      log.getStore().prefetchContext(contexts.get(index).context());
-    }
+    log.getStore().prefetchContexts(contexts, /* isForWrite= */ false);
   }
 
   /**
@@ -111,11 +109,7 @@ final class ShardUnits {
     if (isSliced) {
       writeTimes.raiseLatestTime(demand.timeUs());
     } else {
-      for (int index = 0; index < contexts.size(); index++) {
-        if (contexts.get(index).hasEffect()) {
-          log.getStore().prefetchContext(contexts.get(index).context());
-        }
-      }
+      log.getStore().prefetchContexts(contexts, /* isForWrite= */ true);
       writeTimes.recordWrites(demand);
     }
     for (int index = 0; index < contexts.size(); index++) {

@@ -8,17 +8,13 @@ import dev.tenure.core.codec.ByteReader;
  */
 final class BatchApplier {
   /** Also bounds how long a worker waits for the store's lock. */
-  private static final int MAX_PREFETCHED_WRITES = 64;
+  private static final int MAX_PREFETCHED_WRITES = RowPrefetcher.MAX_ROW_COUNT;
 
   private static final int SLICE_WRITES = 8192;
 
   private final UnitStore store;
   private final WriteReader prefetchedWrites = new WriteReader();
   private final WriteReader writes = new WriteReader();
-
-  /** Hashes, and then the addresses of their rows. */
-  private final long[] rows = new long[MAX_PREFETCHED_WRITES];
-
   private boolean isBatchOpen;
 
   BatchApplier(UnitStore store) {
@@ -63,20 +59,13 @@ final class BatchApplier {
   private int prefetchRows() {
     WriteReader write = prefetchedWrites;
     int writeCount = 0;
-    int rowCount = 0;
     for (; writeCount < MAX_PREFETCHED_WRITES && write.hasNextWrite(); writeCount++) {
       write.readWrite();
       if (write.isNewContext && !write.isSystemContext()) {
-        rows[rowCount++] = RowTable.mixHash(write.computeContextHash());
+        store.prefetcher.addRow(RowTable.mixHash(write.computeContextHash()));
       }
     }
-    RowTable table = store.getTable();
-    for (int index = 0; index < rowCount; index++) {
-      rows[index] = table.findRowByHash((int) rows[index], 0);
-    }
-    for (int index = 0; index < rowCount; index++) {
-      table.prefetchRow(rows[index]);
-    }
+    store.prefetcher.prefetchRows(store.getTable());
     return writeCount;
   }
 }

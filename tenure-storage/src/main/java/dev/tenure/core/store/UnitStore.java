@@ -1,6 +1,7 @@
 package dev.tenure.core.store;
 
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -24,6 +25,7 @@ public final class UnitStore implements UnitReader {
 
   private final StoreLayout layout;
   final SharedTable sharedTable;
+  final RowPrefetcher prefetcher = new RowPrefetcher();
   private StorageMeter meter;
   private RowTable table;
 
@@ -119,11 +121,17 @@ public final class UnitStore implements UnitReader {
   }
 
   /**
-   * Starts to load {@code context} into the processor's cache. The cache misses of consecutive
-   * calls overlap. Event loop only.
+   * Starts to load the rows of {@code contexts} into the processor's cache, or of those with an
+   * effect if {@code isForWrite}. Event loop only.
    */
-  public void prefetchContext(ContextKey context) {
-    table.prefetchRow(table.findRowByHash(RowTable.computeHash(context), 0));
+  public void prefetchContexts(List<ContextClaims> contexts, boolean isForWrite) {
+    for (int index = 0; index < contexts.size(); index++) {
+      ContextClaims claims = contexts.get(index);
+      if ((claims.hasEffect() || !isForWrite) && !claims.context().isSystem()) {
+        prefetcher.addRow(RowTable.computeHash(claims.context()));
+      }
+    }
+    prefetcher.prefetchRows(table);
   }
 
   public List<Unit> getAllUnits(ContextKey context) {
