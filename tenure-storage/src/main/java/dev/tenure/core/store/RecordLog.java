@@ -234,6 +234,8 @@ final class RecordLog {
    */
   private int[] listRecords(long toSequence) {
     int[] records = new int[recordCount];
+    // The buffer of the commit history exceeds the processor's cache, and its keys are short.
+    long[] shortKeys = new long[recordCount];
     // A table with linear probing. A slot is a key's hash and 1 + the index of its last record.
     long[] slots = new long[Integer.highestOneBit(3 * recordCount + 1)];
     int mask = slots.length - 1;
@@ -242,19 +244,31 @@ final class RecordLog {
         record < bufferEnd && getSequence(record) <= toSequence;
         record = getNextRecord(record)) {
       int hash = UnitKeys.hashKey(buffer, record + KEY_OFFSET, getKeyLength(record));
+      long shortKey = packShortKey(record);
       int slotIndex = hash & mask;
       for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
+        int index = (int) slot - 1;
         if ((int) (slot >>> Integer.SIZE) == hash
-            && hasEqualKeys(records[(int) slot - 1], record)) {
-          records[(int) slot - 1] = SUPERSEDED;
+            && shortKeys[index] == shortKey
+            && (shortKey != 0 || hasEqualKeys(records[index], record))) {
+          records[index] = SUPERSEDED;
           break;
         }
         slotIndex = (slotIndex + 1) & mask;
       }
+      shortKeys[count] = shortKey;
       records[count++] = record;
       slots[slotIndex] = (long) hash << Integer.SIZE | count;
     }
     return count == recordCount ? records : Arrays.copyOf(records, count);
+  }
+
+  /** Returns a number that identifies a key of 1 to 7 bytes, or 0 for any other. */
+  private long packShortKey(int record) {
+    int keyLength = getKeyLength(record);
+    return keyLength < Long.BYTES
+        ? UnitKeys.packWord(buffer, record + KEY_OFFSET, keyLength) | keyLength
+        : 0;
   }
 
   private NavigableMap<byte[], Unit> getSortedUnits() {

@@ -177,7 +177,8 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
     return number < 9 ? OutcomeKeys.getSessionKey(key) : key;
   }
 
+  /** Four consecutive numbers give keys that differ only in their lengths, of 6 to 9 bytes. */
   private static byte[] createKey(int number) {
-    return UnitKeys.createFieldKey(number);
+    return Arrays.copyOf(UnitKeys.createFieldKey(number >> 2), 6 + (number & 3));
   }
 }
