@@ -102,6 +102,21 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
         .allMatch(replica -> replica.getStore().getHeapBytes() < 400_000);
   }
 
+  /** The unit of the epoch leaves a row without a tree, which a snapshot copies in one step. */
+  @Test
+  void snapshotHasTheOutcomesOfAResidentSession() {
+    leader.onLeadershipAcquired(this, 1);
+    log.writeUnit(SystemContexts.OUTCOMES, new byte[] {0}, new byte[1]);
+    log.writeUnit(SystemContexts.OUTCOMES, createOutcomeKey(0), new byte[2]);
+    log.writeUnit(SystemContexts.OUTCOMES, createOutcomeKey(30), new byte[3]);
+    commitWrites();
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    restored.restoreChunk(leader.openSnapshot().readChunk());
+
+    assertThat(listUnits(restored)).hasSize(3).isEqualTo(listUnits(follower));
+  }
+
   @Test
   void deferredWriterMayNotWriteRecords() {
     leader.onLeadershipAcquired(this, 1);
