@@ -1,5 +1,7 @@
 # Applying writes in place, and the cache in rows
 
+Grants and decisions have since moved to [append-only logs](record-logs.md), and recent outcomes to [queues](outcome-queues.md).
+
 ## Problem
 With [rows in slabs](rows-in-slabs.md) the stored data had no objects, but every access made some. A follower decoded a context, a key, a value and a record for each write,
 and copied the previous value to discard it. The leader kept an undo object for each. The cache was still a map object and pages for each context.
