@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One run: rounds of faults under load, a crash of all nodes, restores, and the verdict. */
 final class CheckRun {
@@ -40,6 +42,15 @@ final class CheckRun {
 
   private static final List<Fault> PROCESS_FAULTS =
       List.of(Fault.PAUSE, Fault.KILL, Fault.TERMINATE, Fault.REBOOT);
+
+  private static final List<String> LOGGED_COUNTERS =
+      List.of(
+          "read.snapshot_results",
+          "read.local_gates",
+          "read.cuts",
+          "read.shared_runs",
+          "read.fallbacks",
+          "coordinator.late_effects");
 
   record Report(History history, List<Violation> violations) {}
 
@@ -149,7 +160,7 @@ final class CheckRun {
         faults.copyDisks();
       }
       faults.endOutages();
-      recorder.logEvent("the cluster is healthy");
+      recorder.logEvent("the cluster is healthy; " + describeCounters(statusJson));
     }
     administrator.awaitOperations();
   }
@@ -180,6 +191,14 @@ final class CheckRun {
     CommandLineTool tool = new CommandLineTool(cluster);
     String output = tool.requireSuccess("status", "--check", "--json");
     return output.substring(output.indexOf('{'));
+  }
+
+  /** Shows which paths the traffic has reached since the nodes' last starts. */
+  private static String describeCounters(String statusJson) {
+    JsonNode counters = JsonMapper.shared().readTree(statusJson).path("counters");
+    return LOGGED_COUNTERS.stream()
+        .map(name -> name + "=" + counters.path(name).asLong(0))
+        .collect(Collectors.joining(" "));
   }
 
   private void restoreBackup(Recorder.Backup backup) throws IOException {

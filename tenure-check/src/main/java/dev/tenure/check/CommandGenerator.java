@@ -24,6 +24,10 @@ final class CommandGenerator {
   private static final int FIRST_EDGE_CELL = 8;
   private static final int INCREMENT_PERCENT = 15;
   private static final int RECENT_TIMER_COUNT = 8;
+
+  /** More steps than a run on the event loop has, and more units than a read without a gate. */
+  private static final int ABSENT_KEY_COUNT = 2_100;
+
   private static final List<Storage> DATA_STORAGES =
       List.of(Storage.FIELD, Storage.MAP_ENTRY, Storage.KEY_RANGE, Storage.CONTEXT);
 
@@ -56,12 +60,30 @@ final class CommandGenerator {
       return new Command(token, drawSteps(true), Action.SEND_FAILING, drawCell(), 0);
     } else if (percentile < 36) {
       return new Command(token, drawSteps(true), Action.ABORT, 0, 0);
+    } else if (percentile >= 90) {
+      return drawLargeRead(token);
     }
     List<Step> steps =
         percentile < 40
             ? List.of(drawEdgeWrite())
             : percentile < 44 ? createEdgeReads() : drawSteps(percentile < 75);
     return new Command(token, steps, Action.NONE, 0, 0);
+  }
+
+  /**
+   * Reads every data register of one busy cell, which may share the table's shard, of the six
+   * busiest, or of all. The registers show whether the read saw one instant.
+   */
+  private Command drawLargeRead(long token) {
+    int cellCount = List.of(1, 1, 6, Cell.COUNT).get(random.nextInt(4));
+    int firstCell = cellCount == 1 ? random.nextInt(6) : 0;
+    List<Step> steps = new ArrayList<>();
+    for (int cell = firstCell; cell < firstCell + cellCount; cell++) {
+      for (Storage storage : DATA_STORAGES) {
+        steps.add(Step.of(new Register(cell, storage), false));
+      }
+    }
+    return new Command(token, steps, Action.READ_ABSENT_KEYS, firstCell, ABSENT_KEY_COUNT);
   }
 
   private List<Step> drawSteps(boolean hasWrite) {

@@ -44,7 +44,9 @@ final class HttpCaller implements AutoCloseable {
   Answer sendCommand(int node, Command command, @Nullable String idempotencyKey) {
     HttpRequest.Builder request =
         createRequest(node, "contexts/Table/" + Table.getRef(command.token()).getId() + "/execute")
-            .POST(HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(List.of(command))));
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    JSON.writeValueAsString(List.of(command.toArgument()))));
     if (idempotencyKey != null) {
       request.header("Idempotency-Key", idempotencyKey);
     }

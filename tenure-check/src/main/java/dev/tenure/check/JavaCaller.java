@@ -26,7 +26,8 @@ final class JavaCaller {
 
   static Reply sendCommand(TenureClient client, Command command) {
     return awaitReply(
-        false, () -> client.submit(Table.getRef(command.token()), Table::execute, command));
+        false,
+        () -> client.submit(Table.getRef(command.token()), Table::execute, command.toArgument()));
   }
 
   static Answer lookUpOutcome(TenureClient client, Outcome.Unknown<?> unknown) {

@@ -98,6 +98,14 @@ public class Cell {
     }
   }
 
+  void readAbsentKeys(long keyCount) {
+    for (long key = 0; key < keyCount; key++) {
+      if (entries.containsKey(Long.toString(key))) {
+        throw new IllegalStateException(id + " has the key " + key + ", which no command writes");
+      }
+    }
+  }
+
   boolean tryIncrement(long limit) {
     if (counter >= limit) {
       return false;

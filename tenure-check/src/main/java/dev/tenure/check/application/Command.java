@@ -21,7 +21,19 @@ public record Command(long token, List<Step> steps, Action action, int cell, lon
     /** Sends a follow-up that throws. */
     SEND_FAILING,
     /** Cancels the timer of the command whose token is {@code argument}. */
-    CANCEL
+    CANCEL,
+    /** Looks up {@code argument} absent keys of the cell, which makes the event a large read. */
+    READ_ABSENT_KEYS
+  }
+
+  /**
+   * Returns the argument of the call. A large read sends only the part of its token that {@link
+   * Table} uses, so that concurrent calls are equal and can share a run.
+   */
+  public Command toArgument() {
+    return action == Action.READ_ABSENT_KEYS
+        ? new Command(1 + (token - 1) % Table.TOKEN_PERIOD, steps, action, cell, argument)
+        : this;
   }
 
   public boolean hasWrite() {

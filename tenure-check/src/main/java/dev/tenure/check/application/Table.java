@@ -15,6 +15,11 @@ import java.util.Map;
 public class Table {
   public static final int COUNT = 4;
 
+  private static final int FIND_BY_ID_PERIOD = 3;
+
+  /** Tokens that differ by a multiple of this select the same table, and find cells alike. */
+  static final int TOKEN_PERIOD = COUNT * FIND_BY_ID_PERIOD;
+
   @SuppressWarnings("UnusedVariable") // The runtime reads it.
   @Id
   private final String id;
@@ -55,6 +60,7 @@ public class Table {
       case SEND_FAILING -> Tenure.sendEvent(Cell.getRef(command.cell()), Cell::failDelivery, token);
       case CANCEL ->
           wasTimerCancelled = getCell(command.cell(), token).cancelDelivery(command.argument());
+      case READ_ABSENT_KEYS -> getCell(command.cell(), token).readAbsentKeys(command.argument());
     }
     Result result = new Result(Version.getNumber(), tokens, wasTimerCancelled);
     if (isAborted) {
@@ -66,7 +72,9 @@ public class Table {
   /** A third of the events find their cells by id, for which the runtime must prove ownership. */
   private Cell getCell(int index, long token) {
     Cell cell =
-        token % 3 == 0 ? Tenure.findContext(Cell.getRef(index)).orElse(null) : cells.get(index);
+        token % FIND_BY_ID_PERIOD == 0
+            ? Tenure.findContext(Cell.getRef(index)).orElse(null)
+            : cells.get(index);
     if (cell == null) {
       throw new IllegalStateException("cell " + index + " does not exist");
     }

@@ -98,7 +98,7 @@ final class StateChecker {
             expectedDeliveries.merge(command.argument(), -1, Integer::sum);
           }
         }
-        case NONE, ABORT -> {}
+        case NONE, ABORT, READ_ABSENT_KEYS -> {}
       }
     }
     Map<Long, Integer> counters = new HashMap<>();
