@@ -76,7 +76,8 @@ final class RegistrationWorkload implements ChaosWorkload {
   @Override
   public void finishLoad() throws IOException {
     tool.awaitSuccess("replay", requireNonNull(replay));
-    tool.runCommand("export", clusterOption, exportDirectory);
+    // The check is of what events can read, and not of a backup.
+    tool.runCommand("export", "--by-events", clusterOption, exportDirectory);
   }
 
   @Override

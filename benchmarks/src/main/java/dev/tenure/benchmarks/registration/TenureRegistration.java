@@ -98,7 +98,15 @@ final class TenureRegistration implements RegistrationSystem {
 
   @Override
   public void exportState(Path exportDirectory) throws IOException {
-    createCommand("export", exportDirectory).run(System.err::println);
+    // The check is of what events can read, and not of a backup.
+    Subprocess.of(
+            executable,
+            "export",
+            "--by-events",
+            "--cluster",
+            cluster.getDescriptorFile(),
+            exportDirectory)
+        .run(System.err::println);
   }
 
   @Override

@@ -9,8 +9,13 @@ import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +28,15 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs {@code bin/tenure backup} and {@code restore} on real processes under registration load. */
+/** Runs backup, restore and the data commands on real processes under registration load. */
 @Timeout(600)
 class BackupIT {
 
   private static final int RATE = Integer.getInteger("backup.rate", 200);
+
+  /** The highest limit keeps the test independent of the machine's speed. */
+  private static final String MAX_PAUSE_OPTION =
+      "--max-pause-ms=" + Integer.getInteger("backup.pause", 1_000);
 
   /** The number of committed requests in a progress line of the replay. */
   private static final Pattern COMMITTED_COLUMN = Pattern.compile("\\[[# ]+] +([0-9,]+) ");
@@ -63,7 +72,13 @@ class BackupIT {
     try (LocalCluster restored = LocalCluster.start(directory.resolve("restored"), settings)) {
       System.out.print(runTenure(0, "restore", "--cluster", restored.getDescriptorFile(), backup));
       runRegistration(
-          output, "export", "--cluster", restored.getDescriptorFile(), directory.resolve("export"));
+          output,
+          "export",
+          "--by-events",
+          "--cluster",
+          restored.getDescriptorFile(),
+          directory.resolve("export"));
+      checkDataCommands(restored.getDescriptorFile(), backup);
     }
 
     runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
@@ -86,17 +101,66 @@ class BackupIT {
       Thread.sleep(20);
     }
     committedCountBeforeBackup = countCommittedRequests();
-    // The highest limit keeps the test independent of the machine's speed.
-    System.out.print(
-        runTenure(
-            0,
-            "backup",
-            "--cluster",
-            descriptor,
-            "--max-pause-ms",
-            Integer.getInteger("backup.pause", 1_000),
-            backup));
+    System.out.print(runTenure(0, "backup", "--cluster", descriptor, MAX_PAUSE_OPTION, backup));
+    Path export = directory.resolve("export-under-load");
+    runRegistration(output, "export", "--cluster", descriptor, MAX_PAUSE_OPTION, export);
+    runRegistration(output, "check", directory.resolve("catalog"), export);
     replay.join();
+  }
+
+  /** Compares the commands that read a cut or a listing with the export by events. */
+  private void checkDataCommands(Path descriptor, Path backup) throws Exception {
+    runRegistration(
+        output, "export", "--cluster", descriptor, MAX_PAUSE_OPTION, directory.resolve("cut"));
+    assertThat(directory.resolve("cut").toFile().list())
+        .containsOnly(directory.resolve("export").toFile().list());
+    for (String name : directory.resolve("export").toFile().list()) {
+      assertThat(directory.resolve("cut").resolve(name))
+          .hasSameBinaryContentAs(directory.resolve("export").resolve(name));
+    }
+    List<String> sectionIds =
+        Files.readAllLines(directory.resolve("export/sections.csv")).stream()
+            .skip(1)
+            .map(row -> row.split(",", -1)[0])
+            .toList();
+    assertThat(runTenure(0, "list", "--cluster", descriptor, "Section").lines())
+        .containsExactlyInAnyOrderElementsOf(sectionIds);
+    assertThat(listOverHttp(descriptor, "Section")).containsExactlyInAnyOrderElementsOf(sectionIds);
+
+    runTenure(0, "export", "--backup", backup, "--class", "Section", directory.resolve("json"));
+    String name = "Section/" + sectionIds.getFirst();
+    assertThat(runTenure(0, "inspect", "--cluster", descriptor, name, "--json").strip())
+        .isEqualTo(Files.readAllLines(directory.resolve("json/Section.jsonl")).getFirst());
+    assertThat(runTenure(0, "inspect", "--cluster", descriptor, name))
+        .startsWith(name + " on shard ")
+        .contains("[\"Course/");
+    assertThat(runTenure(0, "migrate", "--cluster", descriptor, "Section.getSeats"))
+        .contains("Called Section.getSeats on " + sectionIds.size() + " contexts.");
+  }
+
+  private static List<String> listOverHttp(Path descriptor, String className) throws Exception {
+    String address =
+        JsonMapper.shared().readTree(descriptor).at("/nodes/0/http_address").asString();
+    String token = Files.readString(descriptor.resolveSibling("credentials/client.token")).strip();
+    List<String> ids = new ArrayList<>();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (String query = "?limit=7"; query != null; ) {
+        HttpRequest request =
+            HttpRequest.newBuilder(
+                    URI.create("http://" + address + "/v1/contexts/" + className + query))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        JsonNode page =
+            JsonMapper.shared()
+                .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+        page.get("ids").forEach(id -> ids.add(id.asString()));
+        query =
+            page.get("next_cursor").isNull()
+                ? null
+                : "?limit=7&cursor=" + page.get("next_cursor").asString();
+      }
+    }
+    return ids;
   }
 
   private int countCommittedRequests() {

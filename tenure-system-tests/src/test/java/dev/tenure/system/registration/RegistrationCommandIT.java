@@ -105,7 +105,8 @@ class RegistrationCommandIT {
             .toList();
     assertThat(outcomes).isNotEmpty().doesNotContain("unknown");
 
-    runOnCluster("export", directory.resolve("export"));
+    runRegistration(
+        output, "export", "--by-events", "--cluster", cluster.getDescriptorFile(), directory.resolve("export"));
     runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
     int versionTotal =
         Files.readAllLines(directory.resolve("export/students.csv")).stream()

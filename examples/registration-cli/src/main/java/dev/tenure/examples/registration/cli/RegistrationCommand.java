@@ -93,12 +93,27 @@ public final class RegistrationCommand {
               paramLabel = "FILE",
               description = CLUSTER_DESCRIPTION)
           Path descriptor,
+      @Option(
+              names = "--by-events",
+              description =
+                  "Read through the application's methods, with the client token alone. It fails if the state changes.")
+          boolean isByEvents,
+      @Option(
+              names = "--max-pause-ms",
+              defaultValue = "50",
+              paramLabel = "MILLISECONDS",
+              description = "How long the cut may delay commits. Default: ${DEFAULT-VALUE}.")
+          int maxPauseMs,
       @Parameters(paramLabel = "DIRECTORY") Path directory)
       throws IOException {
-    try (TenureClient client = TenureClient.connect(descriptor)) {
-      new Exporter(client, directory).exportState();
-    } catch (ContextNotFoundException e) {
-      throw new InputException("the cluster has no catalog; run 'registration import' first", e);
+    if (isByEvents) {
+      try (TenureClient client = TenureClient.connect(descriptor)) {
+        new Exporter(new EventStateReader(client), directory).exportState();
+      } catch (ContextNotFoundException e) {
+        throw new InputException(StateReader.MISSING_MESSAGE, e);
+      }
+    } else {
+      new Exporter(new CutStateReader(descriptor, maxPauseMs, directory), directory).exportState();
     }
     out.println("Exported the state to " + directory + ".");
   }

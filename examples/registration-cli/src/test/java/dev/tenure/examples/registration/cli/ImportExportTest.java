@@ -327,7 +327,9 @@ class ImportExportTest {
     exportState();
     dropImportedSection();
     Exporter exporter =
-        new Exporter(new TenureClient(new InterruptibleConnection(20)), exportDirectory);
+        new Exporter(
+            new EventStateReader(new TenureClient(new InterruptibleConnection(20))),
+            exportDirectory);
     assertThatThrownBy(exporter::exportState).isInstanceOf(CancellationException.class);
     assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(1);
     assertThat(CsvTable.listFiles(exportDirectory)).hasSize(4);
@@ -517,7 +519,7 @@ class ImportExportTest {
   }
 
   private void exportState(Connection connection) throws IOException {
-    new Exporter(new TenureClient(connection), exportDirectory).exportState();
+    new Exporter(new EventStateReader(new TenureClient(connection)), exportDirectory).exportState();
   }
 
   private List<String> readExportedFiles() throws IOException {
