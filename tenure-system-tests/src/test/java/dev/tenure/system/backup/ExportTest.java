@@ -1,5 +1,8 @@
 package dev.tenure.system.backup;
 
+import java.util.stream.Stream;
+import dev.tenure.core.schema.ClassModel;
+
 import static dev.tenure.system.backup.SimulatedBackups.restoreNewCluster;
 import static dev.tenure.system.backup.SimulatedBackups.startCluster;
 import static dev.tenure.system.backup.SimulatedBackups.takeBackup;
@@ -45,6 +48,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 class ExportTest {
   private static final JsonMapper MAPPER = new JsonMapper();
+  private static final ContextKey ZOO_KEY = StoredNames.getContextKey(Ref.of(Zoo.class, "zoo"));
   private static final String ZOO_LINE =
       """
       {"@type":"Zoo","@id":"zoo","animals":{"cat":"cat","owl":"owl \\"é\\"\\n"},"closedDays":null,\
@@ -150,6 +154,28 @@ class ExportTest {
         .isEqualTo(Map.of(sources.get(0).getId(), -7L, destinations.get(0).getId(), 7L));
   }
 
+  static Stream<Path> listReleasedBackups() throws IOException {
+    return StoredFormatTest.listFixtures().map(fixture -> fixture.resolve("cluster.backup"));
+  }
+
+  /** Each backup has a decided event whose participants hold only their grants. */
+  @ParameterizedTest
+  @MethodSource("listReleasedBackups")
+  void exportOfAReleasedBackupEqualsItsRestoredState(Path backupFile) throws IOException {
+    byte[] backup = Files.readAllBytes(backupFile);
+    BackupExporter exporter = new BackupExporter(verifyBackup(backup), Long.MAX_VALUE);
+    SimulatedCluster restored = restoreNewCluster(backup, 3);
+    int lineCount = 0;
+    for (ClassModel model : exporter.getSchema().getClasses()) {
+      for (String line : exportClass(exporter, model.toString()).lines().toList()) {
+        ContextKey context = new ContextKey(model.getRootId(), MAPPER.readTree(line).get("@id").asString());
+        assertThat(inspectContext(restored, context, true)).isEqualTo(line + "\n");
+        lineCount++;
+      }
+    }
+    assertThat(lineCount).isGreaterThan(1);
+  }
+
   @Test
   void everyClassIsWrittenWithItsSubclassesAndAllKindsOfFields() throws IOException {
     BackupExporter exporter = createExporter(startZoo());
@@ -172,7 +198,7 @@ class ExportTest {
     SimulatedCluster cluster = startZoo();
     Ref<Zoo> zoo = Ref.of(Zoo.class, "zoo");
     cluster.getClient().call(zoo, Zoo::addNotes, 5, 1_000_000);
-    assertThat(runInspection(cluster, true).getText())
+    assertThat(runInspection(cluster, ZOO_KEY, true).getText())
         .contains("Zoo/zoo exceed the limit", "tenure export");
     for (int count = 0; count < 6; count++) {
       cluster.getClient().call(zoo, Zoo::addNotes, 100_000, 1);
@@ -185,10 +211,10 @@ class ExportTest {
   @Test
   void inspectionEqualsTheExportAndItsSummaryIsTruncated() throws IOException {
     SimulatedCluster cluster = startZoo();
-    assertThat(inspectZoo(cluster, true)).isEqualTo(ZOO_LINE);
+    assertThat(inspectContext(cluster, ZOO_KEY, true)).isEqualTo(ZOO_LINE);
 
     cluster.getClient().call(Ref.of(Zoo.class, "zoo"), Zoo::addNotes, 500, 1);
-    JsonNode summary = MAPPER.readTree(inspectZoo(cluster, false));
+    JsonNode summary = MAPPER.readTree(inspectContext(cluster, ZOO_KEY, false));
     assertThat(summary.get("notes").size()).isEqualTo(20);
     assertThat(summary.get("@truncated").toString()).isEqualTo("{\"notes\":500}");
   }
@@ -239,19 +265,17 @@ class ExportTest {
                 line -> MAPPER.treeToValue(line, Bank.Statement.class)));
   }
 
-  private static AdminResult runInspection(SimulatedCluster cluster, boolean isComplete) {
-    ContextKey zoo = StoredNames.getContextKey(Ref.of(Zoo.class, "zoo"));
-    int shard = zoo.getHashShard(cluster.getShardCount());
+  private static AdminResult runInspection(SimulatedCluster cluster, ContextKey context, boolean isComplete) {
+    int shard = context.getHashShard(cluster.getShardCount());
     return new SimulatedConnection(cluster)
         .runCommand(
             DataCommands.INSPECT,
-            new TreeMap<>(Map.of(shard, DataCommands.encodeInspect(shard, zoo, isComplete))))
+            new TreeMap<>(Map.of(shard, DataCommands.encodeInspect(shard, context, isComplete))))
         .get(shard);
   }
 
-  private static String inspectZoo(SimulatedCluster cluster, boolean isComplete)
-      throws IOException {
-    byte[] recording = runInspection(cluster, isComplete).getBodyOrThrow();
+  private static String inspectContext(SimulatedCluster cluster, ContextKey context, boolean isComplete) throws IOException {
+    byte[] recording = runInspection(cluster, context, isComplete).getBodyOrThrow();
     ByteArrayOutputStream json = new ByteArrayOutputStream();
     JsonTreeWriter.writeLine(
         json, /* quotesLongs= */ false, tree -> TreeRecording.replayTree(recording, tree));

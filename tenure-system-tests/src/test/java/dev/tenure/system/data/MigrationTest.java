@@ -1,5 +1,8 @@
 package dev.tenure.system.data;
 
+import dev.tenure.core.store.HashOrder;
+import dev.tenure.core.unit.ContextKey;
+
 import static dev.tenure.system.data.Folders.ROOT;
 import static dev.tenure.system.data.Folders.createIds;
 import static dev.tenure.system.data.Folders.getRef;
@@ -93,6 +96,12 @@ class MigrationTest {
     readVisitCounts(cluster, 100)
         .forEach((id, count) -> assertThat(count).isEqualTo(id.endsWith("9") ? 3 : 2));
     cluster.checkInvariants();
+  }
+
+  /** With another order, a migration that resumes after an upgrade would repeat and skip calls. */
+  @Test
+  void orderOfContextsIsThatOfTheStoredProgress() {
+    assertThat(HashOrder.computeHash(new ContextKey(1_000, "s42"))).isEqualTo(4081162576L);
   }
 
   @Test
