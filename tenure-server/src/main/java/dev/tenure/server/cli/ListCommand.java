@@ -2,13 +2,17 @@ package dev.tenure.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tenure.Ref;
+import dev.tenure.client.Connection;
 import dev.tenure.client.ContextLister;
 import dev.tenure.client.RefusedException;
-import dev.tenure.client.TenureClient;
+import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Message;
+import dev.tenure.core.listing.ContextFilter;
+import dev.tenure.server.monitor.InspectionCommands;
 import dev.tenure.server.topology.AdminSession;
-import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
@@ -25,6 +29,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Prints the id of each context of a class and its subclasses, in no particular order.")
 final class ListCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
   @Mixin ClusterOption cluster;
 
   @Parameters(paramLabel = "CLASS", description = "A simple or qualified class name.")
@@ -38,25 +44,33 @@ final class ListCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Class<?> type;
-    try (AdminSession session = cluster.openAdminSession()) {
-      type = Deployments.downloadSchema(session).getClassModel(className).getType();
-    }
-    try (TenureClient client = TenureClient.connect(cluster.descriptorFile)) {
-      Stream<? extends Ref<?>> refs =
-          isUnownedOnly ? client.listUnownedContexts(type) : client.listContexts(type);
+    ContextFilter filter = fetchFilter();
+    Connection connection = Connection.open(cluster.descriptorFile);
+    try {
+      Stream<String> ids = ContextLister.of(connection, filter).streamIds();
       if (isCountOnly) {
-        System.out.println(refs.count());
+        System.out.println(ids.count());
         return ExitCode.OK;
       }
       // One write for each batch. A reader that has gone, such as head, ends the listing.
       boolean isWritten =
-          refs.map(Ref::getId)
-              .gather(Gatherers.windowFixed(ContextLister.DEFAULT_PAGE_SIZE))
+          ids.gather(Gatherers.windowFixed(ContextLister.DEFAULT_PAGE_SIZE))
               .allMatch(ListCommand::tryPrintLines);
       return isWritten ? ExitCode.OK : ExitCode.SOFTWARE;
     } catch (RefusedException e) {
       throw new IOException("the listing is incomplete: " + e.getMessage(), e);
+    } finally {
+      connection.close();
+    }
+  }
+
+  /** A node resolves the name, since loading the application here would take seconds. */
+  private ContextFilter fetchFilter() throws IOException {
+    try (AdminSession session = cluster.openAdminSession()) {
+      Message arguments = writer -> writer.writeString(className).writeBoolean(isUnownedOnly);
+      AdminResult result =
+          session.sendToLeader(0, InspectionCommands.CREATE_FILTER, arguments, TIMEOUT).join();
+      return ContextFilter.readFrom(new ByteReader(result.getBodyOrThrow()));
     }
   }
 

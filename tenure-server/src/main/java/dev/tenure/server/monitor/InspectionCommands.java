@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.shard.ShardHost;
@@ -36,6 +37,9 @@ public final class InspectionCommands {
 
   /** Takes a context key and returns its neighborhood. Runs on the leader of its hash shard. */
   static final String DESCRIBE_CONTEXT = "describe-context";
+
+  /** Takes a class name and {@code isUnownedOnly}, and returns their {@link ContextFilter}. */
+  public static final String CREATE_FILTER = "create-context-filter";
 
   private static final int MAX_CONCURRENT_COMMANDS = 4;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
@@ -70,6 +74,7 @@ public final class InspectionCommands {
     commands.registerJsonCommand(PROFILE, ProfileRequest.class, commands::profileAccess);
     commands.registerJsonCommand(RESOLVE_NAMES, NameQuery.class, commands::resolveNames);
     node.getAdminRegistry().registerCommand(DESCRIBE_CONTEXT, commands::describeContext);
+    node.getAdminRegistry().registerCommand(CREATE_FILTER, commands::createFilter);
   }
 
   private <T> void registerJsonCommand(
@@ -165,6 +170,13 @@ public final class InspectionCommands {
         context.getHashShard(map.getShardCount()),
         SystemEvents.encodeDescribe(context),
         reply -> callback.accept(AdminResult.ofReply(reply)));
+  }
+
+  private void createFilter(ByteReader arguments, Consumer<AdminResult> callback) {
+    Class<?> type =
+        runner.getApplication().code().getSchema().getClassModel(arguments.readString()).getType();
+    ContextFilter filter = ContextFilter.of(type, arguments.readBoolean());
+    callback.accept(AdminResult.ofSuccess(filter::writeTo));
   }
 
   private @Nullable String findExactReadSite(UnitId unit) {

@@ -1,8 +1,5 @@
 package dev.tenure.system.backup;
 
-import java.util.stream.Stream;
-import dev.tenure.core.schema.ClassModel;
-
 import static dev.tenure.system.backup.SimulatedBackups.restoreNewCluster;
 import static dev.tenure.system.backup.SimulatedBackups.startCluster;
 import static dev.tenure.system.backup.SimulatedBackups.takeBackup;
@@ -16,6 +13,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.node.DataCommands;
+import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
@@ -39,6 +37,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,7 +167,8 @@ class ExportTest {
     int lineCount = 0;
     for (ClassModel model : exporter.getSchema().getClasses()) {
       for (String line : exportClass(exporter, model.toString()).lines().toList()) {
-        ContextKey context = new ContextKey(model.getRootId(), MAPPER.readTree(line).get("@id").asString());
+        ContextKey context =
+            new ContextKey(model.getRootId(), MAPPER.readTree(line).get("@id").asString());
         assertThat(inspectContext(restored, context, true)).isEqualTo(line + "\n");
         lineCount++;
       }
@@ -265,7 +265,8 @@ class ExportTest {
                 line -> MAPPER.treeToValue(line, Bank.Statement.class)));
   }
 
-  private static AdminResult runInspection(SimulatedCluster cluster, ContextKey context, boolean isComplete) {
+  private static AdminResult runInspection(
+      SimulatedCluster cluster, ContextKey context, boolean isComplete) {
     int shard = context.getHashShard(cluster.getShardCount());
     return new SimulatedConnection(cluster)
         .runCommand(
@@ -274,7 +275,8 @@ class ExportTest {
         .get(shard);
   }
 
-  private static String inspectContext(SimulatedCluster cluster, ContextKey context, boolean isComplete) throws IOException {
+  private static String inspectContext(
+      SimulatedCluster cluster, ContextKey context, boolean isComplete) throws IOException {
     byte[] recording = runInspection(cluster, context, isComplete).getBodyOrThrow();
     ByteArrayOutputStream json = new ByteArrayOutputStream();
     JsonTreeWriter.writeLine(

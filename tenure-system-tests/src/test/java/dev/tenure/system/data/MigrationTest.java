@@ -1,8 +1,5 @@
 package dev.tenure.system.data;
 
-import dev.tenure.core.store.HashOrder;
-import dev.tenure.core.unit.ContextKey;
-
 import static dev.tenure.system.data.Folders.ROOT;
 import static dev.tenure.system.data.Folders.createIds;
 import static dev.tenure.system.data.Folders.getRef;
@@ -18,6 +15,8 @@ import dev.tenure.core.execution.Migration;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.store.HashOrder;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.value.ExceptionCodec;
 import dev.tenure.server.data.Migrator;

@@ -106,7 +106,12 @@ class RegistrationCommandIT {
     assertThat(outcomes).isNotEmpty().doesNotContain("unknown");
 
     runRegistration(
-        output, "export", "--by-events", "--cluster", cluster.getDescriptorFile(), directory.resolve("export"));
+        output,
+        "export",
+        "--by-events",
+        "--cluster",
+        cluster.getDescriptorFile(),
+        directory.resolve("export"));
     runRegistration(output, "check", directory.resolve("catalog"), directory.resolve("export"));
     int versionTotal =
         Files.readAllLines(directory.resolve("export/students.csv")).stream()

@@ -29,6 +29,10 @@ public record ContextFilter(int rootId, int classId, boolean isUnownedOnly) {
     return new ContextFilter(reader.readInt(), reader.readInt(), reader.readBoolean());
   }
 
+  public ByteWriter writeTo(ByteWriter writer) {
+    return writer.writeInt(rootId).writeInt(classId).writeBoolean(isUnownedOnly);
+  }
+
   /** Returns whether every existing context with {@link #rootId} is selected. */
   public boolean selectsAll() {
     return classId == rootId && !isUnownedOnly;
@@ -37,11 +41,7 @@ public record ContextFilter(int rootId, int classId, boolean isUnownedOnly) {
   /** Returns the payload of an event whose result is the list of the selected {@code ids}. */
   public byte[] encodeEvent(List<String> ids) {
     ByteWriter arguments =
-        new ByteWriter()
-            .writeInt(rootId)
-            .writeInt(classId)
-            .writeBoolean(isUnownedOnly)
-            .writeList(ids, (id, output) -> output.writeString(id));
+        writeTo(new ByteWriter()).writeList(ids, (id, output) -> output.writeString(id));
     return Invocation.ofSystemEvent(
             SystemContexts.APPLICATION, EVENT_NUMBER, arguments.toByteArray())
         .encode();
