@@ -1,5 +1,7 @@
 # An export during writes held a state that never existed
 
+The default export now reads one cut; see [export-from-the-backup-cut.md](../export-from-the-backup-cut.md). This entry describes `--by-events`.
+
 **Found by** a reviewer, in the manual, which only advised against it. On three nodes with 300 requests/s, `export` exited with 0, and its rosters contradicted its schedules.
 
 **Cause.** Each context is read by its own event, since one event cannot read 400,000 students.
