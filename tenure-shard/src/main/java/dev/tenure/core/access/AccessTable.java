@@ -9,6 +9,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,10 @@ public final class AccessTable {
   private final LinkedHashSet<Acquisition> awaitedHolders = new LinkedHashSet<>();
   private final Counters.Counter waitCounter;
   private final List<Consumer<ContextClaims>> observers = new ArrayList<>();
+
+  /** The work of ordering waiters, which must not grow with the square of a queue's length. */
+  long waiterComparisonCount;
+
   private long lastTicket;
   private boolean isWakeScheduled;
 
@@ -148,7 +153,7 @@ public final class AccessTable {
   /** Grants an idle {@code request}, turns it back or queues it. */
   void submitRequest(ContextRequest request, long nowNs) {
     ContextAccess access = openContext(request.claims);
-    Verdict verdict = access.evaluateRequest(request, nowNs);
+    Verdict verdict = access.evaluateRequest(request, access.waiters, nowNs);
     if (verdict != Verdict.WAIT) {
       applyVerdict(access, request, verdict, nowNs);
     } else {
@@ -208,6 +213,7 @@ public final class AccessTable {
     queuedContexts.add(access);
     if (request != access.waiters.getLast()) {
       request.blocker = null;
+      request.isNewlyAhead = true;
       markChanged(access);
     }
   }
@@ -291,11 +297,23 @@ public final class AccessTable {
   private List<ContextRequest> evaluateQueue(ContextAccess access) {
     long nowNs = scheduler.getNowNs();
     List<ContextRequest> changed = new ArrayList<>();
-    for (ContextRequest waiter : access.waiters) {
-      Verdict verdict = access.evaluateRequest(waiter, nowNs);
+    // A waiter that no earlier one blocked can only be blocked by one that has changed since.
+    List<ContextRequest> newBlockers = new ArrayList<>();
+    for (int index = 0; index < access.waiters.size(); index++) {
+      ContextRequest waiter = access.waiters.get(index);
+      boolean wasBlocking = waiter.isBlockingQueue() && !waiter.isNewlyAhead;
+      byte[] previousKey = waiter.contendedKey;
+      boolean wasUnblocked = waiter.blocker == null && !waiter.isNewlyAhead;
+      waiter.isNewlyAhead = false;
+      Verdict verdict =
+          access.evaluateRequest(
+              waiter, wasUnblocked ? newBlockers : access.waiters.subList(0, index), nowNs);
       if (verdict != Verdict.WAIT) {
         applyVerdict(access, waiter, verdict, nowNs);
         changed.add(waiter);
+      } else if (waiter.isBlockingQueue()
+          && !(wasBlocking && Arrays.equals(previousKey, waiter.contendedKey))) {
+        newBlockers.add(waiter);
       }
     }
     access.waiters.removeIf(waiter -> waiter.state != ContextRequest.State.WAITING);

@@ -94,8 +94,11 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     }
   }
 
-  /** Decides whether {@code request} can be granted, and records in it why it has to wait. */
-  Verdict evaluateRequest(ContextRequest request, long nowNs) {
+  /**
+   * Decides whether {@code request} can be granted, and records in it why it has to wait. {@code
+   * candidates} has, in their order, all waiters that may block it.
+   */
+  Verdict evaluateRequest(ContextRequest request, List<ContextRequest> candidates, long nowNs) {
     if (request.blocker != null && request.blocker.isBlockingQueue()) {
       return Verdict.WAIT;
     }
@@ -104,7 +107,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       return Verdict.TURN_BACK;
     }
     request.isStalled = false;
-    request.blocker = request.isRetained ? null : findBlockingWaiter(request);
+    request.blocker = request.isRetained ? null : findBlockingWaiter(request, candidates);
     request.contendedKey =
         request.blocker == null ? null : request.findContendedKey(request.blocker);
     if (request.blocker != null) {
@@ -302,9 +305,11 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     return table.cursor.moveTo(request.claims);
   }
 
-  private @Nullable ContextRequest findBlockingWaiter(ContextRequest request) {
-    for (int index = waiters.size() - 1; index >= 0; index--) {
-      ContextRequest waiter = waiters.get(index);
+  private @Nullable ContextRequest findBlockingWaiter(
+      ContextRequest request, List<ContextRequest> candidates) {
+    for (int index = candidates.size() - 1; index >= 0; index--) {
+      ContextRequest waiter = candidates.get(index);
+      table.waiterComparisonCount++;
       if (waiter.isBlockingQueue()
           && waiter.isQueuedBefore(request)
           && waiter.conflictsWith(request)) {

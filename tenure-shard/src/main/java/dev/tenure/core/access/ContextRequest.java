@@ -63,6 +63,9 @@ final class ContextRequest {
 
   boolean isOutranked;
 
+  /** Whether it was queued ahead of other waiters, which have not been compared with it since. */
+  boolean isNewlyAhead;
+
   /** The unit or range for which it, or its blocker, last had to wait. */
   byte[] awaitedKey = UnitKeys.MIN;
 

@@ -29,7 +29,8 @@ class AccessTableTest implements Acquisition.Listener {
           Effect.NONE);
 
   private final UnitStore store = new UnitStore();
-  private final AccessTable table = new AccessTable(store, new VirtualClock(0), new Counters());
+  private final VirtualClock clock = new VirtualClock(0);
+  private final AccessTable table = new AccessTable(store, clock, new Counters());
 
   @Test
   void writeWaitsForTheReaderOfARangeThatContainsIt() {
@@ -88,6 +89,20 @@ class AccessTableTest implements Acquisition.Listener {
     other.releaseAccess();
     assertThat(table.isHeld(SystemContexts.OUTCOMES, KEY)).isTrue();
     assertThat(table.isHeld(SystemContexts.OUTCOMES, otherKey)).isFalse();
+  }
+
+  @Test
+  void reviewOfALongQueueComparesNoUnchangedWaiters() {
+    assertThat(isGranted(WRITE)).isTrue();
+    for (int count = 0; count < 200; count++) {
+      assertThat(isGranted(EMPTY_RANGE)).isFalse();
+    }
+    clock.runFor(1);
+    long initialComparisonCount = table.waiterComparisonCount;
+    table.reviewWaiters();
+    clock.runFor(1);
+
+    assertThat(table.waiterComparisonCount).isEqualTo(initialComparisonCount);
   }
 
   @Override
