@@ -1,5 +1,7 @@
 # Congested windows, and the deadline on starved nodes
 
+**Superseded** in its rules for congestion by [one bound on running events](one-bound-on-running-events.md).
+
 ## Problem
 Two results were open. The [independent check](independent-check.md) had found `unknown` answers without a fault, and two
 HTTP answers after 10 s, on new JVMs that shared 8 cores. And under overload the goodput was 13,000 to 17,000/s, where

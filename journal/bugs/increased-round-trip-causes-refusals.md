@@ -1,4 +1,6 @@
-# A client refuses requests after its round trip rises above 500 ms (open)
+# A client refuses requests after its round trip rises above 500 ms
+
+**Fixed** since, by [the client's limiter](../client-limiter.md).
 
 **Found by** an independent tester. At 1,500 requests/s on three healthy nodes, a proxy raised the client's round trip from 20 to 620 ms. The client refused 1,342 of the next 7,500 requests as `overloaded`.
 It is a regression: the client refused none before it had a [request window](starved-nodes-depose-leaders.md). A constant 600 ms passes.

@@ -1,5 +1,7 @@
 # A relayed client had no limit on unread replies
 
+**The open case is fixed** since, by [announced results](../client-limiter.md).
+
 **Found by** an independent tester of the [relay for clients](endpoint-at-cut-link.md). A client that reached one of three nodes, at 50 Mbit/s, submitted 1,000 reads of 300 KB.
 Its small writes ended `unknown`, and another client had up to 183 requests refused over 14 s.
 

@@ -1,5 +1,7 @@
 # A client that saturates its link gets thousands of unknown outcomes
 
+**The open case is fixed** since, by [the client's limiter](../client-limiter.md).
+
 **Found by** an independent tester. A client submitted 500 writes of 1 KB a second for 30 s, through 2 Mbit/s to three healthy nodes. In three runs, 1,794 to 3,240 ended `unknown`.
 Before the [fix for an increased round trip](increased-round-trip-causes-refusals.md), 0, 211 and 0 did.
 

@@ -81,7 +81,11 @@ final class OutcomeDecoder<R extends @Nullable Object> {
     try {
       return resultDecoder.apply(body);
     } catch (RuntimeException | LinkageError e) {
-      return new UnreadableResult(e);
+      return new UnreadableResult(
+          body.length > 0
+              ? e
+              : new MalformedDataException(
+                  "the result did not arrive in time, or its type has changed"));
     }
   }
 

@@ -2,7 +2,7 @@ package dev.tenure.client;
 
 /**
  * The event <em>committed</em>, but its result has an enum constant or a class that the client's
- * version of the application lacks. Do not submit the event again.
+ * version of the application lacks, or it did not arrive in time. Do not submit the event again.
  */
 public final class UnreadableResultException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -13,6 +13,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace.Phase;
+import dev.tenure.core.environment.Network;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
@@ -124,6 +125,8 @@ public final class RequestAdmission {
   }
 
   public void handleRequest(Address client, Request received) {
+    // Replies report whether the ticks are late.
+    leader.requestTick();
     Request request = outcomes.resolveSubmissionTime(received);
     PendingRequest pending =
         new PendingRequest(
@@ -595,18 +598,25 @@ public final class RequestAdmission {
       boolean isReadable =
           outcome.status() != Reply.Status.COMMITTED
               || copy.id().matchesResultType(outcome.fingerprint());
+      Reply.Status status = isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH;
+      byte[] body = isSameCall && isReadable ? outcome.body() : new byte[0];
       Reply reply =
           new Reply(
-              isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH,
+              status,
               copy.id(),
               copy.number(),
               isLogged,
               pending.isResultDiscarded,
+              leader.getTicker().wasLatelySaturated(),
               outcomes.getEpoch(),
               outcome.shardCount(),
               homeShard,
-              isSameCall && isReadable ? outcome.body() : new byte[0]);
-      leader.getEnvironment().network().send(copy.client(), Channel.CLIENT, reply);
+              body);
+      Network network = leader.getEnvironment().network();
+      if (status == Reply.Status.COMMITTED && body.length > Reply.MAX_UNANNOUNCED_BYTES) {
+        network.send(copy.client(), Channel.CLIENT, reply.createAnnouncement());
+      }
+      network.send(copy.client(), Channel.CLIENT, reply);
     }
   }
 

@@ -123,7 +123,7 @@ final class EventWindow {
         isBlocking = nowNs - slot.startedNs > timeoutNs;
       } else if (stall.isShardSilent() || awaited == null) {
         // Healthy shards seem silent too while this loop is saturated.
-        isBlocking = !host.getTicker().isLoopSaturated();
+        isBlocking = !host.getTicker().wasLatelySaturated();
       } else {
         isBlocking =
             !isForHandDowns
@@ -176,7 +176,8 @@ final class EventWindow {
       return slot.event.findAwaitedContext();
     }
     Stall handedTo = slot.handedTo;
-    return handedTo == null || host.isShardSilent(handedTo.shard())
+    return handedTo == null
+            || (host.isShardSilent(handedTo.shard()) && !host.getTicker().wasLatelySaturated())
         ? null
         : handedTo.awaitedContext();
   }

@@ -15,6 +15,7 @@ public final class Ticker {
   private boolean isScheduled;
   private long dueNs;
   private int lateTickCount;
+  private long saturatedUntilNs = Long.MIN_VALUE;
 
   /** {@code onTick} receives the time, and returns whether it needs another tick. */
   public Ticker(Scheduler scheduler, LongPredicate onTick) {
@@ -30,6 +31,11 @@ public final class Ticker {
     }
   }
 
+  /** Returns whether the loop was saturated within the time that a queue may grow. */
+  public boolean wasLatelySaturated() {
+    return scheduler.getNowNs() < saturatedUntilNs;
+  }
+
   /** Returns whether the last two ticks were late, which one collection or pause does not cause. */
   boolean isLoopSaturated() {
     return lateTickCount > 1;
@@ -42,6 +48,9 @@ public final class Ticker {
 
   private void runTick() {
     lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
+    if (isLoopSaturated()) {
+      saturatedUntilNs = scheduler.getNowNs() + LIMITS.overloadDelayNs();
+    }
     isScheduled = false;
     if (onTick.test(scheduler.getNowNs())) {
       requestTick();

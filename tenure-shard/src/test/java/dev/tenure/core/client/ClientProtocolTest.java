@@ -342,14 +342,44 @@ class ClientProtocolTest {
   }
 
   @Test
-  void resentRequestAsksForItsOutcomeWhileALargeReplyIsArriving() {
+  void announcedCommitIsReportedWithoutAResultThatIsTooLate() {
     submitEvent();
     cluster.runFor(600);
+    cluster.replyLogged(0, Reply.Status.RESULT_FOLLOWS);
     cluster.isReceivingLargeReply = true;
-    cluster.runFor(6_000);
+    cluster.runFor(7_000);
+    assertStatuses();
+    cluster.runFor(500);
 
-    assertThat(cluster.sent).hasSize(3);
-    assertThat(cluster.getRequest(2).kind()).isEqualTo(Kind.TIMED_OUT);
+    assertThat(cluster.sent).hasSize(2);
+    assertStatuses(COMMITTED);
+    assertThat(completions.getFirst().body()).isEmpty();
+  }
+
+  @Test
+  void announcedReadIsRefusedIfItsResultIsTooLate() {
+    submitEvent();
+    cluster.replyUnlogged(0, Reply.Status.RESULT_FOLLOWS);
+    cluster.isReceivingLargeReply = true;
+    cluster.runFor(8_100);
+
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void requestIsNotResentBeforeALaterMessageIsAnswered() {
+    for (int count = 0; count < 10; count++) {
+      submitEvent();
+    }
+    for (int index = 0; index < 9; index++) {
+      cluster.runFor(80);
+      cluster.replyLogged(index, Reply.Status.COMMITTED);
+    }
+    assertThat(cluster.sent).hasSize(10);
+
+    cluster.runFor(600);
+    assertThat(cluster.sent).hasSize(11);
   }
 
   @Test

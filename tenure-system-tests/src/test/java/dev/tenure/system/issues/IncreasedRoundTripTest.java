@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A client treats a lasting increase of its round-trip time as a lagging leader. */
+/** A lasting increase of a client's round-trip time is no overload. */
 @TenureTest(IncreasedRoundTripTest.Counter.class)
 class IncreasedRoundTripTest {
   @Context
@@ -35,7 +35,6 @@ class IncreasedRoundTripTest {
   }
 
   @Test
-  @ExpectedFailure(message = "this client submits more requests than shard")
   void requestsCommitAfterTheRoundTripRisesTo700Ms(SimulatedCluster cluster) {
     assertRequestsCommit(cluster, Duration.ofMillis(700));
   }

@@ -49,7 +49,6 @@ class SaturatedUplinkTest {
   }
 
   @Test
-  @ExpectedFailure(message = "unknown outcomes")
   void noOutcomeIsUnknownOnALinkWithoutBursts() {
     assertNoOutcomeIsUnknown(250_000, 500, 1_000, /* burstIntervalNs= */ 1);
   }

@@ -58,7 +58,6 @@ class SlowRelayedReadTest {
 
   /** The result needs 9.6 s at 2.5 Mbit/s, and the client waits for 8 s. */
   @Test
-  @ExpectedFailure(message = "reported no final outcome in time")
   void writeWhoseResultOutlastsTheTimeoutHasAnOutcome() {
     SimulatedCluster cluster =
         SimulatedCluster.builder(ApplicationLoader.loadClasses(Source.class)).start();
@@ -68,7 +67,7 @@ class SlowRelayedReadTest {
         cluster, cluster.getClients().getFirst().getAddress(), /* bytesPerSecond= */ 312_500);
 
     assertThat(cluster.await(client.submit(source, Source::exportBytes, RESULT_BYTES)))
-        .isNotInstanceOf(Outcome.Unknown.class);
+        .isInstanceOf(Outcome.Committed.class);
   }
 
   private static void assertLargeReadsCommit(long seed, boolean isRelayed) {

@@ -8,6 +8,7 @@ import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
 import dev.tenure.testkit.load.OpenLoad.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -96,6 +97,36 @@ class CpuOverloadTest {
     assertThat(load.getMaxPendingCount()).isLessThan(4 * CAPACITY);
     assertThat(recovered.failureReasons).isEmpty();
     assertThat(recovered.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+  }
+
+  @Test
+  void fourfoldLoadWithImmediateRetriesKeepsGoodputInEverySecond() {
+    List<Long> initialFailureCounts = countLeaderFailures();
+    List<Phase> seconds = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      seconds.add(load.runPhase(4 * CAPACITY, 1_000, 5));
+    }
+    load.runPhase(NORMAL_RATE, 2_000);
+    Phase recovered = load.runPhase(NORMAL_RATE, 500);
+    load.awaitOutcomes();
+
+    assertThat(seconds.stream().map(second -> second.commitCount))
+        .allMatch(commitCount -> commitCount >= CAPACITY * 8 / 10);
+    assertThat(seconds.stream().flatMap(second -> second.failureReasons.stream()).distinct())
+        .isNotEmpty()
+        .allMatch(reason -> reason.startsWith("overloaded"));
+    assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
+    assertThat(recovered.failureReasons).isEmpty();
+    assertThat(recovered.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+  }
+
+  @Test
+  void stepFromIdleRefusesNothing() {
+    cluster.runFor(Duration.ofSeconds(10));
+    Phase step = load.runPhase(CAPACITY, 4_000);
+    load.awaitOutcomes();
+
+    assertThat(step.failureReasons).isEmpty();
   }
 
   @Test

@@ -58,7 +58,7 @@ public record AdminResult(Status status, byte[] body) {
       case REJECTED ->
           ofFailure(String.valueOf(ExceptionCodec.readSummary(reply.body()).message()));
       case REFUSED -> new AdminResult(Status.FAILED, reply.body());
-      case NOT_LEADER, EXPIRED, READY, KEY_MISMATCH, NO_OUTCOME -> ofNotLeader();
+      case NOT_LEADER, EXPIRED, READY, KEY_MISMATCH, NO_OUTCOME, RESULT_FOLLOWS -> ofNotLeader();
     };
   }
 

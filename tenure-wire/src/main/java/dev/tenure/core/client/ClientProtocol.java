@@ -78,9 +78,7 @@ public final class ClientProtocol {
     this.homeShards = new HomeShardCache(shardCount);
     this.shards = new ShardClient[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
-      shards[shard] =
-          new ShardClient(
-              shard, new LeaderContact(shard, network, router), homeShards, random, counters);
+      shards[shard] = new ShardClient(shard, network, router, homeShards, random, counters);
     }
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
     network.registerHandler(Channel.CLIENT, this::handleReply);
@@ -269,7 +267,7 @@ public final class ClientProtocol {
     }
     return request.hasExternalId()
             || request.isVersionQuery()
-            || shard.getThrottle().tryAcquirePermit(nowNs)
+            || shard.getLimiter().tryAcquirePermit(nowNs)
         ? null
         : THROTTLED_REFUSAL;
   }

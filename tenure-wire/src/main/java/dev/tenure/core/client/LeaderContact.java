@@ -33,9 +33,12 @@ final class LeaderContact {
   /** Fits twice into the time for which a request waits for a missing leader. */
   private static final long LEADERLESS_EPOCH_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
 
+  private static final long PROBE_SEQUENCE_MASK = (1 << 30) - 1;
+
   private final int shard;
   private final Network network;
   private final ShardRouter router;
+  private final RequestLimiter limiter;
 
   private boolean isConfirmed;
   private long heardNs;
@@ -47,13 +50,13 @@ final class LeaderContact {
 
   private @Nullable Long epochQueryNs;
   private long nextProbeNs;
-  private int unansweredProbeCount;
   private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
 
-  LeaderContact(int shard, Network network, ShardRouter router) {
+  LeaderContact(int shard, Network network, ShardRouter router, RequestLimiter limiter) {
     this.shard = shard;
     this.network = network;
     this.router = router;
+    this.limiter = limiter;
   }
 
   boolean isFresh(long nowNs) {
@@ -70,11 +73,6 @@ final class LeaderContact {
 
   boolean isLagging() {
     return router.getLagNs(shard) > 0;
-  }
-
-  /** Returns whether the leader lags, or has left a probe unanswered until the next one. */
-  boolean isSlow() {
-    return unansweredProbeCount > 1 || isLagging();
   }
 
   boolean isLeaderMissing() {
@@ -190,7 +188,11 @@ final class LeaderContact {
     } else if (isConfirmed || reply.status() == Reply.Status.READY) {
       // Only READY confirms: a deposed leader still reports the outcomes of its earlier entries.
       isConfirmed = true;
-      unansweredProbeCount = 0;
+      limiter.setLeaderSaturated(reply.isSaturated());
+      if (reply.status() == Reply.Status.READY && reply.copy() > 0) {
+        long laterCount = (limiter.getSentSequence() - reply.copy() + 1) & PROBE_SEQUENCE_MASK;
+        limiter.acknowledgeUpTo(limiter.getSentSequence() - laterCount, nowNs);
+      }
       heardNs = nowNs;
       setEpoch(reply.epoch(), nowNs);
       nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
@@ -217,15 +219,17 @@ final class LeaderContact {
     if (!isConfirmed) {
       router.refreshGeneration(shard);
     }
-    nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
+    // Probes to a leader that lags would only add to its backlog.
+    nextProbeNs = nowNs + Math.clamp(router.getLagNs(shard), SUSPICION_TIMEOUT_NS, MAX_SILENCE_NS);
     denialBackoffNs = Math.min(denialBackoffNs * 2, SUSPICION_TIMEOUT_NS);
     sendRequest(createProbe());
   }
 
   private Request createProbe() {
-    unansweredProbeCount++;
     RequestId id = RequestId.createAnonymous(shard);
-    return new Request(Request.Kind.PROBE, id, 0, 0, 0, false, new byte[0]);
+    // The answer repeats the copy number, and so acknowledges the requests before the probe.
+    int copy = 1 + (int) (limiter.getSentSequence() & PROBE_SEQUENCE_MASK);
+    return new Request(Request.Kind.PROBE, id, copy, 0, 0, false, new byte[0]);
   }
 
   @Nullable String describeHandshakeFailure() {

@@ -44,8 +44,8 @@ final class PendingRequest {
   @Nullable PendingRequest older;
   @Nullable PendingRequest younger;
 
-  /** Its sequence number in the {@link RequestWindow}, once it has been sent. */
-  long windowSequence;
+  /** Its sequence number in the {@link RequestLimiter}, that of its latest copy. */
+  long sendSequence;
 
   private Request.Kind initialKind;
 
@@ -68,8 +68,8 @@ final class PendingRequest {
   /** The result of a copy that wrote nothing. It is valid once no other copy can commit. */
   private @Nullable Completion retainedResult;
 
-  /** A logged refusal, which is reported unless an earlier copy's result arrives in time. */
-  private @Nullable Completion deferredRefusal;
+  /** A logged outcome, which is reported unless a large result arrives in time. */
+  private @Nullable Completion deferredOutcome;
 
   private int copyCount;
   private long liveCopyMask;
@@ -213,12 +213,17 @@ final class PendingRequest {
     if (hasExternalId() || Long.numberOfTrailingZeros(liveCopyMask) >= copy) {
       return false;
     }
-    deferredRefusal = refusal;
+    deferredOutcome = refusal;
     return true;
   }
 
-  boolean hasDeferredRefusal() {
-    return deferredRefusal != null;
+  /** Records a logged {@code commit} whose result is still arriving. */
+  void deferCommit(Completion commit) {
+    deferredOutcome = commit;
+  }
+
+  boolean hasDeferredOutcome() {
+    return deferredOutcome != null;
   }
 
   /** Drops the payload of an unsent request with an external id, so that its shard refuses it. */
@@ -250,11 +255,6 @@ final class PendingRequest {
 
   boolean hasSeveralCopies() {
     return copyCount > 1;
-  }
-
-  /** Returns whether the large replies to its copies may together outlast its timeout. */
-  boolean isOverdueAfterResend(long nowNs) {
-    return hasSeveralCopies() && !hasExternalId() && isPastDeadline(nowNs);
   }
 
   boolean isVersionQuery() {
@@ -341,8 +341,8 @@ final class PendingRequest {
 
   /** Completes without an answer: refused if no copy can take effect, and otherwise unknown. */
   void abandon(Refusal refusal) {
-    if (deferredRefusal != null) {
-      complete(deferredRefusal);
+    if (deferredOutcome != null) {
+      complete(deferredOutcome);
     } else if (hasLiveCopy()) {
       complete(Completion.createUnknown(Objects.requireNonNull(id), refusal.reason()));
     } else {

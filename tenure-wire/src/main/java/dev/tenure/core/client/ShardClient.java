@@ -2,11 +2,12 @@ package dev.tenure.core.client;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.environment.Network;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
-import dev.tenure.core.request.ResendBudget;
+import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
@@ -28,7 +29,9 @@ final class ShardClient {
   /** A request that leaves later would have little time to be decided. */
   private static final long MAX_BACKLOG_WAIT_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
 
-  /** The longest wait for a window that has been full for {@link #MAX_BACKLOG_WAIT_NS}. */
+  /**
+   * The longest wait for a shard that refuses, or has been slow for {@link #MAX_BACKLOG_WAIT_NS}.
+   */
   private static final long MAX_OVERLOAD_WAIT_NS = 400_000_000;
 
   private final int shard;
@@ -38,10 +41,7 @@ final class ShardClient {
   private final RequestQueue held = new RequestQueue();
   private final RequestQueue sent = new RequestQueue();
   private final RequestIndex index;
-  private final OverloadThrottle throttle = new OverloadThrottle();
-  private final RequestWindow window = new RequestWindow();
-  private final ResendBudget resendBudget = new ResendBudget();
-  private final ResendBudget laggingResendBudget = ResendBudget.createForLaggingShard();
+  private final RequestLimiter limiter = new RequestLimiter();
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
   private boolean hasMisdirectedRequests;
@@ -54,12 +54,13 @@ final class ShardClient {
 
   ShardClient(
       int shard,
-      LeaderContact contact,
+      Network network,
+      ShardRouter router,
       HomeShardCache homeShards,
       RandomGenerator random,
       Counters counters) {
     this.shard = shard;
-    this.contact = contact;
+    this.contact = new LeaderContact(shard, network, router, limiter);
     this.homeShards = homeShards;
     this.counters = counters;
     this.index = new RequestIndex(shard, random);
@@ -69,8 +70,8 @@ final class ShardClient {
     return contact;
   }
 
-  OverloadThrottle getThrottle() {
-    return throttle;
+  RequestLimiter getLimiter() {
+    return limiter;
   }
 
   int getPendingCount() {
@@ -95,9 +96,6 @@ final class ShardClient {
   }
 
   void handleReply(Address sender, Reply reply, long nowNs) {
-    if (reply.status() == Reply.Status.READY && !contact.isSlow()) {
-      window.acknowledgeAll(nowNs);
-    }
     contact.handleReply(sender, reply, nowNs);
     switch (reply.status()) {
       case READY -> sendDueRequests(nowNs);
@@ -105,6 +103,7 @@ final class ShardClient {
       case EXPIRED -> completeRequest(reply.id(), Completion.createExpiry(reply.id()));
       case KEY_MISMATCH -> completeRequest(reply.id(), Completion.createKeyMismatch());
       case NO_OUTCOME -> handleMissingOutcome(reply.id(), nowNs);
+      case RESULT_FOLLOWS -> handleAnnouncement(reply);
       case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED, nowNs);
       case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
       case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED, nowNs);
@@ -282,15 +281,37 @@ final class ShardClient {
     }
   }
 
-  private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
-    throttle.recordOutcome(reply, nowNs);
+  /** If the result is too late, a write is committed without it, and a read is refused. */
+  private void handleAnnouncement(Reply reply) {
     PendingRequest request = index.findRequest(reply.id());
     if (request == null) {
       return;
     }
-    window.acknowledgeUpTo(request.windowSequence, nowNs);
-    if (reply.id().isKeyed() && status == Completion.Status.REFUSED) {
-      VersionPin current = VersionPin.findInRefusal(Refusal.decode(reply.body()));
+    if (reply.isLogged()) {
+      request.deferCommit(
+          new Completion(
+              Completion.Status.COMMITTED,
+              reply.id(),
+              reply.shardCount(),
+              reply.body(),
+              !reply.isDiscarded()));
+    } else {
+      request.endCopy(reply.copy(), true);
+    }
+  }
+
+  private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
+    Refusal refusal = status == Completion.Status.REFUSED ? Refusal.decode(reply.body()) : null;
+    limiter.recordOutcome(refusal, nowNs);
+    PendingRequest request = index.findRequest(reply.id());
+    if (request == null) {
+      return;
+    }
+    if (request.isLatestCopy(reply.copy())) {
+      limiter.acknowledgeUpTo(request.sendSequence, nowNs);
+    }
+    if (reply.id().isKeyed() && refusal != null) {
+      VersionPin current = VersionPin.findInRefusal(refusal);
       if (current != null) {
         handleVersionRefusal(request, current, reply, nowNs);
         return;
@@ -320,7 +341,7 @@ final class ShardClient {
     boolean isRefusal = outcome.status() == Completion.Status.REFUSED;
     if (!reply.isLogged()) {
       request.endCopy(reply.copy(), true);
-      if (request.hasLiveCopy() && !request.hasDeferredRefusal()) {
+      if (request.hasLiveCopy() && !request.hasDeferredOutcome()) {
         // Nothing durable stops the other copy from committing after this answer.
         counters.increment("client.unlogged_outcomes_ignored");
         request.postponeResend(nowNs);
@@ -363,7 +384,6 @@ final class ShardClient {
   }
 
   private void resendDueRequests(long nowNs) {
-    ResendBudget budget = isWindowEnforced ? laggingResendBudget : resendBudget;
     for (PendingRequest request : sent) {
       if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
         break;
@@ -374,15 +394,26 @@ final class ShardClient {
       if (contact.isBacklogFull()) {
         return;
       }
-      // A second copy would make the client ignore the unlogged reply that it is receiving.
-      boolean mayResend = !contact.isReceivingReply() || request.isOverdueAfterResend(nowNs);
-      if (request.isMisdirected() || (mayResend && budget.tryAcquirePermit(nowNs))) {
+      if (!request.isMisdirected() && !limiter.isAcknowledged(request.sendSequence)) {
+        // No later message has been answered either, so it is still queued and not lost.
+        request.postponeResend(nowNs);
+      } else if (request.isMisdirected() || mayResend(nowNs)) {
         counters.increment("client.resent_requests");
         request.increaseBackoff();
-        contact.sendRequest(request.createCopy(nowNs));
+        sendCopy(request, nowNs);
       }
     }
     hasMisdirectedRequests = false;
+  }
+
+  /** A second copy would make the client ignore the unlogged reply that it is receiving. */
+  private boolean mayResend(long nowNs) {
+    return !contact.isReceivingReply() && limiter.tryResend(isWindowEnforced, nowNs);
+  }
+
+  private void sendCopy(PendingRequest request, long nowNs) {
+    request.sendSequence = limiter.takeSequence(nowNs);
+    contact.sendRequest(request.createCopy(nowNs));
   }
 
   private void sendHeldRequests(long nowNs) {
@@ -395,8 +426,10 @@ final class ShardClient {
             RefusalCause.DEADLINE.createRefusal(
                 "deadline exceeded: the request timed out in the client"));
       } else if (isWindowFull(nowNs) && !request.isVersionQuery()) {
-        if (nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS
-            || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
+        boolean isBurst =
+            nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS
+                && (!limiter.isShardRefusing(nowNs) || request.hasExternalId());
+        if (isBurst || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
           return;
         }
         shedOldestRequest("requests", nowNs);
@@ -411,14 +444,15 @@ final class ShardClient {
   }
 
   private void updateWindowState(long nowNs) {
-    isWindowEnforced = contact.isSlow() || (isWindowEnforced && !held.isEmpty());
+    isWindowEnforced =
+        limiter.isShardSlow(nowNs) || contact.isLagging() || (isWindowEnforced && !held.isEmpty());
     if (held.isEmpty() || (!contact.isFresh(nowNs) && !contact.isLagging())) {
       windowOpenNs = nowNs;
     }
   }
 
   private boolean isWindowFull(long nowNs) {
-    return isWindowEnforced && window.isFull(sent.getSize(), nowNs);
+    return isWindowEnforced && limiter.isFull(sent.getSize(), nowNs);
   }
 
   /** Refuses the oldest held request, or has the shard do so if its id is external. */
@@ -446,8 +480,7 @@ final class ShardClient {
 
   private void sendOrJoin(PendingRequest request, @Nullable PendingRequest original, long nowNs) {
     if (original == null) {
-      request.windowSequence = window.takeSequence();
-      contact.sendRequest(request.createCopy(nowNs));
+      sendCopy(request, nowNs);
     } else {
       original.addDuplicate(request);
     }

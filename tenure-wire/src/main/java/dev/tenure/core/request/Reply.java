@@ -13,6 +13,7 @@ import dev.tenure.core.environment.Message;
  *     answer
  * @param isDiscarded whether the log has a refusal in place of this large result, which wrote
  *     nothing
+ * @param isSaturated whether the leader's loop has lately been behind with its timers
  * @param epoch the shard's current outcome epoch; a lower bound with NOT_LEADER
  * @param shardCount how many shards the event touched; 0 if the outcome was read from the log
  * @param homeShard where the routing context lives if that is not {@code id.shard()}, else -1
@@ -24,11 +25,15 @@ public record Reply(
     int copy,
     boolean isLogged,
     boolean isDiscarded,
+    boolean isSaturated,
     long epoch,
     int shardCount,
     int homeShard,
     byte[] body)
     implements Message {
+
+  /** A larger result arrives in fragments, and may take longer than its caller waits. */
+  public static final int MAX_UNANNOUNCED_BYTES = 64 << 10;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -46,7 +51,9 @@ public record Reply(
     /** The idempotency key belongs to another call, so this one did not run. */
     KEY_MISMATCH,
     /** The answer to a keyed version query whose key has no outcome. Nothing was stored. */
-    NO_OUTCOME
+    NO_OUTCOME,
+    /** The event committed, and its large result follows in another reply. */
+    RESULT_FOLLOWS
   }
 
   public Reply(
@@ -58,7 +65,22 @@ public record Reply(
       int shardCount,
       int homeShard,
       byte[] body) {
-    this(status, id, copy, isLogged, false, epoch, shardCount, homeShard, body);
+    this(status, id, copy, isLogged, false, false, epoch, shardCount, homeShard, body);
+  }
+
+  /** Returns the {@link Status#RESULT_FOLLOWS} that precedes this reply. */
+  public Reply createAnnouncement() {
+    return new Reply(
+        Status.RESULT_FOLLOWS,
+        id,
+        copy,
+        isLogged,
+        isDiscarded,
+        isSaturated,
+        epoch,
+        shardCount,
+        homeShard,
+        new byte[0]);
   }
 
   public static Reply readFrom(ByteReader reader) {
@@ -66,6 +88,7 @@ public record Reply(
         reader.readEnum(STATUSES),
         RequestId.readFrom(reader),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarLong(),
@@ -81,6 +104,7 @@ public record Reply(
         .writeVarInt(copy)
         .writeBoolean(isLogged)
         .writeBoolean(isDiscarded)
+        .writeBoolean(isSaturated)
         .writeVarLong(epoch)
         .writeVarInt(shardCount)
         .writeVarInt(homeShard + 1)
