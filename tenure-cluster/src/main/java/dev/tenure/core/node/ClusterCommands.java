@@ -128,6 +128,11 @@ public final class ClusterCommands {
       callback.accept(AdminResult.ofNotLeader());
       return;
     }
+    for (int count = arguments.readCount(); leader != null && count > 0; count--) {
+      // A grant that its shard has lost may still be in flight, and must not start an attempt
+      // later.
+      leader.fenceCarriedGrants(arguments.readInt(), arguments.readVarLong());
+    }
     // A fenced term starts no attempts.
     List<byte[]> keys = leader == null ? List.of() : leader.listAttemptKeys();
     callback.accept(

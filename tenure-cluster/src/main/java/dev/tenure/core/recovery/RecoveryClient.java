@@ -4,6 +4,7 @@ import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.ContextKey;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -69,7 +71,7 @@ public final class RecoveryClient {
     if (generationsByFencedShard.isEmpty()) {
       return;
     }
-    awaitResolution();
+    awaitResolution(generationsByFencedShard);
     RecoverySession session = new RecoverySession(connection, shardCount, generationsByFencedShard);
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     new VersionRepair(session).repairVersions();
@@ -103,20 +105,20 @@ public final class RecoveryClient {
    * An attempt that was in flight at the failure can still change versions, copies and the
    * directory.
    */
-  private void awaitResolution() throws IOException {
-    Set<String> attemptIds = collectAttemptIds();
+  private void awaitResolution(Map<Integer, Long> generationsByFencedShard) throws IOException {
+    Set<String> attemptIds = collectAttemptIds(generationsByFencedShard);
     for (int count = 0; !attemptIds.isEmpty(); count++) {
       if (count == MAX_INSPECTIONS) {
         throw new IOException(attemptIds.size() + " events are still undecided");
       }
       connection.sleepFor(INSPECTION_INTERVAL);
-      attemptIds.retainAll(collectAttemptIds());
+      attemptIds.retainAll(collectAttemptIds(generationsByFencedShard));
     }
   }
 
   private SortedMap<Integer, Inspection> inspectShards() throws IOException {
     SortedMap<Integer, Inspection> inspections = new TreeMap<>();
-    runOnAllShards(RecoveryTarget.INSPECT)
+    runOnAllShards(RecoveryTarget.INSPECT, _ -> {})
         .forEach((shard, reply) -> inspections.put(shard, Inspection.readFrom(reply)));
     return inspections;
   }
@@ -125,17 +127,25 @@ public final class RecoveryClient {
    * An attempt whose only grant was lost is in no log until it is decided. So the logs are read
    * after the coordinators' memory.
    */
-  private Set<String> collectAttemptIds() throws IOException {
+  private Set<String> collectAttemptIds(Map<Integer, Long> generationsByFencedShard)
+      throws IOException {
     Set<String> attemptIds = new HashSet<>();
-    runOnAllShards(ClusterCommands.LIST_ATTEMPTS)
+    runOnAllShards(
+            ClusterCommands.LIST_ATTEMPTS,
+            writer -> {
+              writer.writeVarInt(generationsByFencedShard.size());
+              generationsByFencedShard.forEach(
+                  (shard, generation) -> writer.writeInt(shard).writeVarLong(generation));
+            })
         .values()
         .forEach(reply -> attemptIds.addAll(reply.readList(ByteReader::readString)));
     inspectShards().values().forEach(inspection -> attemptIds.addAll(inspection.attemptIds()));
     return attemptIds;
   }
 
-  private SortedMap<Integer, ByteReader> runOnAllShards(String name) throws IOException {
+  private SortedMap<Integer, ByteReader> runOnAllShards(String name, Message arguments)
+      throws IOException {
     return RecoverySession.runCommand(
-        connection, name, IntStream.range(0, shardCount).boxed().toList(), _ -> _ -> {});
+        connection, name, IntStream.range(0, shardCount).boxed().toList(), _ -> arguments);
   }
 }

@@ -56,7 +56,7 @@ final class NodeOptions {
       paramLabel = "FEATURE",
       description =
           "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, own-units-last,"
-              + " escrow, hand-down, standing-access, snapshot-reads.")
+              + " escrow, hand-down, standing-access, snapshot-reads, late-effects, carried-grants.")
   List<String> disabledFeatures = new ArrayList<>();
 
   @Option(

@@ -63,7 +63,14 @@ final class FollowUpHandDowns {
     int timeoutMs = (int) (EventSpec.MAX_TIMEOUT_NS / 1_000_000);
     HandDown message =
         new HandDown(
-            target.context(), key, timeoutMs, false, new byte[0], target.slices(), stepBudget);
+            target.context(),
+            key,
+            timeoutMs,
+            false,
+            new byte[0],
+            target.slices(),
+            stepBudget,
+            null);
     long nowNs = leader.getNowNs();
     entries.put(
         ByteBuffer.wrap(key),

@@ -1,5 +1,8 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.commit.CarriedGrant;
+import dev.tenure.core.commit.CarryRequest;
+import dev.tenure.core.commit.GrantCarrier;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.commit.ShardLinks;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that this shard has admitted and handed down, until they have an outcome or are
@@ -30,6 +34,7 @@ final class HandDownTracker {
   private final LeaderTerm leader;
   private final ResendBudget resendBudget = new ResendBudget();
   private final EventCoordinator events;
+  private final GrantCarrier carrier;
   private final BiConsumer<PendingRequest, EventOutcome> onOutcome;
   private final Consumer<PendingRequest> onTakenBack;
   private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
@@ -48,6 +53,7 @@ final class HandDownTracker {
       Consumer<PendingRequest> onTakenBack) {
     this.leader = leader;
     this.events = events;
+    this.carrier = events.getCoordinator().getCarrier();
     this.onOutcome = onOutcome;
     this.onTakenBack = onTakenBack;
   }
@@ -65,8 +71,8 @@ final class HandDownTracker {
     leader.requestTick();
     SendWindow window = leader.getLinks().getSendWindow(target.shard());
     if (!window.isFull()) {
-      sendFirstCopy(pending);
-    } else if (!window.tryDefer(isOverdue -> resumeHandDown(pending, target.shard(), isOverdue))) {
+      sendFirstCopy(pending, target.carry());
+    } else if (!window.tryDefer(isOverdue -> resumeHandDown(pending, target, isOverdue))) {
       refuseAsOverloaded(pending);
     }
   }
@@ -75,6 +81,7 @@ final class HandDownTracker {
     if (pending.handedFor == null) {
       return;
     }
+    leader.getLinks().recordHandDownAnswer(pending.handedToShard);
     if (outcome.status() == Reply.Status.READY) {
       leaveSendWindow(pending);
     } else if (outcome.status() == Reply.Status.NOT_LEADER) {
@@ -122,28 +129,52 @@ final class HandDownTracker {
     }
   }
 
-  private void resumeHandDown(PendingRequest pending, int shard, boolean isOverdue) {
+  private void resumeHandDown(
+      PendingRequest pending, EventEnd.HandedDown target, boolean isOverdue) {
     // It may have ended, or been taken back and handed down again, since it was deferred.
     if (!handedDown.contains(pending)
         || pending.handDownTimer != null
-        || pending.handedToShard != shard) {
+        || pending.handedToShard != target.shard()) {
       return;
     }
     if (isOverdue) {
       refuseAsOverloaded(pending);
     } else {
-      sendFirstCopy(pending);
+      sendFirstCopy(pending, target.carry());
     }
   }
 
-  private void sendFirstCopy(PendingRequest pending) {
+  private void sendFirstCopy(PendingRequest pending, @Nullable CarryRequest carry) {
     SendWindow window = leader.getLinks().getSendWindow(pending.handedToShard);
     boolean needsAcknowledgment = window.needsAcknowledgment();
     window.addMessage();
     pending.isInSendWindow = true;
     pending.handDownSentNs = leader.getNowNs();
     pending.handDownTimer = new RetryTimer(leader.getNowNs());
-    sendHandDown(pending, needsAcknowledgment);
+    CarriedGrant grant = carry == null ? null : carrier.tryLogGrant(pending.handedToShard, carry);
+    if (carry != null) {
+      pending.handedSlices = events.encodeSlices(carry.plan(), grant);
+    }
+    if (grant == null) {
+      sendHandDown(pending, needsAcknowledgment, null);
+    } else {
+      sendWhenDurable(pending, needsAcknowledgment, grant);
+    }
+  }
+
+  private void sendWhenDurable(
+      PendingRequest pending, boolean needsAcknowledgment, CarriedGrant grant) {
+    RetryTimer timer = Objects.requireNonNull(pending.handDownTimer);
+    leader
+        .getLog()
+        .runAfterCommit(() -> {
+          // The timer identifies this hand-down among those of the request.
+          if (handedDown.contains(pending) && timer.equals(pending.handDownTimer)) {
+            sendHandDown(pending, needsAcknowledgment, grant);
+          } else {
+            carrier.releaseUnsentGrant(grant);
+          }
+        });
   }
 
   private void refuseAsOverloaded(PendingRequest pending) {
@@ -162,7 +193,7 @@ final class HandDownTracker {
         && resendBudget.tryAcquirePermit(nowNs)
         && pending.handDownTimer.pollDue(links, shard, nowNs)) {
       leader.incrementCounter("admission.resent_hand_downs");
-      sendHandDown(pending, /* needsAcknowledgment= */ true);
+      sendHandDown(pending, /* needsAcknowledgment= */ true, null);
     }
   }
 
@@ -172,7 +203,8 @@ final class HandDownTracker {
     }
   }
 
-  private void sendHandDown(PendingRequest pending, boolean needsAcknowledgment) {
+  private void sendHandDown(
+      PendingRequest pending, boolean needsAcknowledgment, @Nullable CarriedGrant grant) {
     int timeoutMs =
         (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(pending.deadlineNs - leader.getNowNs()));
     leader.sendMessage(
@@ -184,7 +216,8 @@ final class HandDownTracker {
             needsAcknowledgment,
             pending.request.payload(),
             Objects.requireNonNull(pending.handedSlices),
-            /* followUpStepBudget= */ 0),
+            /* followUpStepBudget= */ 0,
+            grant),
         Urgency.IMMEDIATE);
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.CarriedGrant;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
@@ -62,7 +64,11 @@ public final class HandedEvents {
     if (isDuplicate || message.needsAcknowledgment()) {
       handBack(origin, EventOutcome.ofStatus(Reply.Status.READY), false);
     }
+    CarriedGrant grant = message.carriedGrant();
     if (isDuplicate) {
+      if (grant != null) {
+        events.getCoordinator().declineGrant(sender, grant);
+      }
       return;
     }
     acceptedOrigins.put(origin, null);
@@ -80,16 +86,22 @@ public final class HandedEvents {
             false,
             message.contended(),
             message.followUpStepBudget());
+    Attempt adopted =
+        grant == null ? null : events.getCoordinator().adoptGrant(sender, grant, spec.deadlineNs());
     queue.admitEvent(
-        message.payload().length + message.slices().length,
+        message.countBytes(),
         spec.deadlineNs(),
         ticket -> {
-          events.cacheSlices(fromShard, message.slices());
-          RunningEvent event = events.startEvent(spec, end -> endEvent(origin, ticket, end));
+          events.cacheSlices(fromShard, message.slices(), grant);
+          RunningEvent event =
+              events.startEvent(spec, adopted, end -> endEvent(origin, ticket, end));
           ticket.setEvent(event);
           acceptedOrigins.replace(origin, event);
         },
         refusal -> {
+          if (adopted != null) {
+            adopted.abortAttempt();
+          }
           acceptedOrigins.remove(origin);
           handBack(origin, EventOutcome.createRefusal(refusal), false);
         });

@@ -101,7 +101,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
   private final Coordinator coordinator;
   private final LeaderTerm leader;
-  final Listener listener;
+  Listener listener;
   private final boolean isExclusive;
   private final long deadlineNs;
   private final Parts parts;
@@ -149,6 +149,22 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         new Parts(leader, id, rank, new LocalPart(leader, this, coordinator.awaitedContexts));
     this.waitPolicy =
         new WaitPolicy(rank != Demand.SHARED_RANK || !leader.isEnabled(Feature.OWN_UNITS_LAST));
+  }
+
+  void adoptGrant(CarriedGrant grant) {
+    parts.adoptGrant(grant);
+    waitPolicy.recordProgress(leader.getNowNs());
+  }
+
+  /** Gives an adopted attempt its event's listener. Returns false if it has ended in the queue. */
+  public boolean tryAttachListener(Listener eventListener) {
+    listener = eventListener;
+    return state != State.ENDED;
+  }
+
+  /** Returns the time of the carried grant of an adopted attempt, which covers no earlier one. */
+  public long getCarriedTimeUs() {
+    return Objects.requireNonNull(parts.local.next).getTimeUs();
   }
 
   public AttemptId getId() {
@@ -499,15 +515,23 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return state == State.PREPARING && scope == Scope.EVERYTHING && parts.mustYield();
   }
 
+  /** The event of a carried grant may be queued for a slot that the grant's waiter occupies. */
+  private boolean isBlockingWithoutPlan() {
+    return state == State.PLANNING && plan.contexts().isEmpty() && parts.hasAwaitedPart();
+  }
+
   private void startGraceIfNeeded() {
-    if (graceTimer == null && mustYield()) {
+    if (graceTimer == null && (mustYield() || isBlockingWithoutPlan())) {
       graceTimer = leader.scheduleTask(WaitPolicy.GRACE_NS, this::endGrace);
     }
   }
 
   private void endGrace() {
     graceTimer = null;
-    if (mustYield()) {
+    if (isBlockingWithoutPlan()) {
+      leader.incrementCounter("coordinator.queued_yields");
+      parts.releaseAll();
+    } else if (mustYield()) {
       leader.incrementCounter("coordinator.ordered_waits");
       scope = Scope.UP_TO_FRONTIER;
       listener.onYield();

@@ -1,6 +1,7 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
@@ -13,6 +14,7 @@ import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a grant <em>covers</em> a later plan: its guards imply the plan's, and it holds
@@ -22,18 +24,24 @@ final class ClaimCoverage {
   private final ClaimCursor held = new ClaimCursor();
   private final ClaimCursor needed = new ClaimCursor();
 
-  /** Both lists are in ownership order. */
-  boolean coversPlan(List<ContextClaims> granted, List<ContextClaims> planned) {
+  /**
+   * Both lists are in ownership order.
+   *
+   * @param wholeContext see {@link CarriedGrant#wholeContext}
+   */
+  boolean coversPlan(
+      List<ContextClaims> granted, @Nullable Slice wholeContext, List<ContextClaims> planned) {
     for (ContextClaims claims : planned) {
       int index = Collections.binarySearch(granted, claims, OwnershipOrder.CLAIM_ORDER);
-      if (index < 0 || !coversContext(granted.get(index), claims)) {
+      if (index < 0 || !coversContext(granted.get(index), wholeContext, claims)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean coversContext(ContextClaims granted, ContextClaims planned) {
+  private boolean coversContext(
+      ContextClaims granted, @Nullable Slice wholeContext, ContextClaims planned) {
     if (granted.equals(planned)) {
       return true;
     }
@@ -46,6 +54,9 @@ final class ClaimCoverage {
       } else if (needed.hasEffect() && !isSameClaim()) {
         // Only the participant can check the recalls and the times that a header's change needs.
         return false;
+      } else if (wholeContext != null && wholeContext.context().equals(planned.context())) {
+        // The run read the node's cache, in which a late fetch may have replaced the carried state.
+        return holdsForUnits(planned, wholeContext.units());
       }
     }
     return coversUnits(granted, planned);

@@ -1,11 +1,13 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.access.Demand;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
 import dev.tenure.core.commit.ShardMessage.Confirmed;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -18,6 +20,23 @@ import org.jspecify.annotations.Nullable;
  * The attempts that a shard's leader coordinates: creates them, and passes them messages and time.
  */
 public final class Coordinator {
+  /** Listens to an adopted attempt until its event starts. */
+  private static final Attempt.Listener QUEUED_EVENT =
+      new Attempt.Listener() {
+        @Override
+        public void onPrepared() {
+          throw new IllegalStateException("an attempt without an event was prepared");
+        }
+
+        @Override
+        public void onStale() {
+          throw new IllegalStateException("an attempt without an event was stale");
+        }
+
+        @Override
+        public void onFailed(Attempt.Failure failure, Refusal refusal) {}
+      };
+
   final DecisionLog decisions;
   final AwaitedContexts awaitedContexts = new AwaitedContexts();
   final ClaimCoverage coverage = new ClaimCoverage();
@@ -28,10 +47,14 @@ public final class Coordinator {
   private final LeaderTerm leader;
   private final AttemptTable<Attempt> attempts = new AttemptTable<>();
   private final Map<AttemptId, StageRecovery> recoveries = new LinkedHashMap<>();
+  private final GrantCarrier carrier;
+  private final CarryWatermarks watermarks;
   private long lastAttemptNumber;
 
-  public Coordinator(LeaderTerm leader) {
+  public Coordinator(LeaderTerm leader, Participant participant) {
     this.leader = leader;
+    this.carrier = new GrantCarrier(leader, participant, awaitedContexts);
+    this.watermarks = new CarryWatermarks(leader.getLinks().getShardCount());
     this.decisions = new DecisionLog(leader);
     this.partsByShard = new Part[leader.getLinks().getShardCount()];
     for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
@@ -48,10 +71,40 @@ public final class Coordinator {
   /** Starts an attempt with the {@code rank} of its demands, which fails at {@code deadlineNs}. */
   public Attempt startAttempt(long rank, long deadlineNs, Attempt.Listener listener) {
     AttemptId id = new AttemptId(leader.getShard(), leader.getTerm(), ++lastAttemptNumber);
-    Attempt attempt = new Attempt(this, leader, id, rank, deadlineNs, listener);
-    attempts.addEntry(attempt);
-    leader.requestTick();
+    return addAttempt(id, rank, deadlineNs, listener);
+  }
+
+  public GrantCarrier getCarrier() {
+    return carrier;
+  }
+
+  /**
+   * Starts the attempt that {@code grant} names, or declines the grant and returns null. The
+   * attempt exists while its event is queued, so that an inquiry does not abort it and a recovery
+   * lists it.
+   */
+  public @Nullable Attempt adoptGrant(Address sender, CarriedGrant grant, long deadlineNs) {
+    AttemptId id = grant.attempt();
+    if (id.term() != leader.getTerm() || !watermarks.advanceTo(id)) {
+      declineGrant(sender, grant);
+      return null;
+    }
+    leader.incrementCounter("coordinator.adopted_grants");
+    Attempt attempt = addAttempt(id, Demand.SHARED_RANK, deadlineNs, QUEUED_EVENT);
+    attempt.adoptGrant(grant);
     return attempt;
+  }
+
+  /** A release would be wrong for a duplicate, whose attempt may be running or have committed. */
+  public void declineGrant(Address sender, CarriedGrant grant) {
+    leader.incrementCounter("coordinator.declined_grants");
+    AttemptId id = grant.attempt();
+    handleInquiry(sender, id.senderShard(), new Inquire(id, CarriedGrant.SEQUENCE, false));
+  }
+
+  /** Declines from now on the grants that {@code shard} may have lost before {@code generation}. */
+  public void fenceCarriedGrants(int shard, long generation) {
+    watermarks.advanceToGeneration(shard, generation);
   }
 
   /** Returns the listener of the attempt {@code id}, or null if that attempt has ended. */
@@ -112,6 +165,9 @@ public final class Coordinator {
       recovery.resendPin(shard);
     } else if (inquiry.attempt().term() <= leader.getTerm()) {
       // A deposed leader knows nothing of later terms, so it must not call their attempts aborted.
+      if (inquiry.attempt().isCarried()) {
+        watermarks.advanceTo(inquiry.attempt());
+      }
       decisions.answerInquiry(sender, shard, inquiry.attempt());
     }
   }
@@ -139,6 +195,13 @@ public final class Coordinator {
           Attempt.Failure.LEADERSHIP_LOST,
           RefusalCause.ABORTED.createRefusal("shard " + leader.getShard() + " changed its leader"));
     }
+  }
+
+  private Attempt addAttempt(AttemptId id, long rank, long deadlineNs, Attempt.Listener listener) {
+    Attempt attempt = new Attempt(this, leader, id, rank, deadlineNs, listener);
+    attempts.addEntry(attempt);
+    leader.requestTick();
+    return attempt;
   }
 
   void removeAttempt(Attempt attempt) {

@@ -144,7 +144,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readBoolean(),
               reader.readBytes(),
               reader.readBytes(),
-              reader.readVarLong());
+              reader.readVarLong(),
+              reader.readBoolean() ? CarriedGrant.readFrom(reader, cursor) : null);
       case STORAGE_REPORT -> new StorageReport(reader.readEnum(StorageLevel.values()));
       case HAND_BACK -> new HandBack(reader.readBytes(), reader.readBytes());
       case FOLLOW_UP_HAND_BACK ->
@@ -242,7 +243,11 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
             .writeBoolean(handDown.needsAcknowledgment())
             .writeBytes(handDown.payload())
             .writeBytes(handDown.slices())
-            .writeVarLong(handDown.followUpStepBudget());
+            .writeVarLong(handDown.followUpStepBudget())
+            .writeBoolean(handDown.carriedGrant() != null);
+        if (handDown.carriedGrant() != null) {
+          handDown.carriedGrant().writeTo(writer);
+        }
       }
       case HandBack handBack ->
           writer

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateEffects {
   /** A participant grants a part of this size however many other writes are in progress. */
-  private static final int MAX_BYTES = 8 << 10;
+  static final int MAX_BYTES = 8 << 10;
 
   private LateEffects() {}
 
@@ -34,7 +34,8 @@ final class LateEffects {
         return false;
       }
     }
-    return !leader.getMemory().getStorageLevel().isAtLeast(StorageLevel.FULL);
+    return leader.isEnabled(ProtocolOptions.Feature.LATE_EFFECTS)
+        && !leader.getMemory().getStorageLevel().isAtLeast(StorageLevel.FULL);
   }
 
   static boolean isWithinSizeLimit(List<ContextClaims> contexts) {

@@ -43,12 +43,16 @@ public final class Participant {
   private final Acknowledgments acknowledgments;
   private final AttemptTable<Grant> grants = new AttemptTable<>();
 
+  /** By shard, the term of its current leader if a prepare has shown it, else 0. */
+  private final long[] coordinatorTerms;
+
   private long lastGrantNumber;
 
   public Participant(LeaderTerm leader) {
     this.leader = leader;
     this.fences = new TermFences(leader);
     this.acknowledgments = new Acknowledgments(leader);
+    this.coordinatorTerms = new long[leader.getLinks().getShardCount()];
     leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
   }
 
@@ -57,6 +61,8 @@ public final class Participant {
   }
 
   public void handlePrepare(Address sender, Prepare prepare) {
+    int shard = prepare.attempt().shard();
+    coordinatorTerms[shard] = Math.max(coordinatorTerms[shard], prepare.attempt().term());
     Grant known = grants.findEntry(prepare.attempt());
     if (known != null && prepare.sequence() < known.sequence) {
       leader.incrementCounter("participant.late_prepares");
@@ -78,6 +84,30 @@ public final class Participant {
     grant.demand = demand;
     grant.acquisition.requestAccessInSlices(demand);
     grant.onProgress();
+  }
+
+  long getCoordinatorTerm(int shard) {
+    return coordinatorTerms[shard];
+  }
+
+  /** Logs a {@link CarriedGrant} of {@code demand} if that is free and valid, else returns null. */
+  @Nullable GrantId tryGrantAtOnce(AttemptId attempt, Demand demand) {
+    if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
+      return null;
+    }
+    Grant grant = addGrant(attempt, demand);
+    grant.acquisition.requestAccessInSlices(demand);
+    if (grant.acquisition.isSubmitting()
+        || grant.acquisition.getWait() != null
+        || grant.acquisition.isTurnedBack()
+        || !leader.units.validateClaims(demand, /* isHeld= */ true, false).isEmpty()) {
+      removeGrant(grant);
+      return null;
+    }
+    grant.sequence = CarriedGrant.SEQUENCE;
+    grant.isLogged = true;
+    grant.grantAccess();
+    return grant.id;
   }
 
   public void handlePin(Address sender, Pin pin) {
@@ -126,6 +156,9 @@ public final class Participant {
             commit.outcome(),
             false,
             grant.acquisition::releaseAccess);
+        if (commit.outcome() != null) {
+          leader.getLinks().recordHandDownAnswer(commit.attempt().shard());
+        }
         if (commit.summary() != null) {
           leader.history.recordCommit(commit.attempt(), leader.getShard(), commit.summary());
         }
@@ -156,6 +189,7 @@ public final class Participant {
 
   /** Asks the new leader of {@code shard} about the grants that its predecessors left. */
   public void onLeaderChanged(int shard) {
+    coordinatorTerms[shard] = 0;
     for (Grant grant : grants.listEntries()) {
       if (grant.attemptId.shard() == shard) {
         grant.sendInquiry(false);

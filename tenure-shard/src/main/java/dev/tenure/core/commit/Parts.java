@@ -54,6 +54,13 @@ final class Parts {
     return part;
   }
 
+  /** Adds the first remote part. */
+  void adoptGrant(CarriedGrant grant) {
+    local.next = new RemotePart(leader, attempt, attempt.senderShard());
+    local.next.adoptGrant(grant);
+    remoteCount++;
+  }
+
   /** Divides {@code plan} among the parts, and sends nothing. */
   void assignPlan(Plan plan, @Nullable Part[] partsByShard, ClaimCoverage coverage) {
     Part last = local;

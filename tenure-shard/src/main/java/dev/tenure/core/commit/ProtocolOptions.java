@@ -61,7 +61,11 @@ public record ProtocolOptions(
     /** Without it every remote read goes to the unit's own shard. */
     STANDING_ACCESS,
     /** Without it a large read takes access; see journal/large-reads-on-snapshots.md. */
-    SNAPSHOT_READS;
+    SNAPSHOT_READS,
+    /** Without it a plan with other effects is prepared again, and no grant is carried. */
+    LATE_EFFECTS,
+    /** Without it the anchor's shard prepares the sender; see journal/carried-grants.md. */
+    CARRIED_GRANTS;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');

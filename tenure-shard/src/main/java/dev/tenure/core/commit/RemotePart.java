@@ -3,6 +3,7 @@ package dev.tenure.core.commit;
 import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.Prepare;
@@ -38,6 +39,9 @@ final class RemotePart extends Part {
   private boolean acceptsLateEffects;
   private boolean isInWindow;
 
+  /** See {@link CarriedGrant#wholeContext}. Null once the carried grant is replaced. */
+  private @Nullable Slice wholeContext;
+
   /** The time of the last demand. */
   private long timeUs;
 
@@ -58,6 +62,7 @@ final class RemotePart extends Part {
     contexts = demand.contexts();
     timeUs = demand.timeUs();
     isCovered = false;
+    wholeContext = null;
     if (queuedAt != null && !includesPosition(queuedAt.position())) {
       queuedAt = null;
     }
@@ -105,7 +110,7 @@ final class RemotePart extends Part {
         state == State.GRANTED
             && isTimeCovered
             && (!plan.hasEffect() || (acceptsLateEffects && LateEffects.isWithinSizeLimit(planned)))
-            && coverage.coversPlan(contexts, planned);
+            && coverage.coversPlan(contexts, wholeContext, planned);
     if (!isCovered && isAsked() && timeUs != plan.timeUs()) {
       state = State.OUTDATED;
     }
@@ -136,6 +141,17 @@ final class RemotePart extends Part {
     }
   }
 
+  void adoptGrant(CarriedGrant carried) {
+    sequence = CarriedGrant.SEQUENCE;
+    request = new Prepare(attempt, sequence, /* isLogged= */ true, carried.demand());
+    contexts = carried.demand().contexts();
+    timeUs = carried.demand().timeUs();
+    wholeContext = carried.wholeContext();
+    grant = carried.grant();
+    acceptsLateEffects = true;
+    state = State.GRANTED;
+  }
+
   void requestConfirmation() {
     sendRequest(new Confirm(attempt, getGrant()));
   }
@@ -146,6 +162,10 @@ final class RemotePart extends Part {
     isFenced = granted.isFenced();
     acceptsLateEffects = granted.acceptsLateEffects();
     state = State.GRANTED;
+  }
+
+  long getTimeUs() {
+    return timeUs;
   }
 
   GrantId getGrant() {

@@ -37,12 +37,14 @@ public final class ShardLinks {
     final SendWindow sendWindow;
     final ResendLimiter resends;
     long lastHeardNs;
+    long answeringUntilNs;
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
 
     Link(SendWindow sendWindow, long nowNs) {
       this.sendWindow = sendWindow;
+      this.answeringUntilNs = nowNs;
       this.resends = new ResendLimiter(nowNs);
     }
   }
@@ -101,6 +103,16 @@ public final class ShardLinks {
    */
   public boolean isSilent(int shard) {
     return links[shard].isSilent;
+  }
+
+  /** Notes that {@code shard} has answered a hand-down. */
+  public void recordHandDownAnswer(int shard) {
+    links[shard].answeringUntilNs = environment.scheduler().getNowNs() + SILENCE_TIMEOUT_NS;
+  }
+
+  /** Returns whether {@code shard} has answered a hand-down within the silence timeout. */
+  boolean isAnsweringHandDowns(int shard) {
+    return environment.scheduler().getNowNs() - links[shard].answeringUntilNs < 0;
   }
 
   /** Returns how often to tell {@code shard} that others wait for one of its attempts. */

@@ -125,6 +125,7 @@ public sealed interface ShardMessage {
    * @param slices what the sender's plan read from its own shard, so that no fetch is needed
    * @param followUpStepBudget 0 for a request. For a follow-up, {@code outcomeKey} is its outbox
    *     key and {@code payload} is empty
+   * @param carriedGrant only in the first copy
    */
   record HandDown(
       ContextKey contended,
@@ -133,8 +134,16 @@ public sealed interface ShardMessage {
       boolean needsAcknowledgment,
       byte[] payload,
       byte[] slices,
-      long followUpStepBudget)
+      long followUpStepBudget,
+      @Nullable CarriedGrant carriedGrant)
       implements ShardMessage {
+    /** Returns about how much memory it occupies while its event is queued. */
+    public int countBytes() {
+      return payload.length
+          + slices.length
+          + (carriedGrant == null ? 0 : carriedGrant.countBytes());
+    }
+
     public boolean isFollowUp() {
       return followUpStepBudget > 0;
     }

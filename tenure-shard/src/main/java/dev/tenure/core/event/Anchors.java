@@ -1,8 +1,11 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.commit.Plan;
+import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,23 @@ final class Anchors {
       }
     }
     return canHandDown ? events.contendedUnits.findContendedContext(plan, events.leader) : null;
+  }
+
+  /** Returns the end of an event that moves to {@code shard}, the home of {@code anchor}. */
+  EventEnd.HandedDown createHandDown(
+      int shard, ContextKey anchor, EventSpec spec, Proposal proposal, Planner planner) {
+    Plan plan = proposal.getPlan();
+    ContextClaims outcomeClaim = spec.outcomeClaim();
+    if (outcomeClaim != null
+        && spec.handedDownFor() == null
+        && events.leader.isEnabled(Feature.CARRIED_GRANTS)
+        && proposal.isWriteOrRejection()
+        && CarryRequest.isSmallPlan(plan)) {
+      CarryRequest carry = new CarryRequest(plan, outcomeClaim, planner.getRoutingContext());
+      return new EventEnd.HandedDown(shard, anchor, HandedSlices.NONE, carry);
+    }
+    return new EventEnd.HandedDown(
+        shard, anchor, HandedSlices.encodeSlices(plan, null, events.leader), null);
   }
 
   /**

@@ -89,6 +89,7 @@ final class Event implements Attempt.Listener, RunningEvent {
       EventSpec spec,
       EventTrace trace,
       long arrivalNs,
+      @Nullable Attempt adopted,
       Consumer<EventEnd> onEnd) {
     this.events = events;
     this.leader = events.leader;
@@ -103,7 +104,7 @@ final class Event implements Attempt.Listener, RunningEvent {
         spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION)
             ? Priority.EXCLUSIVE
             : Priority.SHARED;
-    this.attempt = startAttempt();
+    this.attempt = adopted == null ? startAttempt() : continueAttempt(adopted);
   }
 
   EventSpec getSpec() {
@@ -173,7 +174,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   /** Moves the event to {@code shard}, the home of {@code context}, if it may be handed down. */
   void requestHandDown(int shard, ContextKey context) {
     if (canHandDown() && shard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(shard, context, HandedSlices.NONE));
+      endEvent(new EventEnd.HandedDown(shard, context, HandedSlices.NONE, null));
     }
   }
 
@@ -316,8 +317,9 @@ final class Event implements Attempt.Listener, RunningEvent {
       return;
     }
     rankIfLarge(plan);
-    // A later plan already holds access, and must not make others wait for a window too.
-    deferral = stalePlanCount == 0 ? PrepareDeferral.createIfNeeded(leader, this, plan) : null;
+    // An attempt that may hold access must not make others wait for a window too.
+    boolean mayHoldAccess = stalePlanCount > 0 || attempt.getId().isCarried();
+    deferral = mayHoldAccess ? null : PrepareDeferral.createIfNeeded(leader, this, plan);
     if (deferral != null) {
       enterState(EventState.DEFERRED);
       deferral.awaitRoom();
@@ -437,6 +439,17 @@ final class Event implements Attempt.Listener, RunningEvent {
     Attempt started = events.coordinator.startAttempt(rank, deadlineNs, this);
     events.reportAttempt(started, spec);
     return started;
+  }
+
+  /** Returns {@code adopted}, which has a carried grant, or a new attempt if it is of no use. */
+  private Attempt continueAttempt(Attempt adopted) {
+    if (hasRank() || !adopted.tryAttachListener(this)) {
+      adopted.abortAttempt();
+      return startAttempt();
+    }
+    planner.advanceTime(adopted.getCarriedTimeUs());
+    events.reportAttempt(adopted, spec);
+    return adopted;
   }
 
   /** Gives up all access. */
@@ -603,7 +616,7 @@ final class Event implements Attempt.Listener, RunningEvent {
   }
 
   private void handDownEvent(int shard, ContextKey anchor) {
-    endEvent(new EventEnd.HandedDown(shard, anchor, HandedSlices.encodeSlices(getPlan(), leader)));
+    endEvent(events.anchors.createHandDown(shard, anchor, spec, getProposal(), planner));
   }
 
   private void confirmPlan(Runnable onConfirmed) {

@@ -1,11 +1,14 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptId;
+import dev.tenure.core.commit.CarriedGrant;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
@@ -70,6 +73,10 @@ public final class EventCoordinator {
     return snapshotReads;
   }
 
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
   public EventDiagnostics getDiagnostics() {
     return diagnostics;
   }
@@ -79,11 +86,18 @@ public final class EventCoordinator {
    * does not run if leadership ends after the decision is appended and before it is committed.
    */
   public RunningEvent startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
+    return startEvent(spec, null, onEnd);
+  }
+
+  /** Like {@link #startEvent(EventSpec, Consumer)}, but continues the attempt {@code adopted}. */
+  public RunningEvent startEvent(
+      EventSpec spec, @Nullable Attempt adopted, Consumer<EventEnd> onEnd) {
     EventTrace trace = leader.getEnvironment().tracer().startTrace(spec.getInvocation());
     return startEvent(
         spec,
         trace,
         leader.getNowNs(),
+        adopted,
         end -> {
           trace.endTrace(
               end instanceof EventEnd.Completed completed
@@ -99,7 +113,16 @@ public final class EventCoordinator {
    */
   public RunningEvent startEvent(
       EventSpec spec, EventTrace trace, long arrivalNs, Consumer<EventEnd> onEnd) {
-    Event event = new Event(this, spec, trace, arrivalNs, onEnd);
+    return startEvent(spec, trace, arrivalNs, null, onEnd);
+  }
+
+  private RunningEvent startEvent(
+      EventSpec spec,
+      EventTrace trace,
+      long arrivalNs,
+      @Nullable Attempt adopted,
+      Consumer<EventEnd> onEnd) {
+    Event event = new Event(this, spec, trace, arrivalNs, adopted, onEnd);
     event.start();
     return event;
   }
@@ -125,9 +148,18 @@ public final class EventCoordinator {
     contendedUnits.renewMark(notice, leader.getNowNs());
   }
 
-  /** Caches the {@code slices} that {@code shard} sent with a handed-down event. */
-  public void cacheSlices(int shard, byte[] slices) {
+  /** Returns the state to hand down with {@code plan}, apart from what {@code grant} carries. */
+  public byte[] encodeSlices(Plan plan, @Nullable CarriedGrant grant) {
+    Slice whole = grant == null ? null : grant.wholeContext();
+    return HandedSlices.encodeSlices(plan, whole == null ? null : whole.context(), leader);
+  }
+
+  /** Caches the state that {@code shard} sent with a handed-down event. */
+  public void cacheSlices(int shard, byte[] slices, @Nullable CarriedGrant grant) {
     HandedSlices.cacheSlices(slices, shard, nodeState.getCache());
+    if (grant != null && grant.wholeContext() != null) {
+      nodeState.getCache().putSlice(shard, grant.wholeContext());
+    }
   }
 
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */

@@ -1,6 +1,8 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
 
 /** Why a coordinator is done with an event. */
 public sealed interface EventEnd {
@@ -15,8 +17,12 @@ public sealed interface EventEnd {
   /**
    * It did nothing, and should be coordinated by {@code shard}, the home of a contended {@code
    * context}. The {@code slices} are for {@link EventCoordinator#cacheSlices} there.
+   *
+   * @param carry if present, the hand-down should carry a grant, and {@code slices} is empty until
+   *     that is made
    */
-  record HandedDown(int shard, ContextKey context, byte[] slices) implements EventEnd {}
+  record HandedDown(int shard, ContextKey context, byte[] slices, @Nullable CarryRequest carry)
+      implements EventEnd {}
 
   /** It did nothing, and never will. */
   enum Aborted implements EventEnd {

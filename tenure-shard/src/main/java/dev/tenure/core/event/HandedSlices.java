@@ -9,9 +9,11 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that travels with a handed-down event: the small contexts of its plan that live on the
@@ -26,11 +28,14 @@ final class HandedSlices {
 
   private HandedSlices() {}
 
-  static byte[] encodeSlices(Plan plan, LeaderTerm leader) {
+  /** Omits {@code wholeContext}, whose state travels with a carried grant. */
+  static byte[] encodeSlices(Plan plan, @Nullable ContextKey wholeContext, LeaderTerm leader) {
     List<RangeRead> reads = new ArrayList<>();
     long remainingBytes = MAX_BYTES;
     for (ContextClaims claims : plan.contexts()) {
-      if (claims.shard() != leader.getShard() || claims.context().isSystem()) {
+      if (claims.shard() != leader.getShard()
+          || claims.context().isSystem()
+          || claims.context().equals(wholeContext)) {
         continue;
       }
       long byteCount = leader.getStore().getByteCount(claims.context());

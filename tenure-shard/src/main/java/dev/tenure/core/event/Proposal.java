@@ -50,6 +50,11 @@ final class Proposal {
     return refusal != null && refusal.cause() == cause;
   }
 
+  /** A rejection may commit on other state, whereas a read is likely to remain one. */
+  boolean isWriteOrRejection() {
+    return run != null && (plan.hasEffect() || run.isRejected());
+  }
+
   RunReport getReport() {
     return run == null ? RunReport.EMPTY : run.report();
   }

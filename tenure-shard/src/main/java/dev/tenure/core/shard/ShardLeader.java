@@ -80,7 +80,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
         new LeaderTerm(
             shard, term, host.environment, host.links, host.options, log, host.memory, this);
     this.participant = new Participant(leader);
-    this.coordinator = new Coordinator(leader);
+    this.coordinator = new Coordinator(leader, participant);
     this.fetcher = new Fetcher(leader, host.nodeState.getCache());
     this.readAhead = new ReadAhead(log.getStore());
     this.censusPublisher =
@@ -110,6 +110,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   public EventCoordinator getEventCoordinator() {
     return events;
+  }
+
+  /** See {@link Coordinator#fenceCarriedGrants}. */
+  public void fenceCarriedGrants(int shard, long generation) {
+    coordinator.fenceCarriedGrants(shard, generation);
   }
 
   /** See {@link Coordinator#listAttemptKeys}. */

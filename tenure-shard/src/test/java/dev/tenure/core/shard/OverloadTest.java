@@ -218,12 +218,12 @@ class OverloadTest {
   private long countHandedRunsOfABurst() {
     makeContended(first);
     long initialRunCount = cluster.getCount("event.runs");
-    cluster.getLeaderNode(0).stallReplication();
+    cluster.getLeaderNode(1).stallReplication();
     List<Call> calls = submitEvents(1_000, 0, increment(first));
     cluster.clock.runFor(60);
 
     long handedRunCount = cluster.getCount("event.runs") - initialRunCount - calls.size();
-    cluster.getLeaderNode(0).resumeReplication();
+    cluster.getLeaderNode(1).resumeReplication();
     calls.forEach(Call::awaitResult);
     return handedRunCount;
   }

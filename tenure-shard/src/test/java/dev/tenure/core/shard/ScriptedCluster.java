@@ -249,6 +249,19 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     holdMessages(fromShard, toShard, type).delayNs = delayMs * 1_000_000L;
   }
 
+  /**
+   * Sends a duplicate of the first recorded message of {@code type} to its shard's current leader.
+   */
+  void resendToLeader(Class<? extends ShardMessage> type) {
+    Envelope envelope =
+        sentEnvelopes.stream()
+            .filter(sent -> type.isInstance(sent.message()))
+            .findFirst()
+            .orElseThrow();
+    sendMessage(
+        getLeader(envelope.fromShard()), getLeader(envelope.toShard()), Channel.COMMIT, envelope);
+  }
+
   long countMessages(int fromShard, int toShard, Class<? extends ShardMessage> type) {
     return sentEnvelopes.stream().filter(createFilter(fromShard, toShard, type)).count();
   }

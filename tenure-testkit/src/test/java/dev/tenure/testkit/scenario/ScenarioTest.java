@@ -75,7 +75,12 @@ class ScenarioTest {
 
   @Test
   void contendedOrdersMatchTheSerialModel() {
-    assertSeedsPass(OrderWorkload::new, "coordinator.late_effects");
+    assertSeedsPass(
+        OrderWorkload::new,
+        "coordinator.adopted_grants",
+        "coordinator.declined_grants",
+        "coordinator.late_effects",
+        "coordinator.queued_yields");
   }
 
   @Test

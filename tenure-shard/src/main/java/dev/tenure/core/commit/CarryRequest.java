@@ -1,0 +1,23 @@
+package dev.tenure.core.commit;
+
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link GrantCarrier} needs to grant the sender's part of a hand-down.
+ *
+ * @param plan the sender's last plan
+ * @param routingContext taken whole if it is small, so that the grant covers any run at the anchor
+ */
+public record CarryRequest(
+    Plan plan, ContextClaims outcomeClaim, @Nullable ContextKey routingContext) {
+  /** Returns whether {@code plan} is small enough to keep while its hand-down is queued. */
+  public static boolean isSmallPlan(Plan plan) {
+    long byteCount = 0;
+    for (int index = 0; index < plan.contexts().size(); index++) {
+      byteCount += plan.contexts().get(index).getByteCount();
+    }
+    return !plan.isLarge() && byteCount <= LateEffects.MAX_BYTES;
+  }
+}
