@@ -151,8 +151,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case FOLLOW_UP_HAND_BACK ->
           new FollowUpHandBack(
               reader.readBytes(), reader.readLong(), reader.readBytes(), reader.readBoolean());
-      case CONTENDED ->
-          new Contended(ContextKey.readFrom(reader), reader.readBytes(), reader.readVarInt());
+      case CONTENDED -> new Contended(ContextKey.readFrom(reader), reader.readBytes());
       case SNAPSHOT_STEP ->
           new SnapshotStep(AttemptId.readFrom(reader), ReadMessage.readFrom(reader));
       case NOT_LEADER -> new NotLeader();
@@ -263,7 +262,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeBoolean(handBack.hasOverrun());
       case Contended contended -> {
         contended.context().writeTo(writer.writeEnum(Type.CONTENDED));
-        writer.writeBytes(contended.key()).writeVarInt(contended.eventCount());
+        writer.writeBytes(contended.key());
       }
       case StorageReport report -> writer.writeEnum(Type.STORAGE_REPORT).writeEnum(report.level());
       case SnapshotStep step ->

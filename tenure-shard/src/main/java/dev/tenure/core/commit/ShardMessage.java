@@ -161,12 +161,8 @@ public sealed interface ShardMessage {
   record FollowUpHandBack(byte[] key, long stepBudget, byte[] outcome, boolean hasOverrun)
       implements ShardMessage {}
 
-  /**
-   * Tells a sender of hand-downs that the unit {@code key} is still contended.
-   *
-   * @param eventCount how many events the whole cluster has lately handed down for {@code context}
-   */
-  record Contended(ContextKey context, byte[] key, int eventCount) implements ShardMessage {}
+  /** Tells a sender of hand-downs that the unit {@code key} is still contended. */
+  record Contended(ContextKey context, byte[] key) implements ShardMessage {}
 
   /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
   record StorageReport(StorageLevel level) implements ShardMessage {}

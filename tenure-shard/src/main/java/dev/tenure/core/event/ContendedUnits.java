@@ -5,7 +5,6 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +16,7 @@ public final class ContendedUnits {
 
   private static final long RENEWAL_NS = 4_000_000_000L;
 
-  /** The {@code eventCount} is that of the last renewal, or 0. */
-  private record Mark(byte[] key, long lifetimeNs, long expiryNs, int eventCount) {}
-
-  private static final Comparator<Mark> CONTENTION_ORDER =
-      Comparator.comparingInt(Mark::eventCount).thenComparingLong(Mark::lifetimeNs);
+  private record Mark(byte[] key, long lifetimeNs, long expiryNs) {}
 
   private final LinkedHashMap<ContextKey, Mark> marks = new LinkedHashMap<>();
 
@@ -36,14 +31,14 @@ public final class ContendedUnits {
         previous != null && isRecurring
             ? Math.min(4 * previous.lifetimeNs(), MAX_LIFETIME_NS)
             : INITIAL_LIFETIME_NS;
-    putMark(context, new Mark(key, lifetimeNs, nowNs + lifetimeNs, 0));
+    putMark(context, new Mark(key, lifetimeNs, nowNs + lifetimeNs));
   }
 
   void renewMark(Contended notice, long nowNs) {
     Mark previous = marks.get(notice.context());
     long lifetimeNs = previous == null ? INITIAL_LIFETIME_NS : previous.lifetimeNs();
     long expiryNs = nowNs + Math.max(lifetimeNs, RENEWAL_NS);
-    putMark(notice.context(), new Mark(notice.key(), lifetimeNs, expiryNs, notice.eventCount()));
+    putMark(notice.context(), new Mark(notice.key(), lifetimeNs, expiryNs));
   }
 
   private void putMark(ContextKey context, Mark mark) {
@@ -53,21 +48,17 @@ public final class ContendedUnits {
     }
   }
 
-  /** Returns the context of the most contended unit that {@code plan} claims. */
+  /** Returns the earliest context in ownership order on which {@code plan} claims a marked unit. */
   @Nullable ContextClaims findContendedContext(Plan plan, LeaderTerm leader) {
-    ContextClaims contended = null;
-    Mark highest = null;
     for (int index = 0; index < plan.contexts().size() && !marks.isEmpty(); index++) {
       ContextClaims claims = plan.contexts().get(index);
       Mark mark = marks.get(claims.context());
       if (mark != null
-          && (highest == null || CONTENTION_ORDER.compare(mark, highest) > 0)
           && leader.getNowNs() - mark.expiryNs() < 0
           && leader.borrowCursor().moveTo(claims).advanceTo(mark.key())) {
-        contended = claims;
-        highest = mark;
+        return claims;
       }
     }
-    return contended;
+    return null;
   }
 }

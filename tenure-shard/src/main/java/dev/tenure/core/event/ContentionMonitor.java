@@ -40,8 +40,6 @@ final class ContentionMonitor {
     final long startNs;
     final Map<byte[], Integer> conflictCounts = new TreeMap<>(UnitKeys.ORDER);
     final Set<Integer> notifiedShards = new HashSet<>();
-    int eventCount;
-    int previousEventCount;
     byte @Nullable [] contendedKey;
     boolean hasReachedThreshold;
 
@@ -60,9 +58,7 @@ final class ContentionMonitor {
   }
 
   void recordHandDown(int fromShard, ContextKey context) {
-    Period period = getCurrentPeriod(context);
-    period.eventCount++;
-    notifyShard(fromShard, context, period);
+    notifyShard(fromShard, context, getCurrentPeriod(context));
   }
 
   /**
@@ -112,11 +108,9 @@ final class ContentionMonitor {
 
   private void notifyShard(int shard, ContextKey context, Period period) {
     if (period.contendedKey != null && period.notifiedShards.add(shard)) {
-      Contended notice =
-          new Contended(
-              context, period.contendedKey, period.previousEventCount + period.eventCount);
+      Contended notice = new Contended(context, period.contendedKey);
       leader.sendMessage(shard, notice, Urgency.SOON);
-      // This shard's own events must not be handed down for a less contended unit either.
+      // This shard's own events must not be handed down for a later context either.
       contendedUnits.renewMark(notice, leader.getNowNs());
     }
   }
@@ -132,7 +126,6 @@ final class ContentionMonitor {
         && previous.hasReachedThreshold
         && nowNs - previous.startNs < 2 * PERIOD_NS) {
       period.contendedKey = previous.contendedKey;
-      period.previousEventCount = previous.eventCount;
     }
     periods.putLast(context, period);
     if (periods.size() > MAX_CONTEXTS) {

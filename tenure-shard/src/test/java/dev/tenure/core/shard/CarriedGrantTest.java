@@ -88,6 +88,18 @@ class CarriedGrantTest {
   }
 
   @Test
+  void anchorIsTheEarliestContendedContextInOwnershipOrder() {
+    for (int round = 0; round < 5; round++) {
+      markCounter(SENDER, third);
+    }
+    cluster.sentEnvelopes.clear();
+    cluster.submitEvent(SENDER, run -> run.incrementField(third, 0) + enroll(run)).awaitResult();
+
+    assertThat(cluster.countMessages(SENDER, ANCHOR, ShardMessage.HandDown.class)).isOne();
+    assertThat(cluster.countMessages(SENDER, 2, ShardMessage.HandDown.class)).isZero();
+  }
+
+  @Test
   void readCarriesNoGrant() {
     long carriedCount = cluster.getCount("participant.carried_grants");
     cluster
