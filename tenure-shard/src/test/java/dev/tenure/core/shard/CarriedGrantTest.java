@@ -1,5 +1,7 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.store.UnitStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
@@ -179,8 +181,8 @@ class CarriedGrantTest {
     handDown.deliverMessages();
 
     assertThat(call.awaitResult()).isEqualTo("2");
-    cluster.clock.runFor(5);
     assertThat(cluster.readField(student, 0)).isEqualTo(2);
+    assertThat(cluster.readField(hot, 0)).isEqualTo(INITIAL_NUMBER + 1);
   }
 
   @Test
@@ -311,10 +313,15 @@ class CarriedGrantTest {
       cluster.submitEvent(2, readCopy).awaitResult();
     }
     cluster.clock.runFor(10);
-    assertThat(cluster.getCount("standing.grants")).isOne();
+    // Recalls the header's copy, so that only that of the field remains.
+    cluster.submitEvent(SENDER, run -> run.setLevel(student, 3)).awaitResult();
+    markCounter(SENDER, hot);
+    UnitStore readerStore = cluster.getLeaderNode(2).host.getStore(2);
+    assertThat(readerStore.getAllUnits(SystemContexts.STANDING_COPIES)).hasSize(1);
     submitEnrollment().awaitResult();
+    cluster.clock.runFor(10);
 
-    assertThat(cluster.submitEvent(2, readCopy).awaitResult()).isEqualTo("1");
+    assertThat(readerStore.getAllUnits(SystemContexts.STANDING_COPIES)).isEmpty();
   }
 
   @Test
