@@ -18,7 +18,9 @@ The figures of 1 to 3 are from a throwaway prototype.
 `Awaited` used to be a hint for logged grants. Progress now depends on it, so unlogged grants send it too, and each inquiry repeats it. The stuck yield stays as a second line.
 
 Two more rules:
-- A stale first plan keeps no access, since the outdated bounds of its escrow blocked valid plans. The cost: an exact counter that changes during every round trip needs three prepares instead of two, and a first plan that queued must queue again.
+- A stale first plan keeps no access, since the outdated bounds of its escrow blocked valid plans. The cost: an exact counter that changes during every round trip needs three prepares instead of two.
+  At first a plan that had queued lost its turn too. Over 24 seeds of `slowNodesRecoverFromSixfoldLoad`, 3 then recovered too late and the mean goodput was 107/s. Keeping the turn gave 0 and 119/s, and was chosen.
+  Never dropping the access gave 1 and 114/s. That test had passed with its own seed, and failed only once an unrelated change shifted its schedule.
 - Own units are held across a round trip only after three plans that were stale in them, and are given up after a grace of waiting for another shard.
 
 ## A wrong guess

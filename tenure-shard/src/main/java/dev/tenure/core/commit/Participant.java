@@ -273,6 +273,8 @@ public final class Participant {
     /** Whether a request has waited for the access of the current prepare. */
     boolean isAwaited;
 
+    boolean hasQueued;
+
     @Nullable Address coordinator;
 
     /** Set once the access is held and validated. */
@@ -299,6 +301,7 @@ public final class Participant {
       }
       Wait wait = acquisition.getWait();
       if (wait != null) {
+        hasQueued = true;
         sendAnswer(new Waiting(attemptId, sequence, wait));
       } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
         validation = new SlicedValidation(leader, demand, false, this::answerPrepare);
@@ -309,8 +312,9 @@ public final class Participant {
 
     void answerPrepare(List<Correction> corrections) {
       if (acquisition.isTurnedBack() || !corrections.isEmpty()) {
-        if (sequence == 1 && demand.rank() == Demand.SHARED_RANK) {
+        if (sequence == 1 && !hasQueued && demand.rank() == Demand.SHARED_RANK) {
           // The outdated bounds of a first plan's escrow would block valid plans for a round trip.
+          // One that has queued keeps its turn, or a backlog would pass through each queue twice.
           acquisition.releaseAccess();
         }
         List<Correction> sent = limitSize(corrections);

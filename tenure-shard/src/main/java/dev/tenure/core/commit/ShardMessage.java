@@ -52,7 +52,10 @@ public sealed interface ShardMessage {
   /** The prepare is queued, and another answer follows. */
   record Waiting(AttemptId attempt, int sequence, Wait queuedAt) implements Answer {}
 
-  /** The plan was stale. Unless it was the first, its access is kept for the next plan. */
+  /**
+   * The plan was stale. Unless it was the first and did not queue, its access is kept for the next
+   * plan.
+   */
   record Stale(AttemptId attempt, int sequence, List<Correction> corrections) implements Answer {}
 
   /** Gives up the access of every prepare with a lower {@code sequence}. */

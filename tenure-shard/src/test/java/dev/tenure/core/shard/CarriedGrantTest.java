@@ -1,7 +1,5 @@
 package dev.tenure.core.shard;
 
-import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.store.UnitStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
@@ -12,7 +10,9 @@ import dev.tenure.core.request.Request;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -159,6 +159,20 @@ class YieldOnDemandTest {
   }
 
   @Test
+  void staleFirstPlanThatHasQueuedKeepsItsTurn() {
+    Gate blocker = holdExclusively(owner);
+    Gate stale = cluster.holdMessages(1, 0, ShardMessage.Stale.class);
+    Call call = cluster.submitEvent(0, run -> run.incrementField(owner, 0));
+    cluster.clock.runFor(5);
+    Call later = cluster.submitEvent(1, run -> run.incrementField(owner, 0));
+    blocker.deliverMessages();
+    cluster.clock.runFor(5);
+    stale.deliverMessages();
+
+    assertThat(List.of(call.awaitResult(), later.awaitResult())).containsExactly("2", "3");
+  }
+
+  @Test
   void ownUnitsAreHeldAcrossARoundTripAfterThreePlansThatWereStaleInThem() {
     Call call = submitAfterOwnWait(run -> addToKeyedField(run, owner));
     for (int elapsedMs = 0; elapsedMs < 10; elapsedMs++) {

@@ -75,7 +75,9 @@ class LostCarriedGrantTest {
   }
 
   private CompletableFuture<Outcome<List<Integer>>> submitOrder(int buyerIndex) {
-    return cluster.getClient().submit(SHOP, Shop::placeOrder, asContext(getBuyer(buyerIndex)), 0, 0);
+    return cluster
+        .getClient()
+        .submit(SHOP, Shop::placeOrder, asContext(getBuyer(buyerIndex)), 0, 0);
   }
 
   private static Ref<Shop.Buyer> getBuyer(int index) {
