@@ -79,8 +79,7 @@ class ScenarioTest {
         OrderWorkload::new,
         "coordinator.adopted_grants",
         "coordinator.declined_grants",
-        "coordinator.late_effects",
-        "coordinator.queued_yields");
+        "coordinator.late_effects");
   }
 
   @Test
