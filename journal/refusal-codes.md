@@ -18,6 +18,8 @@ Callers had to parse it too, and were not told when to retry.
 
 A stale application's refusal carried the current digest in its text. It is now a component. A run's `isStepLimit` flag became the cause `STEP_LIMIT`.
 
+**Missed.** `AdminResult` copied a refusal's bytes as its text, so a refused `move` or `deploy` printed the encoding. The compiler cannot see that, since a body is a `byte[]`. The independent check found it.
+
 **Cost.** 11 or 12 more bytes in each refusal. 69 files changed, with about 780 lines added and 400 removed.
 
 ## The event

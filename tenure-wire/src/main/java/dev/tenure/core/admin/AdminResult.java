@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.value.ExceptionCodec;
 import java.io.IOException;
@@ -57,7 +58,7 @@ public record AdminResult(Status status, byte[] body) {
       case COMMITTED -> ofSuccess(reply.body());
       case REJECTED ->
           ofFailure(String.valueOf(ExceptionCodec.readSummary(reply.body()).message()));
-      case REFUSED -> new AdminResult(Status.FAILED, reply.body());
+      case REFUSED -> ofFailure(Refusal.decode(reply.body()).reason());
       case NOT_LEADER, EXPIRED, READY, KEY_MISMATCH, NO_OUTCOME, RESULT_FOLLOWS -> ofNotLeader();
     };
   }
