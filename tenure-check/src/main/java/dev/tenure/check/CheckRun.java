@@ -50,7 +50,8 @@ final class CheckRun {
           "read.cuts",
           "read.shared_runs",
           "read.fallbacks",
-          "coordinator.late_effects");
+          "coordinator.late_effects",
+          "coordinator.adopted_grants");
 
   record Report(History history, List<Violation> violations) {}
 
