@@ -1,5 +1,7 @@
 # Locking, validating and logging a plan in its bytes
 
+> [Claim summaries](claim-summaries.md) replace the Bloom filter, and [validation by sequence](validation-by-sequence.md) is a safe form of the skip that failed here.
+
 ## The problem
 
 One department takes part in 32% of the events of the main job, so its leader's cost per prepare and commit caps the
