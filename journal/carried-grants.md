@@ -1,6 +1,6 @@
 # Carried grants
 
-Builds on [late effects](late-effects.md). Supersedes the choice of the busiest unit in [contention-backlogs.md](contention-backlogs.md).
+Builds on [late effects](late-effects.md).
 
 ## Problem
 In races for the last units of a limit, events are rightly handed to the owner's shard. That shard then ran each one, prepared the sender, found its own units changed, ran it again, and prepared or confirmed once more.
@@ -31,7 +31,18 @@ The first remedy, to carry only to a shard that was heard in the last 100 ms, fa
 That bounds the exposure to 100 ms of hand-downs, and leaves out the quiet anchors, which have CPU to spare.
 
 ## Result
-In the scripted test the anchor runs the event once and sends one message, the commit.
+In the scripted test the anchor runs the event once and sends one message, the commit. `last_seats` has not yet been measured with it on a quiet machine.
+
+**The marketplace still collapses, and may have got worse.** `flash_sale` ran at 1,500 requests/s on 3 nodes, at a twentieth of its size, on a machine with a load average of 50 to 70 on 32 cores. Every check passed, and nothing was unknown.
+
+| | refused, with the warm-up |
+| --- | --- |
+| before this change | 6,383 |
+| after it | 15,623; 12,881; 12,036 |
+| after it, with the anchor chosen by event counts | 11,666 |
+| after it, without carried grants | 10,868 |
+
+Neither part explains the difference alone. The baseline is a single run, so it may be noise. The one other change is that a queued first plan [keeps its turn](yield-on-demand.md), which was not ablated here.
 
 | | before | after |
 | --- | --- | --- |
@@ -43,7 +54,7 @@ Production code: about 680 lines added and 95 removed.
 
 ## Tests
 12,200 fresh seeds passed with carried grants, under faults and moves: 7,700 of `orders`, 1,500 each of `lists` and `graph`, 1,000 of `registration` and 500 of `timers`. They carried 72,000 grants.
-The last 1,200 ran after the last change to the rule on stale first plans. `ContendedBackupTest` restores backups that are taken under faults, with 20 seeds.
+The last 1,200 ran after the last change to the rule on stale first plans. `ContendedBackupTest` restores backups that are taken under faults, with 20 seeds; 200 more passed once.
 
 Each of ten mutations fails a scripted test. Without the fence of `recover`, `LostCarriedGrantTest` gets a sale without a receipt. Two mutations survived at first:
 - Without the watermark of an inquiry, the event committed on the anchor alone, and a resent hand-down then ran it again. The sender's state looked right; only the anchor's counter showed it.
