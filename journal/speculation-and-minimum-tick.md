@@ -8,7 +8,8 @@
 | Speculation | saturation of 40 nodes | 90, 91, 91 thousand/s | 93, 94, 92 thousand/s |
 | Speculation | p99 in the second and third second of a step to 20,000/s, 40 nodes | 18, 18, 17 ms | 26, 28, 26 ms |
 | A tick of at least 1 ms, and no wake-up when a sync ends | 20,000/s, 40 nodes | 980 µs a request; p50 5.6, p99 11.5 ms | 750 µs; p50 6.7, p99 11.5 ms |
-| With that, a decision delay of 20 ms | the same | | no further gain |
+| A fixed tick of 1.5 ms; of 2 ms | 20,000/s, 40 nodes on 16 cores, p99 of four windows | 18, 22, 21, 20 ms | 14, 16, 16, 22 ms; 16, 16, 17, 18 ms |
+| With the first tick, a decision delay of 20 ms | the same | | no further gain |
 
 Speculation gains a tenth on few nodes, but makes the first seconds of an opening worse, and those decide the worst second. It needs a warm-up that protects them first.
 The minimum tick saves 23% of the CPU at equal p99. It should apply only when nodes share cores, and that rule is not written.
