@@ -119,6 +119,23 @@ An entry that is marked as superseded names its successor.
 - [A replica leaves a node before that node is full](storage-aware-balancing.md)
 - [`recover` stores its report of partial events](stored-recovery-report.md)
 - [64-bit hashes for idempotency keys, and the order of a linked set](wide-key-fingerprints.md)
+- [Carried grants](carried-grants.md)
+- [One summary of a context's claims, and not one guard](claim-summaries.md)
+- [The client's limiter, and announced results](client-limiter.md)
+- [An export is a backup, read through its own application](export-from-the-backup-cut.md)
+- [Large reads run on snapshots, behind gates](large-reads-on-snapshots.md)
+- [Late effects](late-effects.md)
+- [A listing scans the hash shards, and takes no access](listing-by-hash-shard.md)
+- [A migration stores its pending calls](migration-pending-calls.md)
+- [One bound on running events](one-bound-on-running-events.md)
+- [Open work](open-work.md)
+- [The outcomes of a busy session are a queue](outcome-queues.md)
+- [Grants, decisions and the commit history are append-only logs](record-logs.md)
+- [A recursive deletion selects its contexts at the call](recursive-deletion.md)
+- [What is left of the store is cache misses on rows](row-misses.md)
+- [JIT speculation and a minimum tick: measured, not adopted](speculation-and-minimum-tick.md)
+- [Not validating what a run has just read](validation-by-sequence.md)
+- [Yield on demand](yield-on-demand.md)
 
 ## Bugs
 
@@ -161,7 +178,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
 - [A client forgot an unresolved key that its caller still retried](bugs/unresolved-key-evicted.md)
-- [A client refuses requests after its round trip rises above 500 ms (open)](bugs/increased-round-trip-causes-refusals.md)
+- [A client refuses requests after its round trip rises above 500 ms](bugs/increased-round-trip-causes-refusals.md)
 - [A client that saturates its link gets thousands of unknown outcomes](bugs/saturated-uplink-leaves-outcomes-unknown.md)
 - [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
 - [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
