@@ -39,15 +39,16 @@ An [independent trial](format-5-trial.md) at 224a38ed found no loss and no wrong
 Not measured on a quiet machine: `scatter`, `student_scripts`, `batch_jobs`, `cohort_bursts`, the marketplace, a report beside `opening`, and the pause and kill of the hot owner.
 
 Next, in order:
-1. Measure the marketplace and `last_seats` with and without `--disable carried-grants`. **A regression is possible:** `flash_sale` on 3 nodes of a saturated machine had 6,383 refusals before carried grants and the choice of the anchor by order, and 12,881 and 15,623 after. Those are single runs, all checked.
+1. Measure the marketplace and `last_seats` with and without `--disable carried-grants`. **A regression is possible:** `flash_sale` on 3 nodes of a saturated machine had 6,383 refusals before carried grants and the choice of the anchor by order, and 12,036 to 15,623 after. The baseline is one run, and [neither part explains it](carried-grants.md).
 2. Measure `administration` under `scatter`. One run on a saturated machine refused 38%, and a third of its gates timed out.
 3. Shorten a gated writer's two waits of 8 ms, the likely cause of the 44 ms.
 4. Step 5, then the owner's loop, then `explain`.
 5. Split `Event` and `Attempt`, which have both grown: the waiting rule can be its own class.
 
-At f302d59c, 3,000 fresh seeds of each of the six simulator workloads pass; the target is 50,000.
+At f302d59c, 3,000 fresh seeds of each of the six simulator workloads pass; the target is 50,000. Backups with carried grants have had only 220 seeds, and deployments none.
 Two rules differ from the plan: a snapshot read may read the time, and a huge read of several shards is refused instead of taking access.
 **To review:** `CpuOverloadTest`'s upper bound on goodput rose from 110% to 120% of its nominal capacity after the goodput reached 112%. Its lower bound is unchanged, and the leader's true limit is 125%, two messages an event.
+In `OverloadTest`, one setup waits 4.1 s instead of 1.1 s, so that its contention mark lasts through the test, and another stalls the receiver's log instead of the sender's. Their loads and assertions are unchanged.
 
 ## Cost (issue 33)
 
