@@ -330,7 +330,8 @@ class CollectionInterfacesTest {
     switch (value) {
       case Iterator<?> iterator -> iterator.forEachRemaining(elements::add);
       case Spliterator<?> spliterator -> spliterator.forEachRemaining(elements::add);
-      case Stream<?> stream -> elements.addAll(stream.toList());
+      // A tracked collection belongs to one thread, and the class rules refuse parallel streams.
+      case Stream<?> stream -> elements.addAll(stream.sequential().toList());
       case Object[] array -> elements.addAll(Arrays.asList(array));
       case null, default -> elements.add(value);
     }
