@@ -4,6 +4,7 @@ import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.HashChains;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
@@ -621,7 +622,7 @@ public final class RequestAdmission {
   }
 
   /** Logs an outcome by itself. It waits for any prepared attempt that holds the outcome unit. */
-  private final class OutcomeWriter implements Attempt.Listener {
+  private final class OutcomeWriter implements AttemptListener {
     final Attempt attempt =
         coordinator.startAttempt(
             Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);

@@ -10,7 +10,6 @@ import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.Waiting;
-import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
@@ -35,46 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Other shards are asked in parallel. A plan that meets no contention takes the coordinator's
  * own units meanwhile, in a {@link Stage}. Otherwise they are taken last, at the instant of the
  * decision, so they are never held across a round trip. {@link WaitPolicy} has the exceptions.
- * {@link Parts} tracks what each shard has been asked, and has the waiting rule.
+ * {@link Parts} tracks what each shard has been asked, and {@link WaitingRule} what it may keep.
  */
 public final class Attempt extends AttemptTable.Entry<Attempt> {
-  /** Receives an attempt's results. */
-  public interface Listener {
-    /** Every guard holds and all access is held. Commit or confirm before returning. */
-    void onPrepared();
-
-    /** The plan was stale. Prepare another or abort. */
-    void onStale();
-
-    /** The attempt has been aborted, and will never commit. */
-    void onFailed(Failure failure, Refusal refusal);
-
-    /** Reports why a part was stale, ahead of {@link #onStale}. Must not call the attempt. */
-    default void onCorrections(int shard, List<Correction> corrections) {}
-
-    /** A remote part is queued. The listener may abort the attempt. */
-    default void onWaiting(Wait wait) {}
-
-    /** The part on this shard is queued. Must not call the attempt. */
-    default void onWaitingLocally(Wait wait) {}
-
-    /**
-     * The waiting rule is about to take access from the plan. The listener may abort the attempt.
-     */
-    default void onYield() {}
-
-    /**
-     * Called periodically while a prepare waits for {@code shard}, which has no leader. The
-     * listener may abort the attempt.
-     */
-    default void onLeaderMissing(int shard) {}
-
-    /** Returns whether a long run for the next plan is within its expected duration. */
-    default boolean isPlanningOnTime() {
-      return false;
-    }
-  }
-
   /** Why an attempt failed. */
   public enum Failure {
     /** The deadline passed, a shard is unreachable, or a limit is exceeded. */
@@ -92,22 +54,15 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     ENDED
   }
 
-  /** How much of the plan the attempt may hold. */
-  private enum Scope {
-    EVERYTHING,
-    UP_TO_FRONTIER,
-    NOTHING
-  }
-
   private final Coordinator coordinator;
   private final LeaderTerm leader;
-  Listener listener;
+  AttemptListener listener;
   private final boolean isExclusive;
   private final long deadlineNs;
   private final Parts parts;
   private final WaitPolicy waitPolicy;
+  private final WaitingRule waitingRule;
   private State state = State.PLANNING;
-  private Scope scope = Scope.EVERYTHING;
   private Plan plan = Plan.EMPTY;
 
   /**
@@ -121,7 +76,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
    */
   private @Nullable Stage stage;
 
-  private Scheduler.@Nullable Cancellable graceTimer;
   private int pendingConfirmationCount;
   private @Nullable Runnable onConfirmed;
 
@@ -137,7 +91,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       AttemptId id,
       long rank,
       long deadlineNs,
-      Listener listener) {
+      AttemptListener listener) {
     super(id);
     this.coordinator = coordinator;
     this.leader = leader;
@@ -149,6 +103,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         new Parts(leader, id, rank, new LocalPart(leader, this, coordinator.awaitedContexts));
     this.waitPolicy =
         new WaitPolicy(rank != Demand.SHARED_RANK || !leader.isEnabled(Feature.OWN_UNITS_LAST));
+    this.waitingRule = new WaitingRule(leader, this, parts, waitPolicy, rank);
   }
 
   void adoptGrant(CarriedGrant grant) {
@@ -157,7 +112,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   }
 
   /** Gives an adopted attempt its event's listener. Returns false if it has ended in the queue. */
-  public boolean tryAttachListener(Listener eventListener) {
+  public boolean tryAttachListener(AttemptListener eventListener) {
     listener = eventListener;
     return state != State.ENDED;
   }
@@ -200,7 +155,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   public void preparePlan(Plan next, @Nullable Supplier<byte[]> outcome) {
     requireState(State.PLANNING);
     state = State.PREPARING;
-    scope = Scope.EVERYTHING;
+    waitingRule.allowEverything();
     boolean isParallel = leader.isEnabled(Feature.PARALLEL_PREPARE) || !plan.contexts().isEmpty();
     sequentialCount = isParallel ? next.contexts().size() : 1;
     plan = next;
@@ -342,7 +297,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     RemotePart part = parts.findRemotePart(shard);
     if (part != null) {
       part.isAwaited = true;
-      startGraceIfNeeded();
+      waitingRule.startGraceIfNeeded();
     }
   }
 
@@ -362,7 +317,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     boolean isUndecided = state == State.PLANNING || state == State.PREPARING;
     long nowNs = leader.getNowNs();
     if (!isUndecided
-        || scope == Scope.NOTHING
+        || waitingRule.allowsNothing()
         || (state == State.PLANNING && listener.isPlanningOnTime())
         || !waitPolicy.isStuck(plan, leader.getLinks().getStuckTimeoutNs(), nowNs)
         || (isExclusive && parts.findSilentPart(nowNs) == null)) {
@@ -370,9 +325,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     }
     leader.incrementCounter("coordinator.stuck_yields");
     waitPolicy.recordStuckYield();
-    scope = Scope.NOTHING;
     withdrawStage();
-    parts.yieldAll();
+    waitingRule.yieldEverything();
     advanceAttempt();
   }
 
@@ -433,16 +387,24 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     advanceAttempt();
   }
 
-  private void advanceAttempt() {
+  boolean isPreparing() {
+    return state == State.PREPARING;
+  }
+
+  boolean isAwaitingFirstPlan() {
+    return state == State.PLANNING && plan.contexts().isEmpty();
+  }
+
+  void advanceAttempt() {
     while (state == State.PREPARING) {
-      if (scope != Scope.EVERYTHING) {
-        if (applyScope()) {
+      if (waitingRule.isRestricted()) {
+        if (waitingRule.applyScope()) {
           return;
         }
-        scope = Scope.EVERYTHING;
+        waitingRule.allowEverything();
         requestAccess();
       } else if (parts.hasPartIn(Part.State.PENDING)) {
-        startGraceIfNeeded();
+        waitingRule.startGraceIfNeeded();
         return;
       } else if (parts.hasPartIn(Part.State.STALE)) {
         state = State.PLANNING;
@@ -459,25 +421,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         listener.onPrepared();
       }
     }
-  }
-
-  /** Gives up what the scope excludes, and returns whether the reason for the scope remains. */
-  private boolean applyScope() {
-    if (scope == Scope.NOTHING) {
-      if (parts.hasPartIn(Part.State.PENDING)) {
-        parts.yieldAll();
-      }
-      return parts.hasPartIn(Part.State.PENDING);
-    }
-    Part frontier = parts.findFrontier();
-    if (frontier != null) {
-      if (frontier != parts.local) {
-        waitPolicy.recordLastingRemoteWait();
-        releaseOwnUnits();
-      }
-      parts.yieldTo(frontier);
-    }
-    return parts.findFrontier() != null;
   }
 
   private void requestAccess() {
@@ -511,34 +454,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
   }
 
-  private boolean mustYield() {
-    return state == State.PREPARING && scope == Scope.EVERYTHING && parts.mustYield();
-  }
-
-  /** The event of a carried grant may be queued for a slot that the grant's waiter occupies. */
-  private boolean isBlockingWithoutPlan() {
-    return state == State.PLANNING && plan.contexts().isEmpty() && parts.hasAwaitedPart();
-  }
-
-  private void startGraceIfNeeded() {
-    if (graceTimer == null && (mustYield() || isBlockingWithoutPlan())) {
-      graceTimer = leader.scheduleTask(WaitPolicy.GRACE_NS, this::endGrace);
-    }
-  }
-
-  private void endGrace() {
-    graceTimer = null;
-    if (isBlockingWithoutPlan()) {
-      leader.incrementCounter("coordinator.queued_yields");
-      parts.releaseAll();
-    } else if (mustYield()) {
-      leader.incrementCounter("coordinator.ordered_waits");
-      scope = Scope.UP_TO_FRONTIER;
-      listener.onYield();
-      advanceAttempt();
-    }
-  }
-
   private void withdrawStage() {
     if (stage != null) {
       stage.withdrawPlan();
@@ -556,9 +471,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   private void endAttempt() {
     state = State.ENDED;
     coordinator.removeAttempt(this);
-    if (graceTimer != null) {
-      graceTimer.cancel();
-    }
+    waitingRule.cancelGrace();
   }
 
   private void requireState(State expected) {

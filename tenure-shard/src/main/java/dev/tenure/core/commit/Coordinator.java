@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   /** Listens to an adopted attempt until its event starts. */
-  private static final Attempt.Listener QUEUED_EVENT =
-      new Attempt.Listener() {
+  private static final AttemptListener QUEUED_EVENT =
+      new AttemptListener() {
         @Override
         public void onPrepared() {
           throw new IllegalStateException("an attempt without an event was prepared");
@@ -69,7 +69,7 @@ public final class Coordinator {
   }
 
   /** Starts an attempt with the {@code rank} of its demands, which fails at {@code deadlineNs}. */
-  public Attempt startAttempt(long rank, long deadlineNs, Attempt.Listener listener) {
+  public Attempt startAttempt(long rank, long deadlineNs, AttemptListener listener) {
     AttemptId id = new AttemptId(leader.getShard(), leader.getTerm(), ++lastAttemptNumber);
     return addAttempt(id, rank, deadlineNs, listener);
   }
@@ -108,7 +108,7 @@ public final class Coordinator {
   }
 
   /** Returns the listener of the attempt {@code id}, or null if that attempt has ended. */
-  public Attempt.@Nullable Listener findListener(AttemptId id) {
+  public @Nullable AttemptListener findListener(AttemptId id) {
     Attempt attempt = attempts.findEntry(id);
     return attempt == null ? null : attempt.listener;
   }
@@ -197,7 +197,7 @@ public final class Coordinator {
     }
   }
 
-  private Attempt addAttempt(AttemptId id, long rank, long deadlineNs, Attempt.Listener listener) {
+  private Attempt addAttempt(AttemptId id, long rank, long deadlineNs, AttemptListener listener) {
     Attempt attempt = new Attempt(this, leader, id, rank, deadlineNs, listener);
     attempts.addEntry(attempt);
     leader.requestTick();

@@ -2,7 +2,6 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
-import dev.tenure.core.access.Wait;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
@@ -14,14 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The parts of one attempt, and the waiting rule that says what each may hold.
- *
- * <p>An attempt asks for everything at once. Its <em>frontier</em> is the earliest context for
- * which it waits. It keeps what it holds until another request waits for a part that extends beyond
- * the frontier. After a grace it then keeps only what precedes the frontier. Chains of lasting
- * waits thus point down the ownership order, and cannot form a cycle.
- */
+/** The parts of one attempt: what each shard has been asked, and its share of the plan. */
 final class Parts {
   private static final int INITIAL_PART_CAPACITY = 5;
 
@@ -167,48 +159,6 @@ final class Parts {
     return count;
   }
 
-  /**
-   * Returns the part with the earliest wait that obliges the attempt to give up access, or null.
-   */
-  @Nullable Part findFrontier() {
-    Part frontier = null;
-    OwnershipOrder earliest = null;
-    for (Part part = local; part != null; part = part.next) {
-      Wait wait = part.queuedAt;
-      // An attempt with a rank may wait in any order, since those in its way give up.
-      if (wait != null
-          && (rank == Demand.SHARED_RANK || wait.isOutranked())
-          && (earliest == null || wait.position().compareTo(earliest) < 0)) {
-        frontier = part;
-        earliest = wait.position();
-      }
-    }
-    return frontier;
-  }
-
-  /** Returns whether the attempt waits, and may hold access that keeps that wait from ending. */
-  boolean mustYield() {
-    Part frontier = findFrontier();
-    if (frontier == null) {
-      return false;
-    }
-    Wait wait = Objects.requireNonNull(frontier.queuedAt);
-    if (wait.isOutranked() && frontier.contexts.size() > 1) {
-      return true;
-    }
-    // The frontier's own shard grants in ownership order, and so holds only earlier contexts.
-    for (Part part = local; part != null; part = part.next) {
-      if (part != frontier
-          && part.state != Part.State.IDLE
-          && (wait.isOutranked()
-              || part == local
-              || (part.isAwaited && part.hasContextAfter(wait.position())))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean hasAwaitedPart() {
     for (RemotePart part = local.next; part != null; part = part.next) {
       if (part.isAwaited) {
@@ -230,39 +180,6 @@ final class Parts {
   /** Asks {@code part} for the planned contexts up to {@code last}, and gives up the others. */
   void requestUpTo(Part part, OwnershipOrder last) {
     requestSubset(part, position -> position.compareTo(last) <= 0);
-  }
-
-  /** Gives up everything on {@code part} but its position in a queue. */
-  void keepQueuePosition(Part part) {
-    Wait wait = part.queuedAt;
-    requestSubset(part, position -> wait != null && position.equals(wait.position()));
-  }
-
-  /** Applies the waiting rule. The local part is left alone if it has not been asked. */
-  void yieldTo(Part frontier) {
-    Wait wait = Objects.requireNonNull(frontier.queuedAt);
-    for (Part part = local; part != null; part = part.next) {
-      if (part == frontier) {
-        continue;
-      }
-      if (wait.isOutranked()) {
-        part.releaseAccess();
-      } else if (part != local || part.isAsked()) {
-        requestUpTo(part, wait.position());
-      }
-    }
-    if (wait.isOutranked()) {
-      keepQueuePosition(frontier);
-    }
-  }
-
-  /** Gives up all that is held, and keeps only queue positions and unanswered requests. */
-  void yieldAll() {
-    for (Part part = local; part != null; part = part.next) {
-      if (part.state != Part.State.PENDING || part.queuedAt != null) {
-        keepQueuePosition(part);
-      }
-    }
   }
 
   void releaseAll() {
@@ -407,7 +324,8 @@ final class Parts {
     return null;
   }
 
-  private void requestSubset(Part part, Predicate<OwnershipOrder> isKept) {
+  /** Asks {@code part} for the planned contexts that {@code isKept} selects, and for no others. */
+  void requestSubset(Part part, Predicate<OwnershipOrder> isKept) {
     List<ContextClaims> contexts =
         part.planned.stream().filter(claims -> isKept.test(OwnershipOrder.of(claims))).toList();
     if (contexts.isEmpty()) {

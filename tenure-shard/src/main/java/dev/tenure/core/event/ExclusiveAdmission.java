@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
@@ -22,16 +23,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Only progress depends on it. If the dominator's shard changes its leader and admits a second
  * event, the two meet at the units that they take, where the younger gives way.
  */
-final class ExclusiveAdmission implements Attempt.Listener {
+final class ExclusiveAdmission implements AttemptListener {
   private static final List<Claim> TURN =
       List.of(new Claim(UnitKeys.HEADER, Guard.ANY, Effect.DELETE));
 
   private final Attempt attempt;
-  private final Attempt.Listener event;
+  private final AttemptListener event;
   private final Runnable onAdmitted;
 
   ExclusiveAdmission(
-      Coordinator coordinator, long deadlineNs, Attempt.Listener event, Runnable onAdmitted) {
+      Coordinator coordinator, long deadlineNs, AttemptListener event, Runnable onAdmitted) {
     this.attempt = coordinator.startAttempt(Demand.SHARED_RANK, deadlineNs, this);
     this.event = event;
     this.onAdmitted = onAdmitted;

@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.commit.Attempt;
+import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
@@ -11,7 +12,7 @@ import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 
 /** Commits a change of {@link StandingAccess}, or does nothing if it is stale or has to wait. */
-final class OptionalCommit implements Attempt.Listener {
+final class OptionalCommit implements AttemptListener {
   private final LeaderTerm leader;
   private final Attempt attempt;
   private final String counterName;
