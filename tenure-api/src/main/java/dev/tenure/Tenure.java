@@ -10,8 +10,8 @@ import java.util.random.RandomGenerator;
  * The services that an event's code gets from the runtime.
  *
  * <p>An event can run more than once before it commits, so it takes time and randomness from here,
- * and has no effect outside its contexts other than follow-up events. Every method throws {@link
- * IllegalStateException} outside an event.
+ * and has no effect outside its contexts other than follow-up events and messages. Every method
+ * throws {@link IllegalStateException} outside an event.
  */
 public final class Tenure {
   private Tenure() {}
@@ -189,5 +189,22 @@ public final class Tenure {
   /** Cancels {@code timer}. Returns false if it has already fired or been cancelled. */
   public static boolean cancelTimer(Timer timer) {
     return CurrentEvent.getRuntime().cancelTimer(timer);
+  }
+
+  /**
+   * Publishes a message to subscribers outside the cluster, if and only if the current event
+   * commits. Each subscription of {@code topic} gets it at least once, and gets the messages with
+   * one {@code key} in the serial order of their events. The event is refused if a subscription's
+   * backlog is full.
+   *
+   * @param topic 1 to 100 ASCII letters, digits, '.', '_' or '-'
+   * @param key at most 256 characters
+   * @param value is copied at once. It may be anything that an event can return, up to 1 MiB, but
+   *     has a {@link Ref} in place of a context
+   * @throws IllegalArgumentException if an argument is invalid, or the event has published 10,000
+   *     messages
+   */
+  public static void publish(String topic, String key, Object value) {
+    CurrentEvent.getRuntime().publishMessage(topic, key, value);
   }
 }

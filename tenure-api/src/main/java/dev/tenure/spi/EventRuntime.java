@@ -38,4 +38,7 @@ public interface EventRuntime {
 
   /** Cancels {@code timer}, and returns whether it was pending. */
   boolean cancelTimer(Timer timer);
+
+  /** Saves a message with this event. */
+  void publishMessage(String topic, String key, Object value);
 }

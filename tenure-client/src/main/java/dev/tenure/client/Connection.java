@@ -2,6 +2,7 @@ package dev.tenure.client;
 
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
@@ -57,6 +58,20 @@ public interface Connection {
    */
   default void lookUpOutcome(RequestId id, long startNs, Consumer<Completion> callback) {
     lookUpOutcome(id, callback);
+  }
+
+  /**
+   * Passes the client of topics to {@code task}, on the thread that may use it.
+   *
+   * @throws IllegalStateException if this connection is closed
+   */
+  default void useTopicClient(Consumer<TopicClient> task) {
+    throw new UnsupportedOperationException("this connection carries only events");
+  }
+
+  /** Runs {@code task}, which calls a subscriber's handler, without delaying any request. */
+  default void runHandler(Runnable task) {
+    task.run();
   }
 
   /** Returns the number of shards of the cluster. */

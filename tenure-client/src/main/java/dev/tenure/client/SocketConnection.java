@@ -3,6 +3,7 @@ package dev.tenure.client;
 import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.refusal.Refusal;
@@ -146,6 +147,26 @@ final class SocketConnection implements Connection {
         /* payloadBytes= */ 0,
         () -> protocol.resultNow().lookUpOutcome(id, startNs, callback),
         refusal -> callback.accept(Completion.createUnknown(id, refusal.reason())));
+  }
+
+  @Override
+  public void useTopicClient(Consumer<TopicClient> task) {
+    queueRequest(
+        /* payloadBytes= */ 0,
+        () -> task.accept(protocol.resultNow().getTopicClient()),
+        _ -> {
+          // The queue is full of events, or is being drained after a failure of the loop.
+          if (loopFailure == null) {
+            loop.execute(() -> task.accept(protocol.resultNow().getTopicClient()));
+          } else {
+            task.accept(protocol.resultNow().getTopicClient());
+          }
+        });
+  }
+
+  @Override
+  public void runHandler(Runnable task) {
+    Thread.ofVirtual().name("tenure-subscriber").start(task);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
+import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.value.StoredNames;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -168,6 +169,25 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /** Like {@link #listContexts(Class)}, for the contexts that no other context owns. */
   public <T> Stream<Ref<T>> listUnownedContexts(Class<T> type) {
     return createLister(type, /* isUnownedOnly= */ true).streamIds().map(id -> Ref.of(type, id));
+  }
+
+  /**
+   * Starts a subscriber, which passes each message of {@code topic} to {@code handler} at least
+   * once, and in order for its key. It {@linkplain Subscriptions#createSubscription creates} the
+   * subscription {@code name} unless that exists, and continues at its stored position. Several
+   * subscribers of one subscription share its messages.
+   *
+   * @param valueClass a class or interface of every value of the topic
+   * @throws SubscriptionException if one of the first 16 shards is unavailable
+   */
+  public <T> Subscription subscribe(
+      String topic, String name, Class<T> valueClass, MessageHandler<T> handler) {
+    return Subscription.startSubscriber(
+        connection, new SubscriptionName(topic, name), valueClass, handler);
+  }
+
+  public Subscriptions getSubscriptions() {
+    return new Subscriptions(connection);
   }
 
   /** Closes this client and all its views. Pending requests complete as refused or unknown. */

@@ -24,10 +24,10 @@ class ArchitectureTest {
       List.of(
           Set.of("codec"),
           Set.of("environment", "refusal", "unit"),
-          Set.of("escrow", "log", "map", "request", "run", "value"),
+          Set.of("escrow", "log", "map", "request", "run", "topic", "value"),
           Set.of("replication", "schema"),
           Set.of("hook", "listing", "placement", "store"),
-          Set.of("access", "cache", "routing", "transaction"),
+          Set.of("access", "cache", "partition", "routing", "transaction"),
           Set.of("flow"),
           Set.of("admin", "client", "collection", "commit", "ownership"),
           Set.of("backup", "execution", "read"),

@@ -6,6 +6,7 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
+import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
@@ -63,6 +64,11 @@ public final class SimulatedClient implements Connection {
   @Override
   public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
     process.execute(() -> protocol.lookUpOutcome(id, callback));
+  }
+
+  @Override
+  public void useTopicClient(Consumer<TopicClient> task) {
+    process.execute(() -> task.accept(protocol.getTopicClient()));
   }
 
   /** Runs the simulation until {@code future} is complete. */

@@ -1,6 +1,7 @@
 package dev.tenure.testkit;
 
 import dev.tenure.Ref;
+import dev.tenure.client.Message;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.environment.Address;
@@ -365,6 +366,19 @@ public final class SimulatedCluster {
         .mapToObj(this::awaitLeaderStore)
         .flatMap(store -> store.getAllUnits(SystemContexts.DEAD_LETTERS).stream())
         .map(DeadLetter::decode)
+        .toList();
+  }
+
+  /**
+   * Runs until the cluster has settled, and returns the messages that {@code topic} holds: all that
+   * were published, until subscribers acknowledge them. Those of one key are in order.
+   */
+  public <T> List<Message<T>> listMessages(String topic, Class<T> valueClass) {
+    Class<?> caller =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
+    runUntilSettled();
+    return PublishedMessages.listMessages(topic, shardCount, this::awaitLeaderStore).stream()
+        .map(Message.createDecoder(valueClass, caller))
         .toList();
   }
 

@@ -213,6 +213,7 @@ final class EventRun implements RunHandler {
       new GraphCompletion(catalog, table).completeChanges(outbox);
     }
     outbox.storeSentCalls();
+    services.storeMessages();
     return encoded;
   }
 

@@ -23,6 +23,7 @@ final class EventServices implements EventRuntime {
   private final Outbox outbox;
   private final EventInput input;
   private @Nullable RandomGenerator random;
+  private @Nullable Publications publications;
   private boolean hasReadTimeOrSeed;
 
   EventServices(ContextTable table, Outbox outbox, EventInput input) {
@@ -91,6 +92,21 @@ final class EventServices implements EventRuntime {
   @Override
   public boolean cancelTimer(Timer timer) {
     return outbox.cancelTimer(timer);
+  }
+
+  @Override
+  public void publishMessage(String topic, String key, Object value) {
+    if (publications == null) {
+      publications = new Publications(table, input);
+    }
+    publications.addMessage(topic, key, value);
+  }
+
+  /** Adds the published messages to the run's writes. */
+  void storeMessages() {
+    if (publications != null) {
+      publications.storeMessages();
+    }
   }
 
   private Invocation encodeCall(Ref<?> target, MethodReference method, Object[] arguments) {

@@ -2,6 +2,7 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -20,8 +21,7 @@ final class AwaitedContexts {
   private long lastWaitNs;
 
   void recordWait(ContextKey context, long nowNs) {
-    // Unrelated events share a system context, so a wait there says nothing about the next event.
-    if (!context.isSystem()) {
+    if (!SystemContexts.isSharedTable(context)) {
       lastWaitNs = nowNs;
       waitTimesNs.putLast(context, nowNs);
       while (waitTimesNs.size() > MAX_CONTEXTS

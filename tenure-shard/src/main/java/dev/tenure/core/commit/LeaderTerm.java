@@ -8,6 +8,8 @@ import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.flow.FlowHost;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.flow.Ticker;
+import dev.tenure.core.partition.PartitionLog;
+import dev.tenure.core.partition.SubscriptionServer;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
@@ -47,6 +49,7 @@ public final class LeaderTerm implements FlowHost {
   final ShardUnits units;
   final AttemptRecords records;
   final CommitHistory history;
+  final PartitionLog partitions;
 
   private final int shard;
   private final long term;
@@ -64,6 +67,7 @@ public final class LeaderTerm implements FlowHost {
   private final TermMemory memory;
   private final ClaimCursor cursor = new ClaimCursor();
   private final Ticker ticker;
+  private final SubscriptionServer subscriptions;
   private boolean isEnded;
 
   public LeaderTerm(
@@ -93,6 +97,9 @@ public final class LeaderTerm implements FlowHost {
     this.history = new CommitHistory(log, shard, links.getShardCount());
     this.accessTable =
         new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
+    this.partitions = new PartitionLog(log, links.getShardCount(), environment.counters());
+    this.subscriptions =
+        new SubscriptionServer(log, partitions, environment.scheduler(), environment.counters());
     this.units = new ShardUnits(this, log, accessTable.getValidator());
   }
 
@@ -132,6 +139,10 @@ public final class LeaderTerm implements FlowHost {
 
   public TermMemory getMemory() {
     return memory;
+  }
+
+  public SubscriptionServer getSubscriptions() {
+    return subscriptions;
   }
 
   public AccessTable getAccessTable() {
@@ -219,6 +230,7 @@ public final class LeaderTerm implements FlowHost {
   public void endTerm() {
     isEnded = true;
     memory.close();
+    subscriptions.close();
     accessTable.getGates().close();
   }
 

@@ -117,6 +117,8 @@ final class ShardUnits {
       if (claims.context().equals(SystemContexts.OUTCOMES)) {
         Objects.requireNonNull(outcome, "decision has no outcome");
         leader.getHooks().storeOutcome(claim.moveToFirst(claims), outcome, isCoordinatedHere);
+      } else if (SystemContexts.isPublication(claims.context())) {
+        leader.partitions.appendMessages(claims, claim);
       } else if (!isSliced || !SlicedCommit.canDefer(claims)) {
         applyClaims(claims, claims.getStart(), claims.getEnd(), EffectFilter.ALL);
       } else if (claims.context().equals(SystemContexts.OUTBOX)) {

@@ -64,6 +64,10 @@ public final class WriteLimits {
               + leader.getShard()
               + " has reached its storage limit; delete data, add nodes or give them more memory");
     }
+    Refusal backlogRefusal = leader.partitions.findRefusal(contexts);
+    if (backlogRefusal != null) {
+      return backlogRefusal;
+    }
     long maxPreparedBytes = leader.getMemory().getMaxPreparedBytes();
     // Each coordinator limits only its own plans, and many may prepare here at once.
     if (!isCoordinatedHere
@@ -103,7 +107,7 @@ public final class WriteLimits {
     for (ContextClaims claims : contexts) {
       ContextKey context = claims.context();
       // The other system contexts have limits of their own.
-      if (context.isSystem()
+      if (SystemContexts.isSharedTable(context)
           && !context.equals(SystemContexts.OUTBOX)
           && !context.equals(SystemContexts.DEAD_LETTERS)) {
         continue;

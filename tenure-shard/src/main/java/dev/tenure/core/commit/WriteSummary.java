@@ -110,14 +110,16 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
     }
   }
 
-  /** Of the system contexts, only the outbox holds state that the application has written. */
+  /** Of the system contexts, only the outbox and publications are the application's. */
   private static boolean isWritten(Part part, ClaimCursor cursor) {
     if (countWrittenContexts(part, cursor) > 0) {
       return true;
     }
     for (int index = 0; index < part.planned.size(); index++) {
       ContextClaims claims = part.planned.get(index);
-      if (claims.hasEffect() && claims.context().equals(SystemContexts.OUTBOX)) {
+      if (claims.hasEffect()
+          && (claims.context().equals(SystemContexts.OUTBOX)
+              || SystemContexts.isPublication(claims.context()))) {
         return true;
       }
     }

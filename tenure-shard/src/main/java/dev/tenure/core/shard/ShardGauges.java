@@ -1,7 +1,9 @@
 package dev.tenure.core.shard;
 
 import dev.tenure.core.environment.Counters;
+import dev.tenure.core.partition.PartitionReader;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.topic.PartitionBacklog;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.function.ToLongFunction;
@@ -30,6 +32,29 @@ final class ShardGauges {
     counters.registerGauge("store.outbox_records", () -> countUnits(host, SystemContexts.OUTBOX));
     counters.registerGauge(
         "store.dead_letters", () -> countUnits(host, SystemContexts.DEAD_LETTERS));
+    counters.registerGauge(
+        "store.message_records", () -> countUnits(host, SystemContexts.MESSAGES));
+    counters.registerGauge(
+        "topic.backlog_messages", () -> sumBacklogs(host, PartitionBacklog::messageCount));
+    counters.registerGauge(
+        "topic.backlog_size_bytes", () -> sumBacklogs(host, PartitionBacklog::byteCount));
+    counters.registerGauge(
+        "topic.nearly_full_backlogs",
+        () ->
+            sumBacklogs(
+                host,
+                backlog ->
+                    backlog.getUsedPercent() >= PartitionBacklog.NEARLY_FULL_PERCENT ? 1 : 0));
+  }
+
+  /** Counts only the shards that {@code host} leads, so that the nodes' values add up. */
+  private static long sumBacklogs(ShardHost host, ToLongFunction<PartitionBacklog> measure) {
+    return host.getLeaders().stream()
+        .map(leader -> leader.getLeaderTerm().getStore())
+        .map(store -> new PartitionReader(store, host.links.getShardCount()))
+        .flatMap(reader -> reader.listSubscriptionBacklogs().stream())
+        .mapToLong(measure)
+        .sum();
   }
 
   private static long countUnits(ShardHost host, ContextKey context) {

@@ -6,6 +6,7 @@ import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.NodeMemory;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.RecoveryMarker;
@@ -214,12 +215,26 @@ public final class ShardHost {
                   0,
                   -1,
                   new byte[0]));
+    } else if (request.kind() == Request.Kind.TOPIC) {
+      handleTopicRequest(leader.getLeaderTerm(), sender, request);
     } else if (request.kind() == Request.Kind.LOCATE) {
       ResidentQuery.answerQuery(leader.getLeaderTerm(), sender, request);
     } else {
       messageCounts[shard]++;
       leader.admission.handleRequest(sender, request);
     }
+  }
+
+  private void handleTopicRequest(LeaderTerm leader, Address client, Request request) {
+    leader
+        .getSubscriptions()
+        .handleRequest(
+            request.payload(),
+            response -> {
+              byte[] body = response.encode();
+              Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
+              environment.network().send(client, Channel.CLIENT, reply);
+            });
   }
 
   private void handleEnvelope(Address sender, ByteReader reader) {

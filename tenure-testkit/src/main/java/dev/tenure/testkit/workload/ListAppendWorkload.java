@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Transactions over a few lists that two owners share, checked by {@link ListAppendChecker}. */
-public sealed class ListAppendWorkload implements Workload<ListTransaction> permits ReportWorkload {
+public sealed class ListAppendWorkload implements Workload<ListTransaction>
+    permits MessageWorkload, ReportWorkload {
   private static final int MAX_LIST_COUNT = 8;
   private static final int MAX_STEP_COUNT = 4;
 
@@ -74,7 +75,7 @@ public sealed class ListAppendWorkload implements Workload<ListTransaction> perm
     List<Instruction> instructions =
         transaction.steps().stream().map(ListAppendWorkload::toInstruction).toList();
     Ref<ListOwner> target = owners.get(instructions.getFirst().key() % owners.size());
-    int lastKey = instructions.getLast().key();
+    int lastKey = instructions.getLast().key() % lists.size();
     int probeCount = countProbes(transaction);
     if (probeCount > 0) {
       return client.submit(
@@ -112,12 +113,16 @@ public sealed class ListAppendWorkload implements Workload<ListTransaction> perm
   @Override
   public void checkHistory(
       List<Operation<ListTransaction>> history, List<Operation<ListTransaction>> finalReads) {
+    ListAppendChecker.checkHistory(history, decodeFinalLists(finalReads));
+  }
+
+  static Map<Integer, List<Integer>> decodeFinalLists(List<Operation<ListTransaction>> finalReads) {
     Map<Integer, List<Integer>> finalLists = new HashMap<>();
     for (Object values : (List<?>) Objects.requireNonNull(finalReads.getFirst().result())) {
       finalLists.put(
           finalLists.size(), ((List<?>) values).stream().map(Integer.class::cast).toList());
     }
-    ListAppendChecker.checkHistory(history, finalLists);
+    return finalLists;
   }
 
   int getListCount() {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,8 @@ public final class ClientProtocol {
   /** Completions that must not run inside the call that caused them. */
   private final List<Runnable> deferredCompletions = new ArrayList<>();
 
+  private final Supplier<TopicClient> topicClientFactory;
+  private @Nullable TopicClient topicClient;
   private volatile int blockedCount;
   private boolean isTickScheduled;
   private boolean isClosed;
@@ -81,6 +84,7 @@ public final class ClientProtocol {
       shards[shard] = new ShardClient(shard, network, router, homeShards, random, counters);
     }
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
+    this.topicClientFactory = () -> new TopicClient(scheduler, network, router, random);
     network.registerHandler(Channel.CLIENT, this::handleReply);
     router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
     router.setRefreshListener(this::refreshEpochs);
@@ -103,6 +107,16 @@ public final class ClientProtocol {
   /** Unlike the other methods, any thread may call this. */
   public int getShardCount() {
     return shards.length;
+  }
+
+  public TopicClient getTopicClient() {
+    if (topicClient == null) {
+      topicClient = topicClientFactory.get();
+      if (isClosed) {
+        topicClient.close();
+      }
+    }
+    return topicClient;
   }
 
   /** Returns how many requests recently waited for a missing leader. Any thread may call this. */
@@ -184,6 +198,9 @@ public final class ClientProtocol {
   /** Completes every pending and later request: as unknown if a copy is live, else as refused. */
   public void close() {
     isClosed = true;
+    if (topicClient != null) {
+      topicClient.close();
+    }
     for (ShardClient shard : shards) {
       shard.abandonAllRequests(scheduler.getNowNs(), CLOSED_REFUSAL);
     }
@@ -283,6 +300,9 @@ public final class ClientProtocol {
               + reply.homeShard()
               + ", but shardCount is "
               + shards.length);
+    }
+    if (topicClient != null && topicClient.handleReply(reply)) {
+      return;
     }
     if (reply.status() == Reply.Status.READY && reply.body().length > 0) {
       homeLocator.handleAnswer(shard, reply.body(), scheduler.getNowNs());

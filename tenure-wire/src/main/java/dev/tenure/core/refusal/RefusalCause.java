@@ -43,7 +43,9 @@ public enum RefusalCause {
   /** A look-up, a suspension or a change of leader ended the attempt. */
   ABORTED(RefusalCode.ABORTED, 0),
   CLOSED(RefusalCode.CLOSED, 0),
-  INTERNAL_ERROR(RefusalCode.INTERNAL_ERROR, 0);
+  INTERNAL_ERROR(RefusalCode.INTERNAL_ERROR, 0),
+  /** The event publishes to a topic that has a full backlog. */
+  BACKLOG_FULL(RefusalCode.STORAGE_FULL, 1_000);
 
   private final RefusalCode code;
   private final int retryAfterMs;

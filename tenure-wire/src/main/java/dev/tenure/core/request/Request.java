@@ -53,7 +53,9 @@ public record Request(
      * Answer with a READY that lists those contexts of the payload that live on the shard. Admits
      * nothing.
      */
-    LOCATE
+    LOCATE,
+    /** Answer the {@code TopicRequest} in the payload with a READY. Admits nothing. */
+    TOPIC
   }
 
   public static Request readFrom(ByteReader reader) {

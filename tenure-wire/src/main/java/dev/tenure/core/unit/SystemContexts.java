@@ -51,9 +51,30 @@ public final class SystemContexts {
   /** The progress and the pending calls of each migration, for this hash shard's contexts. */
   public static final ContextKey MIGRATIONS = new ContextKey(40, "");
 
+  /** The bounds of this shard's partition of each topic. */
+  public static final ContextKey PARTITIONS = new ContextKey(50, "");
+
+  /** The position of each subscription in this shard's partition. */
+  public static final ContextKey SUBSCRIPTIONS = new ContextKey(51, "");
+
+  /** The published messages of this shard's partitions. */
+  public static final ContextKey MESSAGES = new ContextKey(52, "");
+
+  /** The class of the unstored contexts, one for each topic and key, that publishers write. */
+  public static final int PUBLICATION_CLASS_ID = 53;
+
   private static final int ADMISSION_QUEUE_CLASS_ID = 255;
 
   private SystemContexts() {}
+
+  public static boolean isPublication(ContextKey context) {
+    return context.getClassId() == PUBLICATION_CLASS_ID;
+  }
+
+  /** Returns whether unrelated events write {@code context}, so that a wait there predicts none. */
+  public static boolean isSharedTable(ContextKey context) {
+    return context.isSystem() && !isPublication(context);
+  }
 
   /**
    * Returns the unstored context at which events queue for {@code dominator}; null is the implicit

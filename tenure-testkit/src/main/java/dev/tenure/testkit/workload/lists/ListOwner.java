@@ -13,6 +13,11 @@ import java.util.Objects;
 /** Owns lists, and runs transactions over them. */
 @Context
 public class ListOwner {
+  public static final String TOPIC = "appends";
+
+  /** From this key on, an append publishes its value, and there is no list. */
+  public static final int FIRST_MESSAGE_KEY = 1_000;
+
   @Id private final String id;
   private final Map<Integer, AppendList> lists = new HashMap<>();
 
@@ -52,6 +57,10 @@ public class ListOwner {
   public List<List<Integer>> runTransaction(List<Instruction> instructions, boolean isRolledBack) {
     List<List<Integer>> reads = new ArrayList<>();
     for (Instruction instruction : instructions) {
+      if (instruction.key() >= FIRST_MESSAGE_KEY) {
+        Tenure.publish(TOPIC, Integer.toString(instruction.key()), instruction.value());
+        continue;
+      }
       AppendList list = Objects.requireNonNull(lists.get(instruction.key()));
       if (instruction.isAppend()) {
         list.appendValue(instruction.value());

@@ -1,0 +1,153 @@
+package dev.tenure.client;
+
+import dev.tenure.core.client.TopicClient;
+import dev.tenure.core.topic.SubscriptionName;
+import dev.tenure.core.topic.TopicMessage;
+import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.Topics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running subscriber, from {@link TenureClient#subscribe}. It survives failovers and outages of
+ * the cluster. Thread-safe.
+ */
+public final class Subscription implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+
+  /** Passes a message to the application. */
+  interface Receiver {
+    void receiveMessage(TopicMessage message) throws Exception;
+  }
+
+  final SubscriptionName name;
+  final Connection connection;
+
+  private final Receiver receiver;
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final ThreadLocal<Boolean> isInHandler = ThreadLocal.withInitial(() -> false);
+  private volatile boolean isStopping;
+
+  // Event loop only.
+  private final List<PartitionConsumer> consumers = new ArrayList<>();
+  private int stoppedCount;
+  private @Nullable RuntimeException failure;
+
+  private Subscription(Connection connection, SubscriptionName name, Receiver receiver) {
+    this.connection = connection;
+    this.name = name;
+    this.receiver = receiver;
+  }
+
+  static <T> Subscription startSubscriber(
+      Connection connection,
+      SubscriptionName name,
+      Class<T> valueClass,
+      MessageHandler<T> handler) {
+    Function<TopicMessage, Message<T>> decoder =
+        Message.createDecoder(valueClass, handler.getClass());
+    new Subscriptions(connection).createSubscription(name.topic(), name.name());
+    Subscription subscription =
+        new Subscription(
+            connection, name, message -> handler.handleMessage(decoder.apply(message)));
+    connection.useTopicClient(subscription::startConsumers);
+    return subscription;
+  }
+
+  /**
+   * Returns a future that completes once this subscriber has stopped: normally if it or its client
+   * was closed, and with a {@link SubscriptionException} if the subscription was deleted.
+   */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination.thenApplyAsync(_ -> null, connection.getCallbackExecutor());
+  }
+
+  /**
+   * Stops this subscriber. Unless a handler calls it, it waits for the running handlers and the
+   * acknowledgment of their messages. The subscription remains, and keeps later messages.
+   */
+  @Override
+  public void close() {
+    isStopping = true;
+    try {
+      connection.useTopicClient(_ -> stopConsumers());
+    } catch (IllegalStateException _) {
+      return; // The client is closed, which has stopped the consumers.
+    }
+    if (!isInHandler.get()) {
+      connection.requireBlockingAllowed();
+      var _ = connection.await(termination.handle((_, _) -> true));
+    }
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Calls the handler on this thread, and returns whether it succeeded. */
+  boolean tryDeliverMessage(TopicMessage message) {
+    isInHandler.set(true);
+    try {
+      receiver.receiveMessage(message);
+      return true;
+    } catch (Throwable thrown) {
+      LOG.warn(
+          "The handler of {} failed on message {}, which will be delivered again",
+          name,
+          message.formatId(),
+          thrown);
+      return false;
+    } finally {
+      isInHandler.remove();
+    }
+  }
+
+  /** Stops this subscriber because of {@code cause}. Event loop only. */
+  void handleFailure(TopicResponse.Failure cause) {
+    if (!isStopping) {
+      LOG.error("The subscriber of {} has stopped: {}", name, cause.reason());
+      failure = SubscriptionException.convertFailure(cause);
+    }
+    stopConsumers();
+  }
+
+  /** Event loop only. */
+  void countStoppedConsumer() {
+    if (++stoppedCount == consumers.size()) {
+      completeTermination();
+    }
+  }
+
+  private void startConsumers(TopicClient client) {
+    int partitionCount = Topics.getPartitionCount(connection.getShardCount());
+    for (int partition = 0; partition < partitionCount; partition++) {
+      consumers.add(new PartitionConsumer(this, client, partition));
+    }
+    Runnable closeListener =
+        () -> {
+          stopConsumers();
+          completeTermination();
+        };
+    var _ = termination.whenComplete((_, _) -> client.removeCloseListener(closeListener));
+    client.addCloseListener(closeListener);
+    consumers.forEach(PartitionConsumer::pollPartition);
+  }
+
+  private void stopConsumers() {
+    isStopping = true;
+    consumers.forEach(PartitionConsumer::stopPolling);
+  }
+
+  private void completeTermination() {
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package dev.tenure.core.client;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
+import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.topic.TopicRequest;
+import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.TopicResponse.Failure;
+import dev.tenure.core.topic.TopicResponse.FailureKind;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends {@link TopicRequest}s to the leaders of partitions, and resends them across failovers. They
+ * are not events, so they bypass admission, and a leader may hold one as a long poll. Event loop
+ * only.
+ */
+public final class TopicClient {
+  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
+  private static final long MIN_RESEND_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long REDIRECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final Failure CLOSED = new Failure(FailureKind.CLOSED, "the client is closed");
+
+  private static final class Call {
+    final Request request;
+    final long waitNs;
+    final long deadlineNs;
+    final Consumer<TopicResponse> callback;
+    long resendDelayNs = MIN_RESEND_DELAY_NS;
+    Scheduler.@Nullable Cancellable timer;
+
+    Call(Request request, long waitNs, long deadlineNs, Consumer<TopicResponse> callback) {
+      this.request = request;
+      this.waitNs = waitNs;
+      this.deadlineNs = deadlineNs;
+      this.callback = callback;
+    }
+
+    void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final ShardRouter router;
+  private final RandomGenerator random;
+  private final UUID session;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Set<Runnable> closeListeners = new LinkedHashSet<>();
+  private long lastSequence;
+  private boolean isClosed;
+
+  TopicClient(Scheduler scheduler, Network network, ShardRouter router, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.router = router;
+    this.random = random;
+    this.session = new UUID(random.nextLong(), random.nextLong());
+    // The router may report a change from within suspectLeader.
+    router.addLeaderListener(shard -> scheduler.execute(() -> resendCalls(shard)));
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Returns a random id for a lease or a creation. It is not 0. */
+  public long createId() {
+    return random.nextLong() | 1;
+  }
+
+  /** Runs {@code listener} when the client closes, before its pending requests fail. */
+  public void addCloseListener(Runnable listener) {
+    if (isClosed) {
+      listener.run();
+    } else {
+      closeListeners.add(listener);
+    }
+  }
+
+  public void removeCloseListener(Runnable listener) {
+    closeListeners.remove(listener);
+  }
+
+  /** Calls {@code callback} exactly once, within 8 seconds. */
+  public void sendRequest(int partition, TopicRequest request, Consumer<TopicResponse> callback) {
+    if (isClosed) {
+      callback.accept(CLOSED);
+      return;
+    }
+    RequestId id = new RequestId(partition, session, ++lastSequence, 0);
+    int waitMs = request instanceof TopicRequest.Poll poll ? poll.waitMs() : 0;
+    Call call =
+        new Call(
+            new Request(Request.Kind.TOPIC, id, 0, 0, 0, false, request.encode()),
+            TimeUnit.MILLISECONDS.toNanos(waitMs),
+            scheduler.getNowNs() + TIMEOUT_NS,
+            callback);
+    calls.put(id.sequence(), call);
+    transmitCall(call);
+  }
+
+  /** Returns false if {@code reply} belongs to another session. */
+  boolean handleReply(Reply reply) {
+    if (!reply.id().session().equals(session)) {
+      return false;
+    }
+    Call call = calls.get(reply.id().sequence());
+    if (call != null && reply.status() == Reply.Status.NOT_LEADER) {
+      router.suspectLeader(reply.id().shard());
+      scheduleResend(call, REDIRECT_DELAY_NS);
+    } else if (call != null) {
+      completeCall(call, TopicResponse.readFrom(new ByteReader(reply.body())));
+    }
+    return true;
+  }
+
+  void close() {
+    isClosed = true;
+    List.copyOf(closeListeners).forEach(Runnable::run);
+    List.copyOf(calls.values()).forEach(call -> completeCall(call, CLOSED));
+  }
+
+  private void transmitCall(Call call) {
+    network.send(router.getLeader(call.request.id().shard()), Channel.CLIENT, call.request);
+    scheduleResend(call, call.waitNs + call.resendDelayNs);
+  }
+
+  private void scheduleResend(Call call, long delayNs) {
+    call.cancelTimer();
+    long remainingNs = Math.max(0, call.deadlineNs - scheduler.getNowNs());
+    call.timer = scheduler.schedule(Math.min(delayNs, remainingNs), () -> resendCall(call));
+  }
+
+  private void resendCall(Call call) {
+    int shard = call.request.id().shard();
+    router.suspectLeader(shard);
+    if (scheduler.getNowNs() - call.deadlineNs >= 0) {
+      String reason = "no leader of shard " + shard + " answered within 8 s";
+      completeCall(call, new Failure(FailureKind.UNAVAILABLE, reason));
+    } else {
+      call.resendDelayNs = Math.min(2 * call.resendDelayNs, 4 * MIN_RESEND_DELAY_NS);
+      transmitCall(call);
+    }
+  }
+
+  private void resendCalls(int shard) {
+    calls.values().stream()
+        .filter(call -> call.request.id().shard() == shard)
+        .forEach(this::transmitCall);
+  }
+
+  private void completeCall(Call call, TopicResponse response) {
+    call.cancelTimer();
+    calls.remove(call.request.id().sequence());
+    call.callback.accept(response);
+  }
+}
