@@ -111,6 +111,9 @@ public final class Acquisition {
    * a rank over several tasks. The listener learns when {@link #isSubmitting} has ended.
    */
   public void requestAccessInSlices(Demand demand) {
+    if (firstRequest != null && table.gates.isBehindDrainedGate(demand)) {
+      releaseAccess();
+    }
     if (firstRequest == null && submission == null) {
       Gates.Waiter waiter = table.gates.tryAddWaiter(this, demand, gateWaiter);
       if (waiter != null) {
@@ -145,12 +148,9 @@ public final class Acquisition {
     }
   }
 
-  /**
-   * Returns whether slices remain, or a wait at a gate is still too short to report. {@link
-   * #getWait} has no meaning then.
-   */
+  /** Returns whether slices remain. {@link #getWait} has no meaning then. */
   public boolean isSubmitting() {
-    return submission != null || (gateWaiter != null && !gateWaiter.isOutranked);
+    return submission != null;
   }
 
   /**
@@ -168,7 +168,7 @@ public final class Acquisition {
         }
       }
     }
-    return !table.gates.blocksInstantCommit(demand);
+    return !table.gates.isBehindDrainedGate(demand);
   }
 
   public void releaseAccess() {
@@ -187,7 +187,7 @@ public final class Acquisition {
   public @Nullable Wait getWait() {
     if (gateWaiter != null) {
       return new Wait(
-          OwnershipOrder.of(gateWaiter.gatedClaims), /* isOutranked= */ true, null, false);
+          OwnershipOrder.of(gateWaiter.gatedClaims), false, null, false, /* isGated= */ true);
     }
     ContextRequest request = cursor;
     if (request == null) {
@@ -198,7 +198,8 @@ public final class Acquisition {
         request.isOutranked,
         request.blocker == null ? null : request.contendedKey,
         request.isStalled
-            && Objects.requireNonNull(request.stalledHolder).listener.needsSilentShard());
+            && Objects.requireNonNull(request.stalledHolder).listener.needsSilentShard(),
+        /* isGated= */ false);
   }
 
   /** Returns whether this acquisition waits for a holder older than {@link #LONG_HOLD_NS}. */

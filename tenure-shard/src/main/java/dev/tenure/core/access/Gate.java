@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
   final long number;
   final long closedNs;
+  final long timeoutNs;
   final ContextHashes contexts;
 
   /** Whether the read has gates on other shards too, and so keeps this one closed once drained. */
@@ -18,13 +19,26 @@ public final class Gate {
   /** How many requests with an effect hold one of {@link #contexts}. */
   int writerCount;
 
+  /** How many writers have had to wait at this gate. */
+  int delayedWriterCount;
+
   Gate(
-      long number, long closedNs, ContextHashes contexts, boolean spansShards, Runnable onDrained) {
+      long number,
+      long closedNs,
+      long timeoutNs,
+      ContextHashes contexts,
+      boolean spansShards,
+      Runnable onDrained) {
     this.number = number;
     this.closedNs = closedNs;
+    this.timeoutNs = timeoutNs;
     this.contexts = contexts;
     this.spansShards = spansShards;
     this.onDrained = onDrained;
+  }
+
+  public int getDelayedWriterCount() {
+    return delayedWriterCount;
   }
 
   /** Returns the first claims of {@code demand} that write behind this gate, or null. */

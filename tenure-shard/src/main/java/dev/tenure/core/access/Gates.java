@@ -14,18 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A gate <em>drains</em> at the first instant at which no writer holds any of its contexts. It
  * only helps a read's progress: attempts with a rank and those that already have requests in the
- * table pass it, so the read must check {@link #listHeldContexts} whether it had a gate or not.
+ * table may pass it, so the read must check {@link #listHeldContexts} whether it had a gate or not.
  */
 public final class Gates {
-  /** A gate then opens by itself, so that a stuck holder or a dead reader stops nobody for long. */
-  public static final long MAX_CLOSED_NS = 100_000_000;
-
-  /**
-   * A writer is outranked after this long at a gate, because a holder may be waiting for its other
-   * access. At a gate that spans shards it is outranked at once, as the holder is often itself.
-   */
-  private static final long GRACE_NS = 8_000_000;
-
   private static final long REVIEW_INTERVAL_NS = 4_000_000;
 
   /** An acquisition whose demand has not entered the table. */
@@ -38,7 +29,6 @@ public final class Gates {
 
     Demand demand;
     ContextClaims gatedClaims;
-    boolean isOutranked;
 
     Waiter(Acquisition acquisition, Demand demand, ContextClaims gatedClaims, Gates gates) {
       this.acquisition = acquisition;
@@ -69,10 +59,13 @@ public final class Gates {
 
   /**
    * Closes a gate on {@code contexts}, and tells their writers that they are awaited. {@code
-   * onDrained} runs in a later task, when the gate has drained or has opened by itself.
+   * onDrained} runs in a later task, when the gate has drained or has opened by itself. It does so
+   * after {@code timeoutNs}, so that a stuck holder or a dead reader stops nobody for long.
    */
-  public Gate closeGate(ContextHashes contexts, boolean spansShards, Runnable onDrained) {
-    Gate gate = new Gate(++lastGateNumber, table.getNowNs(), contexts, spansShards, onDrained);
+  public Gate closeGate(
+      ContextHashes contexts, boolean spansShards, long timeoutNs, Runnable onDrained) {
+    Gate gate =
+        new Gate(++lastGateNumber, table.getNowNs(), timeoutNs, contexts, spansShards, onDrained);
     closedGates.add(gate);
     for (ContextRequest writer = firstWriter; writer != null; writer = writer.nextWriter) {
       countWriter(gate, writer);
@@ -117,10 +110,11 @@ public final class Gates {
   }
 
   /**
-   * Returns whether {@code demand} must not commit without holding access. That is harmless before
-   * a drain, but afterwards it would void the read that waits for its other shards.
+   * Returns whether {@code demand} writes behind a gate that has drained. Passing a gate is
+   * harmless before the drain, but afterwards it would void the read that waits for its other
+   * shards.
    */
-  boolean blocksInstantCommit(Demand demand) {
+  boolean isBehindDrainedGate(Demand demand) {
     for (int index = 0;
         index < closedGates.size() && demand.rank() == Demand.SHARED_RANK;
         index++) {
@@ -145,8 +139,8 @@ public final class Gates {
     Waiter waiter = previous == null ? new Waiter(acquisition, demand, claims, this) : previous;
     waiter.demand = demand;
     waiter.gatedClaims = claims;
-    waiter.isOutranked |= gate.spansShards;
     if (waiters.add(waiter)) {
+      gate.delayedWriterCount++;
       table.counters.increment("gate.waits");
     }
     return waiter;
@@ -219,7 +213,7 @@ public final class Gates {
   private void reviewGates() {
     isReviewScheduled = false;
     for (Gate gate : List.copyOf(closedGates)) {
-      if (gate.writerCount == 0) {
+      if (gate.onDrained != null && gate.writerCount == 0 && !hasQueuedWriter(gate)) {
         reportDrain(gate);
       }
     }
@@ -230,6 +224,20 @@ public final class Gates {
         waiter.acquisition.listener.onProgress();
       }
     }
+  }
+
+  /**
+   * Returns whether a writer has passed {@code gate}, and is queued for access. It would write
+   * while the read waits for its other shards.
+   */
+  private boolean hasQueuedWriter(Gate gate) {
+    return gate.spansShards
+        && table.queuedContexts.stream()
+            .flatMap(access -> access.waiters.stream())
+            .anyMatch(request ->
+                !request.isStalled
+                    && request.demand.rank() == Demand.SHARED_RANK
+                    && gate.findGatedClaims(request.demand) != null);
   }
 
   private static void reportDrain(Gate gate) {
@@ -251,7 +259,7 @@ public final class Gates {
     isTimerScheduled = false;
     long nowNs = table.getNowNs();
     for (Gate gate : List.copyOf(closedGates)) {
-      if (nowNs - gate.closedNs >= MAX_CLOSED_NS) {
+      if (nowNs - gate.closedNs >= gate.timeoutNs) {
         table.counters.increment("gate.timeouts");
         reportDrain(gate);
         openGate(gate);
@@ -259,13 +267,7 @@ public final class Gates {
         reportStalledWriters(gate);
       }
     }
-    for (Waiter waiter : List.copyOf(waiters)) {
-      if (!waiter.isOutranked && nowNs - waiter.sinceNs >= GRACE_NS && waiters.contains(waiter)) {
-        table.counters.increment("gate.outranked_writers");
-        waiter.isOutranked = true;
-        waiter.acquisition.listener.onProgress();
-      }
-    }
+    scheduleReview();
     scheduleTimer();
   }
 

@@ -71,8 +71,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   private int sequentialCount;
 
   /**
-   * Present until the attempt meets a wait or a stale part, so a staged plan never waits for
-   * access.
+   * Present until the attempt meets a queue or a stale part, so a staged plan waits only at gates.
    */
   private @Nullable Stage stage;
 
@@ -249,7 +248,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       return;
     }
     part.leaveWindow();
-    if (!(answer instanceof Granted)) {
+    part.isGated = answer instanceof Waiting waiting && waiting.queuedAt().isGated();
+    if (!(answer instanceof Granted) && !part.isGated) {
       withdrawStage();
     }
     switch (answer) {
@@ -296,9 +296,13 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   void handleAwaited(int shard) {
     RemotePart part = parts.findRemotePart(shard);
     if (part != null) {
-      part.isAwaited = true;
-      waitingRule.startGraceIfNeeded();
+      handleAwaited(part);
     }
+  }
+
+  void handleAwaited(Part part) {
+    part.isAwaited = true;
+    waitingRule.reviewWaits();
   }
 
   void reportCorrections(int shard, List<Correction> corrections) {
@@ -381,8 +385,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (part.queuedAt == null || !part.queuedAt.position().equals(wait.position())) {
       waitPolicy.recordProgress(part.lastContactNs);
     }
-    part.queuedAt = wait;
-    waitPolicy.recordRemoteWait();
+    part.queuedAt = wait.isGated() ? null : wait;
+    if (!wait.isGated()) {
+      waitPolicy.recordRemoteWait();
+    }
     listener.onWaiting(wait);
     advanceAttempt();
   }
@@ -399,12 +405,13 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     while (state == State.PREPARING) {
       if (waitingRule.isRestricted()) {
         if (waitingRule.applyScope()) {
+          waitingRule.reviewWaits();
           return;
         }
         waitingRule.allowEverything();
         requestAccess();
       } else if (parts.hasPartIn(Part.State.PENDING)) {
-        waitingRule.startGraceIfNeeded();
+        waitingRule.reviewWaits();
         return;
       } else if (parts.hasPartIn(Part.State.STALE)) {
         state = State.PLANNING;
@@ -423,7 +430,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     }
   }
 
-  private void requestAccess() {
+  void requestAccess() {
     boolean isRoundTripPending = false;
     for (RemotePart part = parts.local.next; part != null; part = part.next) {
       requestPart(part);
@@ -454,7 +461,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
   }
 
-  private void withdrawStage() {
+  void withdrawStage() {
     if (stage != null) {
       stage.withdrawPlan();
       stage = null;

@@ -99,13 +99,21 @@ final class LocalPart extends Part implements AttemptAccess {
   }
 
   @Override
+  public void onAwaited() {
+    attempt.handleAwaited(this);
+  }
+
+  @Override
   public void onContention() {
     attempt.onContention();
   }
 
   private @Nullable Wait findWait() {
     Wait wait = acquisition.getWait();
-    if (wait != null) {
+    isGated = wait != null && wait.isGated();
+    if (isGated) {
+      return null;
+    } else if (wait != null) {
       awaitedContexts.recordWait(wait.position().context(), leader.getNowNs());
     }
     return wait;
@@ -121,6 +129,8 @@ final class LocalPart extends Part implements AttemptAccess {
     queuedAt = findWait();
     if (queuedAt != null) {
       attempt.listener.onWaitingLocally(queuedAt);
+    } else if (isGated) {
+      attempt.listener.onWaitingLocally(Objects.requireNonNull(acquisition.getWait()));
     } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
       validation =
           new SlicedValidation(

@@ -43,7 +43,10 @@ abstract sealed class Part permits LocalPart, RemotePart {
   /** Where the request is queued, if it is known to be. */
   @Nullable Wait queuedAt;
 
-  /** Whether another shard has reported that a request waits for this part's access. */
+  /** Whether the request was last known to wait at a gate. It is then queued nowhere. */
+  boolean isGated;
+
+  /** Whether a request or a gate is known to wait for this part's access. */
   boolean isAwaited;
 
   Part(int shard) {
@@ -57,6 +60,7 @@ abstract sealed class Part permits LocalPart, RemotePart {
     state = State.IDLE;
     contexts = List.of();
     queuedAt = null;
+    isGated = false;
     isAwaited = false;
   }
 

@@ -41,8 +41,10 @@ public sealed interface ReadMessage {
    *
    * @param unstableContexts those that were written since the drain, or that a writer holds
    * @param latestTimeUs the latest time that a writer of the shard has read
+   * @param delayedWriterCount how many writers have waited at the gate
    */
-  record SnapshotTaken(ContextHashes unstableContexts, long latestTimeUs) implements ReadMessage {}
+  record SnapshotTaken(ContextHashes unstableContexts, long latestTimeUs, int delayedWriterCount)
+      implements ReadMessage {}
 
   /** Reads the snapshot of {@code drain}, or the current units if that is null. */
   record FetchSnapshot(@Nullable GrantId drain, int sequence, List<RangeRead> reads)
@@ -64,7 +66,8 @@ public sealed interface ReadMessage {
       case CLOSE_GATE -> new CloseGate(ContextHashes.readFrom(reader));
       case DRAINED -> new Drained(GrantId.readFrom(reader));
       case TAKE_SNAPSHOT -> new TakeSnapshot(GrantId.readFrom(reader));
-      case SNAPSHOT_TAKEN -> new SnapshotTaken(ContextHashes.readFrom(reader), reader.readLong());
+      case SNAPSHOT_TAKEN ->
+          new SnapshotTaken(ContextHashes.readFrom(reader), reader.readLong(), reader.readVarInt());
       case FETCH_SNAPSHOT ->
           new FetchSnapshot(
               reader.readBoolean() ? GrantId.readFrom(reader) : null,
@@ -85,7 +88,7 @@ public sealed interface ReadMessage {
       case TakeSnapshot take -> take.drain().writeTo(writer.writeEnum(Type.TAKE_SNAPSHOT));
       case SnapshotTaken taken -> {
         taken.unstableContexts().writeTo(writer.writeEnum(Type.SNAPSHOT_TAKEN));
-        writer.writeLong(taken.latestTimeUs());
+        writer.writeLong(taken.latestTimeUs()).writeVarInt(taken.delayedWriterCount());
       }
       case FetchSnapshot fetch -> {
         writer.writeEnum(Type.FETCH_SNAPSHOT).writeBoolean(fetch.drain() != null);

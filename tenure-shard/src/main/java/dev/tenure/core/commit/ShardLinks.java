@@ -182,7 +182,7 @@ public final class ShardLinks {
    * Returns for how long an attempt may make no progress before it counts as stuck. On a slow
    * cluster a fixed timeout would make every attempt seem stuck, and slow it further.
    */
-  long getStuckTimeoutNs() {
+  public long getStuckTimeoutNs() {
     return Math.clamp(4 * meanRoundTripNs, MIN_STUCK_TIMEOUT_NS, MAX_STUCK_TIMEOUT_NS);
   }
 

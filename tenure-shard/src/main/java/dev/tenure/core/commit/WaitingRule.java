@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * which it waits. It keeps what it holds until another request waits for a part that extends beyond
  * the frontier. After a grace it then keeps only what precedes the frontier. Chains of lasting
  * waits thus point down the ownership order, and cannot form a cycle.
+ *
+ * <p>A gate has no position in that order, and its holders may wait for anything. So an attempt at
+ * a gate gives up each awaited part without a grace, and at once asks for it again, behind the
+ * waiter.
  */
 final class WaitingRule {
   /** How much of the plan the attempt may hold. */
@@ -77,7 +81,11 @@ final class WaitingRule {
     return findFrontier() != null;
   }
 
-  void startGraceIfNeeded() {
+  /** Arranges to give up what the attempt's waits require. Changes no access in this task. */
+  void reviewWaits() {
+    if (isBlockingAtGate()) {
+      leader.runBeforeFlush(this::yieldAtGate);
+    }
     if (graceTimer == null && (mustYield() || isBlockingWithoutPlan())) {
       graceTimer = leader.scheduleTask(WaitPolicy.GRACE_NS, this::endGrace);
     }
@@ -100,6 +108,38 @@ final class WaitingRule {
       attempt.listener.onYield();
       attempt.advanceAttempt();
     }
+  }
+
+  private boolean isBlockingAtGate() {
+    boolean isGated = false;
+    boolean isBlocking = false;
+    for (Part part = parts.local; part != null; part = part.next) {
+      isGated |= part.isGated;
+      isBlocking |= isBlocking(part);
+    }
+    return isGated && isBlocking && attempt.isPreparing();
+  }
+
+  private static boolean isBlocking(Part part) {
+    return part.isAwaited && !part.isGated && part.state != Part.State.IDLE;
+  }
+
+  private void yieldAtGate() {
+    if (!isBlockingAtGate()) {
+      return;
+    }
+    leader.incrementCounter("gate.yields");
+    attempt.withdrawStage();
+    for (Part part = parts.local; part != null; part = part.next) {
+      if (isBlocking(part)) {
+        part.releaseAccess();
+      }
+    }
+    attempt.listener.onYield();
+    if (attempt.isPreparing() && !isRestricted()) {
+      attempt.requestAccess();
+    }
+    attempt.advanceAttempt();
   }
 
   /** The event of a carried grant may be queued for a slot that the grant's waiter occupies. */

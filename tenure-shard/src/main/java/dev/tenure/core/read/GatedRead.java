@@ -4,6 +4,7 @@ import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage;
+import dev.tenure.core.commit.ReadMessage.SnapshotTaken;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
@@ -203,7 +204,9 @@ final class GatedRead implements Cut.Listener {
   private void repeatRead(ReadSet readSet, boolean isShareable) {
     leader.incrementCounter("read.void_gates");
     reads.recentReads.recordReadSet(key, isShareable ? readSet : null);
-    endRead(caller -> caller.awaitGate(readSet, isShareable));
+    int delayedWriterCount =
+        getCut().snapshots.values().stream().mapToInt(SnapshotTaken::delayedWriterCount).sum();
+    endRead(caller -> caller.repeatGate(readSet, isShareable, delayedWriterCount));
   }
 
   /** Releases everything, and then applies {@code continuation} to each caller. */

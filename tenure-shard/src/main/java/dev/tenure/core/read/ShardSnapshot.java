@@ -23,6 +23,9 @@ final class ShardSnapshot {
   /** The before-images of one shard may use this fraction of the heap. */
   private static final int HEAP_DIVISOR = 64;
 
+  private static final long MIN_GATE_TIMEOUT_NS = 100_000_000;
+  private static final long MAX_GATE_TIMEOUT_NS = 400_000_000;
+
   private final LeaderTerm leader;
   private final Gates gates;
   private @Nullable Gate gate;
@@ -33,6 +36,15 @@ final class ShardSnapshot {
     this.gates = leader.getAccessTable().getGates();
   }
 
+  /**
+   * Returns after how long a gate opens by itself. A drain takes several round trips, so on a slow
+   * cluster a fixed timeout would pause the writers for reads that cannot succeed.
+   */
+  static long computeGateTimeoutNs(LeaderTerm leader) {
+    return Math.clamp(
+        2 * leader.getLinks().getStuckTimeoutNs(), MIN_GATE_TIMEOUT_NS, MAX_GATE_TIMEOUT_NS);
+  }
+
   /** Closes a gate. When it has drained, opens the snapshot and runs {@code onDrained}. */
   void closeGate(ContextHashes contexts, boolean spansShards, Runnable onDrained) {
     leader.incrementCounter("gate.closings");
@@ -40,6 +52,7 @@ final class ShardSnapshot {
         gates.closeGate(
             contexts,
             spansShards,
+            computeGateTimeoutNs(leader),
             () -> {
               openSnapshot();
               onDrained.run();
@@ -56,8 +69,10 @@ final class ShardSnapshot {
     List<ContextKey> unstable = gates.listHeldContexts();
     unstable.removeIf(context -> !ReadSnapshot.coversContext(context));
     unstable.addAll(getSnapshot().getWrittenContexts());
+    int delayedWriterCount = gate == null ? 0 : gate.getDelayedWriterCount();
     openGate();
-    return new SnapshotTaken(ContextHashes.of(unstable), leader.getLatestTimeUs());
+    return new SnapshotTaken(
+        ContextHashes.of(unstable), leader.getLatestTimeUs(), delayedWriterCount);
   }
 
   /** Returns whether the snapshot is open, and so has been since the drain. */

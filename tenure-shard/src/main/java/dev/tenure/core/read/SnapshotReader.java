@@ -24,6 +24,12 @@ public final class SnapshotReader {
   /** After this many gates the event takes access, if {@link ReadSet#mayTakeAccess}. */
   private static final int MAX_GATE_COUNT = 4;
 
+  /**
+   * A void gate at which more writers have waited does not count. A read's access would stop them
+   * for longer than its gate, and overlapping reads would stop them for good.
+   */
+  private static final int MAX_DELAYED_WRITERS = 16;
+
   /** Each open snapshot slows the shard's writes. Further first runs only find their contexts. */
   private static final int MAX_OPEN_SNAPSHOTS = 16;
 
@@ -174,6 +180,14 @@ public final class SnapshotReader {
     } else {
       reads.addCaller(this, readSet, isShareable);
     }
+  }
+
+  /** Continues after a void gate, at which {@code delayedWriterCount} writers have waited. */
+  void repeatGate(ReadSet readSet, boolean isShareable, int delayedWriterCount) {
+    if (delayedWriterCount > MAX_DELAYED_WRITERS) {
+      gateCount = 0;
+    }
+    awaitGate(readSet, isShareable);
   }
 
   void repeatFirstRun() {

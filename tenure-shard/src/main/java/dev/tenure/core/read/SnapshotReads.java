@@ -1,6 +1,5 @@
 package dev.tenure.core.read;
 
-import dev.tenure.core.access.Gates;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
@@ -109,7 +108,8 @@ public final class SnapshotReads {
   void endDrain(GatedRead read) {
     joinableReads.remove(read.key, read);
     if (drainingReads.remove(read) && drainingReads.isEmpty()) {
-      long durationNs = Math.min(leader.getNowNs() - roundStartNs, Gates.MAX_CLOSED_NS);
+      long durationNs =
+          Math.min(leader.getNowNs() - roundStartNs, ShardSnapshot.computeGateTimeoutNs(leader));
       nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * durationNs;
       scheduleRound();
     }
@@ -138,7 +138,7 @@ public final class SnapshotReads {
 
   private void startRound() {
     roundStartNs = leader.getNowNs();
-    nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * Gates.MAX_CLOSED_NS;
+    nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * ShardSnapshot.computeGateTimeoutNs(leader);
     // The gates of an earlier round have opened by themselves.
     drainingReads.clear();
     while (!queuedReads.isEmpty() && startedReads.size() < MAX_STARTED_READS) {

@@ -43,6 +43,13 @@ abstract class LargeReadScenario {
     return run -> Arrays.stream(contexts).map(context -> run.readField(context, 0)).toList();
   }
 
+  /**
+   * Returns a script that increments field 0 of each of {@code contexts}, and lists the results.
+   */
+  static Script incrementFields(ContextKey... contexts) {
+    return run -> Arrays.stream(contexts).map(context -> run.incrementField(context, 0)).toList();
+  }
+
   /** Creates a call that reads {@code fieldCount} absent fields, and then runs {@code script}. */
   Call createRead(int fieldCount, Script script) {
     return cluster

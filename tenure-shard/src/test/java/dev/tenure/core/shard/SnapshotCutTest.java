@@ -206,8 +206,48 @@ class SnapshotCutTest extends LargeReadScenario {
     cluster.clock.runFor(2);
     toShard2.deliverMessages();
 
-    assertCommitsWithin(15, write);
+    assertCommitsWithin(6, write);
     assertThat(read.awaitResult()).isEqualTo("[0, 0]");
+    assertThat(cluster.getCount("read.cuts")).isOne();
+  }
+
+  @Test
+  void drainIncludesAWriterThatIsQueuedForAccess() {
+    Gate notices = commitWithoutApplying(1, run -> run.incrementField(onShard1, 0));
+    Call queued = submitIncrement(1, onShard1);
+    Gate closing = cluster.holdSteps(0, 2, ReadMessage.CloseGate.class);
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(3);
+    notices.deliverMessages();
+    queued.awaitResult();
+    closing.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[2, 0]");
+    assertThat(cluster.getCount("read.cuts")).isOne();
+  }
+
+  /** The first plan only reads shard 1, and is stale on shard 2. The second plan writes shard 1. */
+  @Test
+  void holderThatStartsToWriteWaitsAtADrainedGate() {
+    cluster.submitEvent(3, readBoth).awaitResult();
+    submitIncrement(2, onShard2).awaitResult();
+    Gate prepare = cluster.holdMessages(3, 2, ShardMessage.Prepare.class);
+    Call write =
+        cluster.submitEvent(
+            3,
+            run ->
+                run.readField(onShard2, 0) == 0
+                    ? run.readField(onShard1, 0)
+                    : run.incrementField(onShard1, 0));
+    Gate closing = cluster.holdSteps(0, 2, ReadMessage.CloseGate.class);
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(3);
+    prepare.deliverMessages();
+    cluster.clock.runFor(5);
+    closing.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[0, 1]");
+    assertThat(write.awaitResult()).isEqualTo("1");
     assertThat(cluster.getCount("read.cuts")).isOne();
   }
 

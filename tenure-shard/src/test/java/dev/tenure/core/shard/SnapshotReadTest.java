@@ -258,11 +258,68 @@ class SnapshotReadTest extends LargeReadScenario {
     cluster.clock.runFor(1);
     prepare.deliverMessages();
 
-    assertCommitsWithin(30, read);
+    assertCommitsWithin(6, read);
     assertThat(holder.awaitResult()).isEqualTo("1");
     writer.awaitResult();
-    assertThat(cluster.getCount("gate.outranked_writers")).isOne();
+    assertThat(cluster.getCount("gate.yields")).isOne();
     assertThat(cluster.getCount("coordinator.stuck_yields")).isZero();
+  }
+
+  @Test
+  void writerAtAGateKeepsWhatNobodyAwaits() {
+    ContextKey own = cluster.createContext(1, 1);
+    ContextKey remote = cluster.createContext(2, 5);
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(1);
+    Call write = cluster.submitEvent(1, incrementFields(own, second, remote));
+    cluster.clock.runFor(60);
+    assertThat(write.replies).isEmpty();
+    notices.deliverMessages();
+
+    assertCommitsWithin(2, write);
+    assertThat(read.awaitResult()).isEqualTo("[1, 0]");
+    assertThat(cluster.getCount("coordinator.withdrawn_stages")).isZero();
+    assertThat(cluster.sentEnvelopes)
+        .noneMatch(envelope -> envelope.message() instanceof ShardMessage.Release);
+  }
+
+  /** The gate waits for the holder, and the holder for the own unit of the staged writer. */
+  @Test
+  void stagedWriterAtAGateGivesUpItsAwaitedOwnUnits() {
+    ContextKey own = cluster.createContext(1, 2);
+    cluster.submitEvent(2, readFields(first, own)).awaitResult();
+    Gate prepare = cluster.holdMessages(2, 1, ShardMessage.Prepare.class);
+    Call holder = cluster.submitEvent(2, incrementFields(first, own));
+    cluster.clock.runFor(2);
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(1);
+    Call writer = cluster.submitEvent(1, incrementFields(own, second));
+    cluster.clock.runFor(3);
+    prepare.deliverMessages();
+
+    assertCommitsWithin(6, read);
+    assertThat(holder.awaitResult()).isEqualTo("[1, 1]");
+    assertThat(writer.awaitResult()).isEqualTo("[2, 1]");
+    assertThat(cluster.getCount("gate.yields")).isOne();
+  }
+
+  @Test
+  void readTakesNoAccessWhileItsGatesDelayManyWriters() {
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = createRead(LARGE_FIELD_COUNT, readBoth).setTimeoutMs(3_000);
+    read.sendCopy(Request.Kind.ONLY_COPY);
+    List<Call> writes = new ArrayList<>();
+    for (int index = 0; index < 1_000; index++) {
+      writes.add(cluster.submitEvent(1, run -> run.addBelowLimit(second, 1, 9_999)));
+      cluster.clock.runFor(3);
+    }
+
+    assertThat(read.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
+    writes.forEach(Call::awaitResult);
+    assertThat(cluster.getCount("gate.closings")).isGreaterThan(4);
+    assertThat(cluster.getCount("read.fallbacks")).isZero();
+    notices.deliverMessages();
   }
 
   @Test

@@ -91,9 +91,9 @@ class ScenarioTest {
     assertThat(counters.keySet())
         .filteredOn(name -> counters.get(name) > 0)
         .contains(
-            "gate.outranked_writers",
             "gate.timeouts",
             "gate.waits",
+            "gate.yields",
             "operator.moves_committed",
             "participant.recovered_grants",
             "read.cuts",
