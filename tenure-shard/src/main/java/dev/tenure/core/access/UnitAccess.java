@@ -108,9 +108,10 @@ final class UnitAccess {
   void addHolder(ClaimCursor claim) {
     holderCount++;
     if (mode == AccessMode.ESCROW) {
-      pendingDecrease += Math.min(claim.getDelta(), 0);
-      pendingIncrease += Math.max(claim.getDelta(), 0);
-      narrowBounds(claim.getMin(), claim.getMax(), claim.getDelta());
+      long delta = claim.getDelta();
+      pendingDecrease += Math.min(delta, 0);
+      pendingIncrease += Math.max(delta, 0);
+      narrowBounds(claim.getMin(), claim.getMax(), delta);
     }
   }
 
@@ -120,8 +121,9 @@ final class UnitAccess {
       oldestHolder = null;
     }
     if (mode == AccessMode.ESCROW) {
-      pendingDecrease -= Math.min(claim.getDelta(), 0);
-      pendingIncrease -= Math.max(claim.getDelta(), 0);
+      long delta = claim.getDelta();
+      pendingDecrease -= Math.min(delta, 0);
+      pendingIncrease -= Math.max(delta, 0);
     }
   }
 
@@ -162,14 +164,17 @@ final class UnitAccess {
       // Overflow: the only holder planned on a stale value, and is about to plan again.
       return Verdict.WAIT;
     }
-    if (highest < claim.getMin() || lowest > claim.getMax()) {
+    long min = claim.getMin();
+    long max = claim.getMax();
+    if (highest < min || lowest > max) {
       return Verdict.TURN_BACK;
     }
-    if (lowest < claim.getMin() || highest > claim.getMax()) {
+    if (lowest < min || highest > max) {
       return Verdict.WAIT;
     }
-    lowest += Math.min(claim.getDelta(), 0);
-    highest += Math.max(claim.getDelta(), 0);
+    long delta = claim.getDelta();
+    lowest += Math.min(delta, 0);
+    highest += Math.max(delta, 0);
     if (lowest < floor || highest > ceiling) {
       recomputeBounds(firstHolder);
     }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * MalformedDataException}, and no length in the input can allocate more than the input's size.
  */
 public final class ByteReader {
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private byte[] buffer;
   private int limit;
   private int position;
@@ -124,6 +126,15 @@ public final class ByteReader {
 
   /** Decodes the variable-width integer at {@code offset}, which is known to be complete. */
   public static long decodeVarLong(byte[] data, int offset) {
+    long word = readVarLongWord(data, offset);
+    long lastBits = ~word & CONTINUATION_BITS;
+    if (lastBits != 0) {
+      // Keeps the integer's bytes, and joins their 7-bit groups in pairs.
+      long groups = word & (lastBits ^ (lastBits - 1)) & ~CONTINUATION_BITS;
+      groups = (groups & 0x007F007F007F007FL) | (groups & 0x7F007F007F007F00L) >>> 1;
+      groups = (groups & 0x00003FFF00003FFFL) | (groups & 0x3FFF00003FFF0000L) >>> 2;
+      return (groups & 0x000000000FFFFFFFL) | (groups & 0x0FFFFFFF00000000L) >>> 4;
+    }
     long value = 0;
     for (int index = offset, shift = 0; ; index++, shift += 7) {
       value |= (data[index] & 0x7FL) << shift;
@@ -131,6 +142,26 @@ public final class ByteReader {
         return value;
       }
     }
+  }
+
+  /** Returns the offset after the variable-width integer at {@code offset}. */
+  public static int findVarLongEnd(byte[] data, int offset) {
+    long lastBits = ~readVarLongWord(data, offset) & CONTINUATION_BITS;
+    if (lastBits != 0) {
+      return offset + Long.numberOfTrailingZeros(lastBits) / Byte.SIZE + 1;
+    }
+    int index = offset;
+    while (data[index] < 0) {
+      index++;
+    }
+    return index + 1;
+  }
+
+  /** Returns 8 bytes in little-endian order, or only continuation bits if fewer remain. */
+  private static long readVarLongWord(byte[] data, int offset) {
+    return offset <= data.length - Long.BYTES
+        ? Long.reverseBytes((long) ByteWriter.LONG.get(data, offset))
+        : CONTINUATION_BITS;
   }
 
   public static long decodeZigzag(long value) {

@@ -370,11 +370,7 @@ public final class ClaimCursor {
   }
 
   private void skipVarLong() {
-    int index = position;
-    while (data[index] < 0) {
-      index++;
-    }
-    position = index + 1;
+    position = ByteReader.findVarLongEnd(data, position);
   }
 
   private long readSignedVarLongAt(int offset) {
