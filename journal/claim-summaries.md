@@ -62,7 +62,7 @@ The wrong guess was that the number of claims is the cost. It is the number of c
 In % of the leaders' CPU after step 4: the run 31 (finding rows about 7, the footprint 3.5), the coordinator's commit 21 (the cache 5.3), the participant's commit 11 and prepare 11,
 and the plan with its own locks 13.
 
-Two steps were measured but are not merged, because they have not been through the tests:
+Two more steps were merged later. `CacheUpdateTest` has the cases of the first:
 - **Skipping cache updates that no later run needs:** entries that the run assumed, and additions far from their bounds to fields that the node never reads exactly.
   It gained 5.9% and 6.4%, with the same 1,482 stale plans. Exact reads such as `getSeats` will lower that.
 - **Decoding variable-width integers without a loop:** 1.9% and 0.8%.

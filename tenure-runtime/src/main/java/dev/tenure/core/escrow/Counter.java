@@ -16,6 +16,9 @@ public final class Counter {
   /** No shard stores this many units. A guard with this bound is half as long as with no bound. */
   private static final long MAX_COUNT = 1L << 33;
 
+  /** A counter is near a bound of its guard if this many more equal additions could pass one. */
+  private static final int NEAR_ADDITION_COUNT = 8;
+
   private long base;
   private CounterProfile profile;
   private final Tag tag = new Tag(this);
@@ -126,6 +129,15 @@ public final class Counter {
 
   public long getDelta() {
     return value - base;
+  }
+
+  /**
+   * Returns whether a later run that does not see this run's addition is likely to have a stale
+   * guard: if the node has ever read the field exactly, or the counter is near a bound.
+   */
+  public boolean isAdditionSignificant() {
+    long margin = Math.min(maxDecrease, maxIncrease) / NEAR_ADDITION_COUNT;
+    return profile.getExactReadSite() != null || getDelta() > margin || getDelta() < -margin;
   }
 
   /** Returns the tag of {@link #peekValue}, or null if that value does not move with the shift. */

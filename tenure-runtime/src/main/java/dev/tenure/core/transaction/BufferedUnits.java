@@ -29,6 +29,7 @@ final class BufferedUnits {
   private static final int IS_PRESENT = 8;
   private static final int IS_WRITTEN = 16;
   private static final int IS_COUNTER_DISCARDED = 32;
+  private static final int IS_ASSUMED = 64;
 
   private static final int FLAGS = 0;
 
@@ -91,6 +92,11 @@ final class BufferedUnits {
   void setStoredValue(int unit, byte @Nullable [] value) {
     setReference(unit, STORED_VALUE, value);
     setStoredSlice(unit, 0, value == null ? ABSENT : value.length);
+  }
+
+  /** Records that the view does not know the unit. */
+  void markAssumed(int unit) {
+    replaceFlags(unit, 0, IS_ASSUMED);
   }
 
   /** Records that the run depends on the presence of a value that it has not seen. */
@@ -209,6 +215,11 @@ final class BufferedUnits {
       output.writeEnum(guard);
     }
     output.writeEnum(effect);
+    if (effect == EffectTag.ADD && counter != null) {
+      footprint.affectsCache |= counter.isAdditionSignificant();
+    } else if (effect != EffectTag.NONE) {
+      footprint.affectsCache |= !hasFlag(unit, IS_ASSUMED);
+    }
     if (effect == EffectTag.ADD && counter != null) {
       output.writeSignedVarLong(counter.getDelta());
     } else if (effect == EffectTag.PUT && counter != null && !isWritten(unit)) {

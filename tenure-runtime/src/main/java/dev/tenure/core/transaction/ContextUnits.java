@@ -214,9 +214,8 @@ public final class ContextUnits extends ContextRow {
   /** Like {@link #readUnit}, but plans on {@code assumed} if the unit is not cached. */
   public byte @Nullable [] readUnitOrAssume(byte[] unitKey, byte @Nullable [] assumed) {
     int unit = openUnit(unitKey);
-    if (mayAssume(unit, unitKey)) {
-      byte[] value = getTransaction().getView().readUnitOrAssume(shard, getKey(), unitKey, assumed);
-      buffer.setStoredValue(unit, getTransaction().countCopiedValue(value));
+    if (mayAssume(unit, unitKey) && !tryLoadKnownValue(unit, unitKey)) {
+      buffer.setStoredValue(unit, assumed);
     }
     return readValue(unit, unitKey);
   }
@@ -227,18 +226,13 @@ public final class ContextUnits extends ContextRow {
   }
 
   /** Like {@link #isUnitPresent}, but plans on {@code assumed} if the unit is not cached. */
-  @SuppressWarnings("ReferenceEquality") // The placeholder is recognized by its identity.
   public boolean isUnitPresentOrAssume(byte[] unitKey, boolean assumed) {
     int unit = openUnit(unitKey);
-    if (mayAssume(unit, unitKey)) {
-      byte[] value =
-          getTransaction()
-              .getView()
-              .readUnitOrAssume(shard, getKey(), unitKey, assumed ? ASSUMED_VALUE : null);
-      if (value == ASSUMED_VALUE) {
+    if (mayAssume(unit, unitKey) && !tryLoadKnownValue(unit, unitKey)) {
+      if (assumed) {
         buffer.assumePresent(unit);
       } else {
-        buffer.setStoredValue(unit, getTransaction().countCopiedValue(value));
+        buffer.setStoredValue(unit, null);
       }
     }
     return readPresence(unit, unitKey);
@@ -498,6 +492,19 @@ public final class ContextUnits extends ContextRow {
 
   private boolean mayAssume(int unit, byte[] unitKey) {
     return !isNew && !isInPage(unitKey) && buffer.isUnused(unit);
+  }
+
+  /** Returns false, and marks the unit as assumed, if the view does not know it. */
+  @SuppressWarnings("ReferenceEquality") // The placeholder is recognized by its identity.
+  private boolean tryLoadKnownValue(int unit, byte[] unitKey) {
+    byte[] value =
+        getTransaction().getView().readUnitOrAssume(shard, getKey(), unitKey, ASSUMED_VALUE);
+    if (value == ASSUMED_VALUE) {
+      buffer.markAssumed(unit);
+      return false;
+    }
+    buffer.setStoredValue(unit, getTransaction().countCopiedValue(value));
+    return true;
   }
 
   private byte @Nullable [] readValue(int unit, byte[] unitKey) {

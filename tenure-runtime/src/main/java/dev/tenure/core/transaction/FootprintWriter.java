@@ -27,7 +27,8 @@ final class FootprintWriter {
   private static final int LEVEL = 1;
   private static final int END = 2;
   private static final int IS_READ_IN_PLACE = 3;
-  private static final int DESCRIPTOR_SIZE = 4;
+  private static final int AFFECTS_CACHE = 4;
+  private static final int DESCRIPTOR_SIZE = 5;
 
   private record LargeDigest(int contextIndex, Guard.Digest guard) {}
 
@@ -35,6 +36,9 @@ final class FootprintWriter {
 
   /** Whether an assignment of an equal value has an effect, which orders the times of events. */
   boolean keepsEqualAssignments;
+
+  /** For the context that is being written, see {@link ContextClaims#affectsCache}. */
+  boolean affectsCache;
 
   private final BufferedUnits buffer;
   private final ClaimCursor cursor = new ClaimCursor();
@@ -79,6 +83,7 @@ final class FootprintWriter {
       output.writeEnum(EffectTag.NONE);
       return;
     }
+    affectsCache = true;
     if (written == null) {
       output.writeEnum(EffectTag.DELETE);
     } else {
@@ -121,11 +126,14 @@ final class FootprintWriter {
     descriptors[descriptor + LEVEL] = level;
     descriptors[descriptor + END] = start;
     descriptors[descriptor + IS_READ_IN_PLACE] = isReadInPlace ? 1 : 0;
+    descriptors[descriptor + AFFECTS_CACHE] = affectsCache ? 1 : 0;
+    affectsCache = false;
   }
 
   /** Drops the claims that were written since the last context. */
   void discardContext() {
     output.truncate(start);
+    affectsCache = false;
   }
 
   /** {@code writeSequence} is that of the coordinator's store throughout the run, if it has one. */
@@ -147,6 +155,9 @@ final class FootprintWriter {
               cursor));
       if (descriptors[descriptor + IS_READ_IN_PLACE] != 0) {
         contexts.getLast().markValidAt(writeSequence);
+      }
+      if (descriptors[descriptor + AFFECTS_CACHE] == 0) {
+        contexts.getLast().skipCacheUpdate();
       }
       offset = end;
     }

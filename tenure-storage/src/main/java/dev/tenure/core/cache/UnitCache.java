@@ -157,7 +157,7 @@ public final class UnitCache {
 
   /** Applies the effects of a committed event to those of its units that are cached. */
   public void applyEffects(ContextClaims claims) {
-    if (claims.hasEffect()) {
+    if (claims.affectsCache()) {
       copies.applyEffects(claims);
     }
   }

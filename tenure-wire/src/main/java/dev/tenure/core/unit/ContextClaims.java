@@ -26,6 +26,7 @@ public final class ContextClaims extends ClaimSummary {
   private final int start;
   private int end;
   private long validSequence = NO_SEQUENCE;
+  private boolean skipsCacheUpdate;
 
   /** The guards that refer to the large values that were digested in this process. */
   private @Nullable List<Guard.Digest> largeDigests;
@@ -107,6 +108,18 @@ public final class ContextClaims extends ClaimSummary {
 
   public boolean isValidAt(long writeSequence) {
     return validSequence == writeSequence;
+  }
+
+  public void skipCacheUpdate() {
+    skipsCacheUpdate = true;
+  }
+
+  /**
+   * Returns whether the effects are worth applying to the coordinator's cached copy. Entries that
+   * it lacks are not, nor are additions that the guards of later runs will tolerate.
+   */
+  public boolean affectsCache() {
+    return hasEffect() && !skipsCacheUpdate;
   }
 
   /** Lets validation in this process compare a value with the source of {@code guard}. */
