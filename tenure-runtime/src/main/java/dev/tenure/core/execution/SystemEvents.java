@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.ownership.DominatorRefresh;
 import dev.tenure.core.ownership.EdgeOrderRepair;
+import dev.tenure.core.ownership.MemberPage;
 import dev.tenure.core.ownership.Neighborhood;
 import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.schema.Invocation;
@@ -37,6 +38,7 @@ public final class SystemEvents {
   private static final int FILTER = ContextFilter.EVENT_NUMBER;
   private static final int MIGRATION_STEP = 12;
   private static final int MIGRATION_CALL = 13;
+  private static final int LIST_MEMBERS = 14;
 
   private SystemEvents() {}
 
@@ -60,10 +62,17 @@ public final class SystemEvents {
 
   /**
    * Returns the payload of a read-only event whose result is the {@link Neighborhood} of {@code
-   * context}.
+   * context} with {@code members}.
    */
-  public static byte[] encodeDescribe(ContextKey context) {
-    return Invocation.ofSystemEvent(context, DESCRIBE, new byte[0]).encode();
+  public static byte[] encodeDescribe(ContextKey context, List<ContextKey> members) {
+    ByteWriter arguments = new ByteWriter().writeList(members, ContextKey::writeTo);
+    return Invocation.ofSystemEvent(context, DESCRIBE, arguments.toByteArray()).encode();
+  }
+
+  /** Returns the payload of a read-only event whose result is a {@link MemberPage}. */
+  public static byte[] encodeListMembers(ContextKey owner, byte[] startKey) {
+    ByteWriter arguments = new ByteWriter().writeBytes(startKey);
+    return Invocation.ofSystemEvent(owner, LIST_MEMBERS, arguments.toByteArray()).encode();
   }
 
   /**
@@ -190,7 +199,15 @@ public final class SystemEvents {
     return switch (invocation.methodId()) {
       case MOVE -> moveContexts(arguments, table, graph);
       case DESCRIBE ->
-          Neighborhood.readAround(graph, table.openExistingContext(invocation.target())).encode();
+          Neighborhood.readAround(
+                  graph,
+                  table.openExistingContext(invocation.target()),
+                  arguments.readList(ContextKey::readFrom))
+              .encode();
+      case LIST_MEMBERS ->
+          MemberPage.read(
+                  graph, table.openExistingContext(invocation.target()), arguments.readBytes())
+              .encode();
       case INSPECT ->
           new FieldInspection(
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))

@@ -4,26 +4,22 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The ownership graph around one context, for operators.
  *
  * @param dominator the name of the center's dominator; empty for the implicit root
- * @param isTruncated whether the center may have more owners or members than are listed
+ * @param hasMoreOwners whether the center has more owners than are listed
  */
 public record Neighborhood(
     Vertex center,
     List<Vertex> owners,
     List<Vertex> members,
     String dominator,
-    boolean isTruncated) {
-  private static final int MAX_NEIGHBORS = 50;
+    boolean hasMoreOwners) {
+  private static final int MAX_OWNER_COUNT = 49;
 
   /** One context; {@code name} has the form {@code Course/CS101}. */
   public record Vertex(String name, int shard, long level, boolean isClosed) {
@@ -37,20 +33,18 @@ public record Neighborhood(
     }
   }
 
-  /** Reads the neighborhood of {@code center}, which exists. */
-  public static Neighborhood readAround(OwnershipGraph graph, ContextUnits center) {
-    List<ContextKey> owners = graph.readOwners(center, MAX_NEIGHBORS + 1);
-    Set<ContextKey> members = new LinkedHashSet<>();
-    boolean hasMoreUnits =
-        graph.readMemberPage(center, UnitKeys.MIN, 2 * MAX_NEIGHBORS, members::add) != null;
+  /** Reads the neighborhood of {@code center}, which exists, with {@code members} below it. */
+  public static Neighborhood readAround(
+      OwnershipGraph graph, ContextUnits center, List<ContextKey> members) {
+    List<ContextKey> owners = graph.readOwners(center, MAX_OWNER_COUNT + 1);
     ContextKey dominator =
         Dominators.findDominator(graph.getTransaction().getView(), center.getKey());
     return new Neighborhood(
         readVertex(graph, center),
-        readVertices(graph, owners),
+        readVertices(graph, owners.stream().limit(MAX_OWNER_COUNT).toList()),
         readVertices(graph, members),
         dominator == null ? "" : graph.getCatalog().describeContext(dominator),
-        hasMoreUnits || Math.max(owners.size(), members.size()) > MAX_NEIGHBORS);
+        owners.size() > MAX_OWNER_COUNT);
   }
 
   public static Neighborhood decode(byte[] bytes) {
@@ -70,16 +64,16 @@ public record Neighborhood(
         .writeList(owners, Vertex::writeTo)
         .writeList(members, Vertex::writeTo)
         .writeString(dominator)
-        .writeBoolean(isTruncated)
+        .writeBoolean(hasMoreOwners)
         .toByteArray();
   }
 
-  private static List<Vertex> readVertices(OwnershipGraph graph, Collection<ContextKey> keys) {
+  private static List<Vertex> readVertices(OwnershipGraph graph, List<ContextKey> keys) {
     List<Vertex> vertices = new ArrayList<>();
     graph
         .getTransaction()
         .forEachBatchingMisses(
-            keys.stream().limit(MAX_NEIGHBORS).toList(),
+            keys,
             key -> {
               ContextUnits context = graph.findContext(key);
               if (context != null) {

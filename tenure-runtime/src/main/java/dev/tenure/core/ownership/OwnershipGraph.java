@@ -126,12 +126,18 @@ public final class OwnershipGraph {
    */
   public byte @Nullable [] readMemberPage(
       ContextUnits owner, byte[] startKey, int unitLimit, Consumer<ContextKey> action) {
+    return scanMemberPage(owner, startKey, unitLimit, action.andThen(transaction::prefetchContext));
+  }
+
+  /** Like {@link #readMemberPage}, for a caller that does not open the members. */
+  byte @Nullable [] scanMemberPage(
+      ContextUnits owner, byte[] startKey, int unitLimit, Consumer<ContextKey> action) {
     int remainingUnits = unitLimit;
     for (ContextCatalog.KeyRange range : catalog.getMemberRanges(owner.peekHeader().classId())) {
       byte[] from = UnitKeys.compare(startKey, range.from()) > 0 ? startKey : range.from();
       List<Unit> units = owner.scanUnits(from, range.to(), false, remainingUnits);
       for (Unit unit : units) {
-        Members.findMembers(unit, action.andThen(transaction::prefetchContext));
+        Members.findMembers(unit, action);
       }
       remainingUnits -= units.size();
       if (remainingUnits == 0) {

@@ -29,7 +29,9 @@ public enum Access {
       throw new HttpException(
               HttpStatus.UNAUTHORIZED,
               "expected 'Authorization: Bearer TOKEN' with the content of " + getTokenFileName())
-          .addHeader("WWW-Authenticate", (allowsBasic ? "Basic" : "Bearer") + " realm=\"tenure\"");
+          // A Basic challenge would open the browser's dialog above the status page's own form.
+          .addHeader(
+              "WWW-Authenticate", (this == METRICS ? "Basic" : "Bearer") + " realm=\"tenure\"");
     }
     if (this == ADMIN) {
       throw new HttpException(HttpStatus.FORBIDDEN, "this path requires the admin token");

@@ -1,7 +1,7 @@
 package dev.tenure.server.http;
 
 import dev.tenure.server.http.RouteTable.HandlerRoute;
-import dev.tenure.server.http.RouteTable.HealthCheck;
+import dev.tenure.server.http.RouteTable.PublicRoute;
 import dev.tenure.server.http.RouteTable.Route;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -149,8 +149,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             head.method().name(), target.segments(), head.headers().get("Authorization"));
     long length = HttpUtil.getContentLength(head, 0L);
     RouteRequest.checkBodyLength(length);
-    if (route instanceof HealthCheck && (length > 0 || !codings.isEmpty())) {
-      throw new IllegalArgumentException("a health check takes no body");
+    if (route instanceof PublicRoute && (length > 0 || !codings.isEmpty())) {
+      throw new IllegalArgumentException("this path takes no body");
     }
     isKeptAlive = HttpUtil.isKeepAlive(head);
     reception =
@@ -163,9 +163,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void startRequest(Reception received) {
     switch (received.route()) {
-      case HealthCheck health ->
-          health
-              .check()
+      case PublicRoute route ->
+          route
+              .responder()
               .get()
               .exceptionally(HttpConnection::createErrorResponse)
               .thenAcceptAsync(this::writeResponse, channel.eventLoop());

@@ -92,11 +92,11 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   /**
-   * Adds a health check, which needs no credential and no capacity, so it must reveal nothing but
-   * whether the node serves. {@code check} runs on the endpoint's thread, and must not block.
+   * Adds a route that needs no credential and no capacity, so it must reveal nothing but whether
+   * the node serves. {@code responder} runs on the endpoint's thread, and must not block.
    */
-  public void addHealthCheck(String path, Supplier<CompletableFuture<RouteResponse>> check) {
-    routes.addHealthCheck(path, check);
+  public void addPublicRoute(String path, Supplier<CompletableFuture<RouteResponse>> responder) {
+    routes.addPublicRoute(path, responder);
   }
 
   public int getPort() {

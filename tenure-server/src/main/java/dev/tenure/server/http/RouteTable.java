@@ -22,8 +22,8 @@ final class RouteTable {
   record HandlerRoute(String method, List<String> template, Access access, Handler handler)
       implements Route {}
 
-  record HealthCheck(
-      String method, List<String> template, Supplier<CompletableFuture<RouteResponse>> check)
+  record PublicRoute(
+      String method, List<String> template, Supplier<CompletableFuture<RouteResponse>> responder)
       implements Route {}
 
   private final Credentials credentials;
@@ -38,8 +38,8 @@ final class RouteTable {
         new HandlerRoute(method, RequestTarget.parse(pathTemplate).segments(), access, handler));
   }
 
-  void addHealthCheck(String path, Supplier<CompletableFuture<RouteResponse>> check) {
-    routes.add(new HealthCheck("GET", RequestTarget.parse(path).segments(), check));
+  void addPublicRoute(String path, Supplier<CompletableFuture<RouteResponse>> responder) {
+    routes.add(new PublicRoute("GET", RequestTarget.parse(path).segments(), responder));
   }
 
   /** Throws {@link HttpException} if there is no such route, or the request may not use it. */

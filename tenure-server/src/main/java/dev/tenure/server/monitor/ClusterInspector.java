@@ -1,10 +1,7 @@
 package dev.tenure.server.monitor;
 
-import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.Member;
-import dev.tenure.core.ownership.Neighborhood;
-import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.monitor.HotReport.Claimant;
 import dev.tenure.server.monitor.HotReport.ClaimantGroup;
 import dev.tenure.server.monitor.HotReport.HotContext;
@@ -24,7 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Blocking, read-only queries about contention and ownership in a running cluster. */
+/** Blocking, read-only queries about contention in a running cluster. */
 public final class ClusterInspector {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -75,16 +72,6 @@ public final class ClusterInspector {
         contexts,
         units.stream().map(unit -> addNames(unit, query, names)).toList(),
         problems);
-  }
-
-  /** Returns the graph around {@code context}, or throws if it does not exist or is unavailable. */
-  Neighborhood fetchNeighborhood(ContextKey context) throws IOException {
-    int shard = context.getHashShard(session.awaitMap().getShardCount());
-    AdminResult result =
-        session
-            .sendToLeader(shard, InspectionCommands.DESCRIBE_CONTEXT, context::writeTo, TIMEOUT)
-            .join();
-    return Neighborhood.decode(result.getBodyOrThrow());
   }
 
   /** Returns the nodes' answers, and adds each node's first failure to {@code problems}. */

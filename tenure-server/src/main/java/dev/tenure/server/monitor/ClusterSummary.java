@@ -23,7 +23,8 @@ record ClusterSummary(
     String placement,
     List<String> problems,
     List<Double> latencyBoundsSeconds,
-    List<NodeSummary> nodes) {
+    List<NodeSummary> nodes,
+    List<StatusDocument.ShardRow> shards) {
   /** One member. If it is unreachable, its gauges and latency counts are empty. */
   record NodeSummary(
       String address,
@@ -48,7 +49,8 @@ record ClusterSummary(
         document.placement(),
         document.problems(),
         document.latencyBoundsSeconds(),
-        document.nodes().stream().map(ClusterSummary::summarizeNode).toList());
+        document.nodes().stream().map(ClusterSummary::summarizeNode).toList(),
+        document.shards());
   }
 
   private static NodeSummary summarizeNode(StatusDocument.NodeRow node) {

@@ -20,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,11 @@ public final class InspectionCommands {
   /** Takes a {@link NameQuery} and returns {@link Names}. */
   static final String RESOLVE_NAMES = "resolve-names";
 
-  /** Takes a context key and returns its neighborhood. Runs on the leader of its hash shard. */
+  /** Takes a context key and some members' keys, and returns their neighborhood. */
   static final String DESCRIBE_CONTEXT = "describe-context";
+
+  /** Takes a context key and a start key, and returns a page of its members. */
+  static final String LIST_MEMBERS = "list-members";
 
   /** Takes a class name and {@code isUnownedOnly}, and returns their {@link ContextFilter}. */
   public static final String CREATE_FILTER = "create-context-filter";
@@ -73,7 +77,13 @@ public final class InspectionCommands {
     InspectionCommands commands = new InspectionCommands(loop, node, runner);
     commands.registerJsonCommand(PROFILE, ProfileRequest.class, commands::profileAccess);
     commands.registerJsonCommand(RESOLVE_NAMES, NameQuery.class, commands::resolveNames);
-    node.getAdminRegistry().registerCommand(DESCRIBE_CONTEXT, commands::describeContext);
+    commands.registerContextQuery(
+        DESCRIBE_CONTEXT,
+        (context, arguments) ->
+            SystemEvents.encodeDescribe(context, arguments.readList(ContextKey::readFrom)));
+    commands.registerContextQuery(
+        LIST_MEMBERS,
+        (context, arguments) -> SystemEvents.encodeListMembers(context, arguments.readBytes()));
     node.getAdminRegistry().registerCommand(CREATE_FILTER, commands::createFilter);
   }
 
@@ -155,8 +165,19 @@ public final class InspectionCommands {
                 .toList()));
   }
 
-  private void describeContext(ByteReader arguments, Consumer<AdminResult> callback) {
-    ContextKey context = ContextKey.readFrom(arguments);
+  /** Registers a command that runs a system event, on the leader of a context's hash shard. */
+  private void registerContextQuery(
+      String name, BiFunction<ContextKey, ByteReader, byte[]> encoder) {
+    node.getAdminRegistry()
+        .registerCommand(
+            name,
+            (arguments, callback) -> {
+              ContextKey context = ContextKey.readFrom(arguments);
+              queryContext(context, encoder.apply(context, arguments), callback);
+            });
+  }
+
+  private void queryContext(ContextKey context, byte[] payload, Consumer<AdminResult> callback) {
     ClusterMap map = node.getMap();
     ShardHost shards = node.getShardHost();
     if (context.isSystem()) {
@@ -168,7 +189,7 @@ public final class InspectionCommands {
     }
     shards.submitSystemEvent(
         context.getHashShard(map.getShardCount()),
-        SystemEvents.encodeDescribe(context),
+        payload,
         reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 

@@ -40,7 +40,7 @@ public final class MetricRoutes {
    */
   public static void addRoutes(
       HttpEndpoint endpoint, NodeLoops loops, BooleanSupplier isRecovering) {
-    endpoint.addHealthCheck(
+    endpoint.addPublicRoute(
         "/health",
         () ->
             awaitResponse(
@@ -48,7 +48,7 @@ public final class MetricRoutes {
                         ? CompletableFuture.completedFuture(true)
                         : loops.runOnLoops(_ -> {}))
                     .thenApply(_ -> RouteResponse.ofText(HttpStatus.OK, "healthy\n"))));
-    endpoint.addHealthCheck(
+    endpoint.addPublicRoute(
         "/ready",
         () ->
             awaitResponse(

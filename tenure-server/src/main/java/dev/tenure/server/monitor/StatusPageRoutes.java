@@ -1,6 +1,7 @@
 package dev.tenure.server.monitor;
 
 import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
@@ -11,8 +12,11 @@ import dev.tenure.server.http.RouteResponse;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The read-only status page: its static files, and the cluster-wide JSON that it polls. */
@@ -22,6 +26,19 @@ public final class StatusPageRoutes {
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  private static final List<String> ASSET_NAMES =
+      List.of(
+          "api.js",
+          "chart.js",
+          "dom.js",
+          "graph.js",
+          "icon.svg",
+          "main.js",
+          "overview.js",
+          "samples.js",
+          "style.css",
+          "tables.js");
+
   private final SharedSession session;
   private final VersionedRunner runner;
 
@@ -30,16 +47,13 @@ public final class StatusPageRoutes {
     this.runner = runner;
   }
 
-  /** Adds the routes. They need the admin token, since they run admin commands for the caller. */
+  /** Adds the routes. The queries need the admin token, since they run admin commands. */
   public static void addRoutes(
       HttpEndpoint endpoint, VersionedRunner runner, Supplier<AdminSession> sessionOpener) {
     StatusPageRoutes routes = new StatusPageRoutes(new SharedSession(sessionOpener), runner);
-    endpoint.addRoute("GET", "/status", Access.ADMIN, _ -> readStaticFile("index.html"));
-    endpoint.addRoute(
-        "GET",
-        "/status/{file}",
-        Access.ADMIN,
-        request -> readStaticFile(request.getPathParameter("file")));
+    List.of("/", "/status", "/status/")
+        .forEach(path -> addStaticRoute(endpoint, path, "index.html"));
+    ASSET_NAMES.forEach(name -> addStaticRoute(endpoint, "/status/" + name, name));
     endpoint.addRoute("GET", "/status/api/{query}", Access.ADMIN, routes::answerQuery);
   }
 
@@ -59,26 +73,30 @@ public final class StatusPageRoutes {
       case "summary" -> ClusterSummary::fetchSummary;
       case "hot" -> admin -> new ClusterInspector(admin).profileAccess(PROFILE_REQUEST);
       case "graph" -> {
-        String contextName = Objects.toString(request.findQueryParameter("context"), "");
-        ContextKey context = runner.getApplication().runner().parseContextKey(contextName);
-        yield admin -> new ClusterInspector(admin).fetchNeighborhood(context);
+        ApplicationRunner application = runner.getApplication().runner();
+        ContextKey context = application.parseContextKey(getQueryParameter(request, "context"));
+        MemberCensus.Selection selection =
+            new MemberCensus.Selection(
+                getQueryParameter(request, "class"), getQueryParameter(request, "after"));
+        yield admin -> OwnershipView.fetchView(admin, application, context, selection);
       }
       default -> throw new HttpException(HttpStatus.NOT_FOUND, "unknown query " + name);
     };
   }
 
-  private static RouteResponse readStaticFile(String name) throws IOException {
-    String contentType =
-        name.matches("[a-z-]+\\.[a-z]+")
-            ? CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1))
-            : null;
-    try (InputStream input =
-        contentType == null ? null : StatusPageRoutes.class.getResourceAsStream("page/" + name)) {
-      if (input == null) {
-        throw new HttpException(HttpStatus.NOT_FOUND, "unknown file " + name);
-      }
-      return new RouteResponse(
-          HttpStatus.OK, contentType + "; charset=utf-8", input.readAllBytes());
+  private static void addStaticRoute(HttpEndpoint endpoint, String path, String fileName) {
+    String contentType = CONTENT_TYPES.get(fileName.substring(fileName.indexOf('.') + 1));
+    try (InputStream input = StatusPageRoutes.class.getResourceAsStream("page/" + fileName)) {
+      byte[] content = Objects.requireNonNull(input, fileName).readAllBytes();
+      RouteResponse response =
+          new RouteResponse(HttpStatus.OK, contentType + "; charset=utf-8", content);
+      endpoint.addPublicRoute(path, () -> CompletableFuture.completedFuture(response));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private static String getQueryParameter(RouteRequest request, String name) {
+    return Objects.toString(request.findQueryParameter(name), "");
   }
 }

@@ -74,23 +74,12 @@ public record ClusterStatus(
   }
 
   /**
-   * Returns one line for each shard that lacks a leader or a current voter, and for each node that
-   * is not ready, is degraded, has a skewed clock, refuses events for its regional rules or lacks
-   * seeds.
+   * Returns one line for each node that is not ready, is degraded, has a skewed clock, refuses
+   * events for its regional rules or lacks seeds, and then for each shard that lacks a leader or a
+   * current voter.
    */
   public List<String> getProblems() {
     List<String> problems = new ArrayList<>();
-    for (int shard : map.getShardIds()) {
-      long voterCount = countCurrentVoters(shard);
-      int expectedCount = map.getAssignment(shard).replicas().size();
-      if (findLeader(shard) == null) {
-        problems.add("shard " + getShardName(shard) + " has no leader");
-      } else if (voterCount < expectedCount) {
-        problems.add(
-            "shard %s has %d of %d current voters"
-                .formatted(getShardName(shard), voterCount, expectedCount));
-      }
-    }
     for (Address node : map.getProcesses()) {
       String problem = getNodeProblem(node);
       if (!problem.isEmpty()) {
@@ -116,6 +105,17 @@ public record ClusterStatus(
         problems.add(
             "node %s: its --seeds name no other node, so it would lead alone from an old copy of its disk; restart it with the other nodes in --seeds and without --initial-nodes"
                 .formatted(node));
+      }
+    }
+    for (int shard : map.getShardIds()) {
+      long voterCount = countCurrentVoters(shard);
+      int expectedCount = map.getAssignment(shard).replicas().size();
+      if (findLeader(shard) == null) {
+        problems.add("shard " + getShardName(shard) + " has no leader");
+      } else if (voterCount < expectedCount) {
+        problems.add(
+            "shard %s has %d of %d current voters"
+                .formatted(getShardName(shard), voterCount, expectedCount));
       }
     }
     if (sumGauges().getOrDefault(BackupService.FENCED_SHARDS_GAUGE, 0L) > 0) {

@@ -62,7 +62,7 @@ class HttpEndpointTest {
         "/document",
         Access.CLIENT,
         _ -> RouteResponse.ofText(HttpStatus.OK, "x".repeat(3 << 20)));
-    endpoint.addHealthCheck(
+    endpoint.addPublicRoute(
         "/health",
         () -> CompletableFuture.completedFuture(RouteResponse.ofText(HttpStatus.OK, "")));
     endpoint.start();

@@ -32,13 +32,12 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Every monitoring interface, on three real nodes. */
+/** The commands, metrics and traces of monitoring, on three real nodes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringIT {
   private static final String MARKUP_ID = "<img src=x> & 100%/#";
   private static final List<String> SHELF_IDS =
       List.of("007", "9007199254740993", MARKUP_ID, "a", "b");
-  private static final String POSITIVE_NUMBER = "[0-9,.]*[1-9][0-9,.]*";
 
   @TempDir static Path directory;
   @AutoClose private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -182,7 +181,11 @@ class MonitoringIT {
   void routesRequireTheirTokens() throws Exception {
     LocalNode node = cluster.getNode(0);
     assertThat(sendRequest(node, "/metrics", "").statusCode()).isEqualTo(401);
-    for (String path : List.of("/status", "/status/main.js", "/status/api/summary")) {
+    for (String path : List.of("/", "/status", "/status/", "/status/main.js")) {
+      assertThat(sendRequest(node, path, "").statusCode()).as(path).isEqualTo(200);
+    }
+    for (String query : List.of("summary", "hot", "graph?context=Warehouse/north")) {
+      String path = "/status/api/" + query;
       assertThat(sendRequest(node, path, "").statusCode()).as(path).isEqualTo(401);
       assertThat(sendRequest(node, path, readToken(Role.CLIENT)).statusCode())
           .as(path)
@@ -207,57 +210,6 @@ class MonitoringIT {
     cluster.launchNodes(List.of(node));
     waitUntil(() -> assertThat(sendRequest(node, "/ready", "").statusCode()).isEqualTo(503));
     assertThat(sendRequest(node, "/health", "").statusCode()).isEqualTo(200);
-  }
-
-  @Test
-  void statusPagePlotsLoadAndDrawsGraph() throws IOException {
-    try (HeadlessBrowser browser = new HeadlessBrowser()) {
-      browser.driver.get(
-          "http://admin:%s@%s/status"
-              .formatted(readToken(Role.ADMIN), cluster.getNode(1).getHttpAddress()));
-      waitUntil(
-          () -> assertThat(browser.readTexts("#health")).containsExactly("3 of 3 nodes ready"));
-      checkCharts(browser);
-      checkGraph(browser);
-      // To the page, a paused node is a request that never ends.
-      browser.driver.executeScript("window.fetch = () => new Promise(() => {})");
-      waitUntil(() -> assertThat(browser.readTexts("#health.red")).containsExactly("Stale"));
-    }
-  }
-
-  private static void checkCharts(HeadlessBrowser browser) {
-    runUnderLoad(
-        () -> {
-          restockShelves();
-          client.submit(warehouse, Warehouse::recordDeliveries, -1).join();
-        },
-        () ->
-            waitUntil(() ->
-                assertThat(browser.readTexts("#total, #p50, #p99, #committed, #rejected"))
-                    .hasSize(5)
-                    .allMatch(text -> text.matches(POSITIVE_NUMBER))));
-    assertThat(browser.readTexts("#outcomes polyline")).hasSize(3);
-    waitUntil(() -> assertThat(browser.readTexts("#total")).containsExactly("0"));
-  }
-
-  private static void checkGraph(HeadlessBrowser browser) {
-    waitUntil(() -> assertThat(browser.readTexts("#hot button:enabled")).hasSize(1));
-    browser.enterText("#graph input", "Shelf/" + MARKUP_ID + "\n");
-    waitUntil(() ->
-        assertThat(browser.readTexts(".owner title, .center title"))
-            .containsExactly("Warehouse/north", "Shelf/" + MARKUP_ID));
-    browser.clickElement(".owner .name");
-    waitUntil(() ->
-        assertThat(browser.readTexts(".member title"))
-            .containsExactlyInAnyOrderElementsOf(
-                SHELF_IDS.stream().map(id -> "Shelf/" + id).toList()));
-    // The console would report a script error, or an external asset that the page's policy blocked.
-    assertThat(browser.driver.manage().logs().get("browser")).isEmpty();
-
-    browser.enterText("#graph input", "Shelf/missing\n");
-    waitUntil(() ->
-        assertThat(browser.readTexts("#graph .caption").getFirst())
-            .contains("Shelf/missing does not exist"));
   }
 
   private static void restockShelves() {

@@ -11,8 +11,11 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.hook.ApplicationCode;
+import dev.tenure.core.ownership.MemberPage;
 import dev.tenure.core.ownership.Neighborhood;
 import dev.tenure.core.run.EventInput;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.instrument.ApplicationLoader;
 import java.time.Duration;
 import java.util.Arrays;
@@ -218,7 +221,11 @@ class OwnershipTest {
     createChain("a", "b", "c");
     addEdge("a", "c");
     cluster.advanceTime(Duration.ZERO);
-    byte[] payload = SystemEvents.encodeDescribe(cluster.runner.parseContextKey("Node/b"));
+    ContextKey center = cluster.runner.parseContextKey("Node/b");
+    byte[] listing = SystemEvents.encodeListMembers(center, UnitKeys.MIN);
+    MemberPage page = MemberPage.decode(cluster.runEvent(EventInput.Origin.SYSTEM, listing).body());
+    assertThat(page.nextKey()).isNull();
+    byte[] payload = SystemEvents.encodeDescribe(center, page.members());
     Neighborhood neighborhood =
         Neighborhood.decode(cluster.runEvent(EventInput.Origin.SYSTEM, payload).body());
     assertThat(neighborhood.owners())

@@ -10,20 +10,23 @@ const GRID_STEP_COUNT = 4;
 
 /**
  * @param {string} selector the chart's section
- * @param {Sample[]} samples at least one, oldest first
- * @param {[Metric, string][]} series each metric with its CSS color class
- * @param {number} headline
+ * @param {Sample[]} allSamples oldest first
+ * @param {Partial<Record<Metric, string>>} colors the CSS color class of each metric to draw
+ * @param {number} [headline]
+ * @param {Sample["values"]} [latest] absent if the current values are unknown
  */
-export function drawChart(selector, samples, series, headline) {
+export function drawChart(selector, allSamples, colors, headline, latest) {
+  const endMs = performance.now();
+  const samples = allSamples.filter(({ timeMs }) => endMs - timeMs <= WINDOW_MS);
+  const series = /** @type {[Metric, string][]} */ (Object.entries(colors));
   const maximum = computeAxisMaximum(
     series.flatMap(([metric]) => samples.map((sample) => sample.values[metric] || 0)),
   );
-  const latest = samples[samples.length - 1].values;
-  getElement(`${selector} output`).textContent = formatNumber(headline);
+  getElement(`${selector} output`).textContent = formatNumber(headline ?? NaN);
   getElement(`${selector} svg`).replaceChildren(
     ...createAxes(maximum),
     ...series.map(([metric, color]) =>
-      createSvg("g", { class: color }, ...createLines(samples, metric, maximum)),
+      createSvg("g", { class: color }, ...createLines(samples, metric, maximum, endMs)),
     ),
   );
   getElement(`${selector} .legend`).replaceChildren(
@@ -33,7 +36,7 @@ export function drawChart(selector, samples, series, headline) {
         {},
         createHtml("span", { class: `marker ${color}` }),
         `${metric} `,
-        createHtml("b", { id: metric }, formatNumber(latest[metric])),
+        createHtml("b", { id: metric }, formatNumber(latest?.[metric] ?? NaN)),
       ),
     ),
   );
@@ -79,10 +82,10 @@ function createAxes(maximum) {
  * @param {Sample[]} samples
  * @param {Metric} metric
  * @param {number} maximum
+ * @param {number} endMs the time at the right edge
  * @returns {Element[]} a line and its area for each run of samples that have a value
  */
-function createLines(samples, metric, maximum) {
-  const endMs = samples[samples.length - 1].timeMs;
+function createLines(samples, metric, maximum, endMs) {
   /** @type {[number, number][][]} */
   const segments = [[]];
   for (const { timeMs, values } of samples) {

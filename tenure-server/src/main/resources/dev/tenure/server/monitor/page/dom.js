@@ -43,9 +43,10 @@ export function formatNumber(value) {
 }
 
 /**
- * @param {string} context
- * @returns {string} the URL fragment that selects `context`
+ * @param {{context: string, class?: string, after?: string}} selection a context, and a page of
+ *   its members
+ * @returns {string} the URL fragment
  */
-export function createFragment(context) {
-  return `#${new URLSearchParams({ context })}`;
+export function createFragment(selection) {
+  return `#${new URLSearchParams(selection)}`;
 }

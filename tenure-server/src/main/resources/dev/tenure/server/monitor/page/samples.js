@@ -7,21 +7,25 @@
  *   outcomes: Outcomes, latency_counts: number[]}} NodeSummary
  * @typedef {{time_ms: number, cluster_id: string, shard_count: number, replication_factor: number,
  *   placement: string, problems: string[], latency_bounds_seconds: number[],
- *   nodes: NodeSummary[]}} Summary
+ *   nodes: NodeSummary[], shards: Shard[]}} Summary
+ * @typedef {{address: string, role: string, lag_entries: number | null}} Replica
+ * @typedef {{id: number, leader: string | null, size_bytes: number, replicas: Replica[]}} Shard
  * @typedef {keyof Outcomes | "total" | "p50" | "p99"} Metric
  * @typedef {{timeMs: number, values: Record<Metric, number>, nodeRates: Map<string, number>}} Sample
  */
 
 /**
  * Computes the sample of one interval, leaving out nodes that restarted or were unreachable.
- * @param {Summary} previous
+ * Without any other node its values are NaN, which the charts draw as a gap.
+ * @param {Summary | undefined} previous
  * @param {Summary} current
+ * @param {number} timeMs
  * @returns {Sample}
  */
-export function computeSample(previous, current) {
-  const seconds = (current.time_ms - previous.time_ms) / 1000;
+export function computeSample(previous, current, timeMs) {
+  const seconds = (current.time_ms - (previous?.time_ms ?? NaN)) / 1000;
   const bounds = current.latency_bounds_seconds;
-  const previousNodes = new Map(previous.nodes.map((node) => [node.address, node]));
+  const previousNodes = new Map(previous?.nodes.map((node) => [node.address, node]));
   const bucketCounts = new Array(bounds.length + 1).fill(0);
   const rates = { committed: 0, rejected: 0, refused: 0 };
   const nodeRates = new Map();
@@ -41,12 +45,12 @@ export function computeSample(previous, current) {
     }
   }
   const values = {
-    ...rates,
-    total: sumValues(bucketCounts) / seconds,
+    ...(nodeRates.size ? rates : { committed: NaN, rejected: NaN, refused: NaN }),
+    total: nodeRates.size ? sumValues(bucketCounts) / seconds : NaN,
     p50: 1000 * estimateQuantile(0.5, bounds, bucketCounts),
     p99: 1000 * estimateQuantile(0.99, bounds, bucketCounts),
   };
-  return { timeMs: performance.now(), values, nodeRates };
+  return { timeMs, values, nodeRates };
 }
 
 /**
