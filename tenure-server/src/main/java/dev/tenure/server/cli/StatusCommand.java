@@ -57,7 +57,18 @@ final class StatusCommand implements Callable<Integer> {
             ? "Every node is ready and every shard has a leader."
             : "Problems:\n  " + String.join("\n  ", status.problems());
     return String.join(
-        "\n", heading, formatNodes(status.nodes()), formatShards(status.shards()), summary);
+        "\n",
+        heading,
+        formatNodes(status.nodes()),
+        formatShards(status.shards()),
+        formatBacklogs(status) + summary);
+  }
+
+  private static String formatBacklogs(StatusDocument status) {
+    long messageCount = status.gauges().getOrDefault("topic.backlog_messages", 0L);
+    return messageCount == 0
+        ? ""
+        : "Unacknowledged messages: %d; see 'tenure subscriptions list'.%n".formatted(messageCount);
   }
 
   private static String formatNodes(List<NodeRow> nodes) {
@@ -115,7 +126,7 @@ final class StatusCommand implements Callable<Integer> {
     return Address.parse(node).withLoop(loop).toString();
   }
 
-  private static String formatSize(long sizeBytes) {
+  static String formatSize(long sizeBytes) {
     return String.format(Locale.ROOT, "%.1f MiB", sizeBytes / (double) (1 << 20));
   }
 }

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       CredentialsCommand.class,
       DeployCommand.class,
       DeadLettersCommand.class,
+      SubscriptionsCommand.class,
       StatusCommand.class,
       HotCommand.class,
       DrainCommand.class,

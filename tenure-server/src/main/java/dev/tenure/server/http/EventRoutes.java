@@ -66,6 +66,9 @@ public final class EventRoutes {
     endpoint.addRoute(
         "POST", "/v1/contexts/{class}/{id}/{method}", Access.CLIENT, routes::callMethod);
     endpoint.addRoute("GET", "/v1/outcomes/{request_id}", Access.CLIENT, routes::lookUpOutcome);
+    new TopicRoutes(
+            routes.connection, (request, shard) -> routes.confirmSchema(request, shard).schema())
+        .addRoutes(endpoint);
   }
 
   private RouteResponse listClasses(RouteRequest request) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the outcome of one request's event into an HTTP response. */
 final class JsonOutcomes {
-  private static final String NO_ROOM_REASON =
+  static final String NO_ROOM_REASON =
       "overloaded: this node has too many large results that clients have yet to read";
 
   /** A request id as HTTP shows it. The result id lets a later look-up decode the result. */
@@ -51,13 +51,17 @@ final class JsonOutcomes {
 
   /** Throws {@link IllegalArgumentException} if {@code request} asks for an unknown format. */
   JsonOutcomes(RouteRequest request) {
+    this.showsStackTrace = request.isQueryFlagSet("stack_trace");
+    this.request = request;
+    this.quotesLongs = shouldQuoteLongs(request);
+  }
+
+  static boolean shouldQuoteLongs(RouteRequest request) {
     String longs = request.findQueryParameter("longs");
     if (longs != null && !longs.equals("string") && !longs.equals("number")) {
       throw new IllegalArgumentException("expected longs=string or longs=number, got " + longs);
     }
-    this.showsStackTrace = request.isQueryFlagSet("stack_trace");
-    this.request = request;
-    this.quotesLongs = "string".equals(longs);
+    return "string".equals(longs);
   }
 
   /** Returns whether {@code completion} has a result or an exception. */
@@ -223,7 +227,7 @@ final class JsonOutcomes {
     writeMember(output, "message", exception.message());
   }
 
-  private static void writeMember(TreeWriter output, String name, @Nullable String text) {
+  static void writeMember(TreeWriter output, String name, @Nullable String text) {
     output.writeName(name);
     output.writeScalar(text);
   }

@@ -8,6 +8,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.placement.ReplicaReport;
+import dev.tenure.core.topic.PartitionBacklog;
 import dev.tenure.server.security.CertificateExpiry;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,6 +77,7 @@ public record StatusDocument(
         Stream.of(
                 status.getProblems().stream(),
                 findFullNodes(status),
+                findFullBacklogs(status),
                 findOwnershipCycles(status),
                 findExpiringCertificates(status))
             .flatMap(problems -> problems)
@@ -107,6 +109,15 @@ public record StatusDocument(
                 >= node.gauges().getOrDefault("store.limit_bytes", Long.MAX_VALUE))
         .map(node -> "node " + node.address() + ": its storage is full")
         .sorted();
+  }
+
+  private static Stream<String> findFullBacklogs(ClusterStatus status) {
+    return status.sumGauges().getOrDefault("topic.nearly_full_backlogs", 0L) == 0
+        ? Stream.of()
+        : Stream.of(
+            "a subscription's backlog has reached "
+                + PartitionBacklog.NEARLY_FULL_PERCENT
+                + "% of the limit at which publishers are refused; see 'tenure subscriptions list'");
   }
 
   /** The cluster serves meanwhile, so that an event can remove an edge of the cycle. */

@@ -10,6 +10,7 @@ import dev.tenure.testkit.PlantedBug;
 import dev.tenure.testkit.history.Violation;
 import dev.tenure.testkit.workload.GraphWorkload;
 import dev.tenure.testkit.workload.ListAppendWorkload;
+import dev.tenure.testkit.workload.MessageWorkload;
 import dev.tenure.testkit.workload.OrderWorkload;
 import dev.tenure.testkit.workload.ReportWorkload;
 import dev.tenure.testkit.workload.TimerWorkload;
@@ -26,6 +27,9 @@ class ScenarioTest {
 
   /** A seed with large reads takes several times as long. */
   private static final int REPORT_SEED_COUNT = 250;
+
+  /** Its subscribers poll throughout. */
+  private static final int MESSAGE_SEED_COUNT = 250;
 
   /** Recovery paths that every workload has to reach, or its seeds prove too little. */
   private static final List<String> COMMON_PATHS =
@@ -113,6 +117,34 @@ class ScenarioTest {
   @Test
   void followUpEventsTakeEffectExactlyOnce() {
     assertSeedsPass(TimerWorkload::new, "outbox.started_events");
+  }
+
+  @Test
+  void subscribersGetEachMessageInSerialOrder() {
+    Map<String, Long> counters =
+        SeedReport.runSeeds(MessageWorkload::new, 1, MESSAGE_SEED_COUNT)
+            .requireNoFailures()
+            .counters();
+    assertThat(counters.keySet())
+        .filteredOn(name -> counters.get(name) > 0)
+        .contains(
+            "coordinator.late_effects",
+            "coordinator.recovered_decisions",
+            "coordinator.recovered_stage_commits",
+            "operator.moves_committed",
+            "participant.recovered_grants",
+            "replication.snapshots_installed",
+            "topic.expired_leases");
+  }
+
+  @Test
+  void findsLostMessages() {
+    assertSomeSeedFails(
+        MessageWorkload::new,
+        application ->
+            PlantedBug.loseEffects(
+                application, (context, _) -> SystemContexts.isPublication(context)),
+        "was lost");
   }
 
   @Test

@@ -115,6 +115,7 @@ public class Section {
     if (expiry != null && Tenure.cancelTimer(expiry)) {
       throw new RegistrationException(Reason.OFFER_NOT_EXPIRED);
     }
+    publishOffer(Offer.Status.EXPIRED, studentId);
     withdrawOffer(studentId);
     passOnFreeSeats();
   }
@@ -201,6 +202,7 @@ public class Section {
 
   void revokeNewestOffer() {
     String studentId = offers.lastEntry().getKey();
+    publishOffer(Offer.Status.REVOKED, studentId);
     withdrawOffer(studentId);
     waitlist.addFirst(studentId);
   }
@@ -215,6 +217,15 @@ public class Section {
         studentId,
         Tenure.scheduleEvent(OFFER_DURATION, Tenure.getRef(this), Section::expireOffer, studentId));
     unreservedCapacity--;
+    publishOffer(Offer.Status.OFFERED, studentId);
+  }
+
+  /** Has no effect if the student has no offer. */
+  private void publishOffer(Offer.Status status, String studentId) {
+    Timer expiry = offers.get(studentId);
+    if (expiry != null) {
+      new Offer(status, studentId, id, expiry.dueTime()).publishChange();
+    }
   }
 
   /** An event that enters here cannot reach the course or the quota, so a follow-up does. */

@@ -44,6 +44,17 @@ class WaitlistTest extends RegistrationFixture {
   }
 
   @Test
+  void offersArePublishedInOrderForEachStudent(SimulatedCluster cluster) {
+    drop("s1", "algebra-1");
+    cluster.advanceClock(Section.OFFER_DURATION);
+    client.call(SECTION, Section::setCapacity, 0);
+
+    assertThat(cluster.listMessages(Offer.TOPIC, Offer.class))
+        .map(message -> message.getKey() + " " + message.getValue().status())
+        .containsExactly("s2 OFFERED", "s2 EXPIRED", "s3 OFFERED", "s3 REVOKED");
+  }
+
+  @Test
   void declinedOfferDoesNotExpireALaterOne(SimulatedCluster cluster) {
     client.call(SECTION, Section::leaveWaitlist, "s3");
     client.call(SECTION, Section::setCapacity, 2);

@@ -2,6 +2,7 @@ package dev.tenure.examples.registration.cli;
 
 import dev.tenure.ContextNotFoundException;
 import dev.tenure.client.RefusedException;
+import dev.tenure.client.SubscriptionException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.UnknownOutcomeException;
 import java.io.IOException;
@@ -119,6 +120,28 @@ public final class RegistrationCommand {
   }
 
   @Command(
+      name = "offers",
+      description = "Print each offer of a seat to a waiting student, until interrupted.")
+  void printOffers(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "FILE",
+              description = CLUSTER_DESCRIPTION)
+          Path descriptor,
+      @Option(
+              names = "--subscription",
+              defaultValue = "mailer",
+              paramLabel = "NAME",
+              description = "Continues where the last subscriber with this name stopped.")
+          String name)
+      throws IOException {
+    try (TenureClient client = TenureClient.connect(descriptor)) {
+      new OfferPrinter(out).printOffers(client, name);
+    }
+  }
+
+  @Command(
       name = "check",
       description =
           "Validate a catalog without a cluster and, if given, the invariants of an export.")
@@ -208,7 +231,11 @@ public final class RegistrationCommand {
             + switch (failure) {
               // Its message is only the path; the class names the cause.
               case FileSystemException _ -> failure.toString();
-              case InputException _, IOException _, RefusedException _, UnknownOutcomeException _ ->
+              case InputException _,
+                  IOException _,
+                  RefusedException _,
+                  SubscriptionException _,
+                  UnknownOutcomeException _ ->
                   failure.getMessage();
               default -> throw exception;
             });

@@ -1,0 +1,194 @@
+package dev.tenure.server.http;
+
+import dev.tenure.client.Connection;
+import dev.tenure.client.SubscriptionException;
+import dev.tenure.core.topic.Receipt;
+import dev.tenure.core.topic.SubscriptionName;
+import dev.tenure.core.topic.TopicMessage;
+import dev.tenure.core.topic.TopicRequest;
+import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.TopicResponse.Batch;
+import dev.tenure.core.topic.TopicResponse.Failure;
+import dev.tenure.core.topic.Topics;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls all partitions of a subscription for one HTTP request, on that request's thread.
+ *
+ * <p>It waits without taking leases, and then leases only partitions that have messages. So it
+ * leaves no lease behind for which no client has a receipt, and an unavailable partition does not
+ * stop the others.
+ */
+final class PartitionPoller {
+  /** How long the ready partitions wait for the answers of the others. */
+  private static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long an empty result waits for a partition that has not answered. */
+  private static final long LATE_ANSWER_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MAX_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(TopicRequest.MAX_WAIT_MS);
+
+  /** What a receipt says about one partition. */
+  record PartitionReceipt(int partition, Receipt receipt, int messageCount) {}
+
+  /** The messages of one partition. */
+  record LeasedBatch(PartitionReceipt receipt, List<TopicMessage> messages) {}
+
+  private record Answer(int partition, TopicResponse response) {}
+
+  private final Connection connection;
+  private final SubscriptionName subscription;
+  private final int partitionCount;
+  private final long leaseId = ThreadLocalRandom.current().nextLong() | 1;
+
+  PartitionPoller(Connection connection, SubscriptionName subscription) {
+    this.connection = connection;
+    this.subscription = subscription;
+    this.partitionCount = Topics.getPartitionCount(connection.getShardCount());
+  }
+
+  /** Returns at most {@code limit} messages, or none if none is available by {@code deadlineNs}. */
+  List<LeasedBatch> pollBatches(int limit, int leaseMs, long deadlineNs) {
+    while (true) {
+      List<Integer> readyPartitions = findReadyPartitions(deadlineNs);
+      List<LeasedBatch> batches = leaseBatches(readyPartitions, limit, leaseMs);
+      if (!batches.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
+        return batches;
+      }
+    }
+  }
+
+  /** Acknowledges the first {@code count} messages of {@code receipts}, and ends their leases. */
+  void acknowledgeMessages(List<PartitionReceipt> receipts, int count) {
+    Map<Integer, TopicRequest> requests = new HashMap<>();
+    int remainingCount = count;
+    for (PartitionReceipt part : receipts) {
+      if (part.partition() >= partitionCount) {
+        throw new IllegalArgumentException("the receipt is from another cluster");
+      }
+      int processedCount = Math.min(remainingCount, part.messageCount());
+      remainingCount -= processedCount;
+      Receipt receipt = part.receipt().withSkippedCount(part.messageCount() - processedCount);
+      requests.put(part.partition(), new TopicRequest.Acknowledge(subscription, receipt, false));
+    }
+    BlockingQueue<Answer> answers = sendRequests(requests);
+    for (int index = 0; index < requests.size(); index++) {
+      throwIfFailure(takeAnswer(answers).response());
+    }
+  }
+
+  /** Asks every partition at once, so that the nearest cannot starve the others, and then waits. */
+  private List<Integer> findReadyPartitions(long deadlineNs) {
+    BlockingQueue<Answer> answers = probePartitions(/* waitMs= */ 0);
+    List<Integer> ready = new ArrayList<>();
+    Answer answer = takeAnswer(answers);
+    long graceEndNs = System.nanoTime() + GRACE_NS;
+    for (int count = 1; answer != null; count++) {
+      if (isReady(answer)) {
+        ready.add(answer.partition());
+      }
+      answer = count < partitionCount ? pollAnswer(answers, graceEndNs) : null;
+    }
+    if (!ready.isEmpty()) {
+      return ready;
+    }
+    // Even without a wait, a partition that is slower than the grace gets its turn here.
+    long waitMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()) + 1;
+    answers = probePartitions(Math.clamp(waitMs, 0, TopicRequest.MAX_WAIT_MS));
+    long endNs = Math.min(deadlineNs - System.nanoTime(), MAX_WAIT_NS) + System.nanoTime();
+    for (int count = 0; count < partitionCount; count++) {
+      answer = pollAnswer(answers, endNs + LATE_ANSWER_NS);
+      if (answer == null) {
+        break;
+      } else if (isReady(answer)) {
+        return List.of(answer.partition());
+      }
+    }
+    return List.of();
+  }
+
+  private BlockingQueue<Answer> probePartitions(int waitMs) {
+    Map<Integer, TopicRequest> requests = new HashMap<>();
+    // A probe that is left waiting must not be taken for a copy of a later request.
+    long probeId = ThreadLocalRandom.current().nextLong() | 1;
+    IntStream.range(0, partitionCount)
+        .forEach(partition ->
+            requests.put(partition, new TopicRequest.Poll(subscription, probeId, 0, waitMs, 0)));
+    return sendRequests(requests);
+  }
+
+  /** Takes the partitions in random order, so that a message that always fails blocks only one. */
+  private List<LeasedBatch> leaseBatches(List<Integer> readyPartitions, int limit, int leaseMs) {
+    List<Integer> partitions = new ArrayList<>(readyPartitions);
+    Collections.shuffle(partitions, ThreadLocalRandom.current());
+    int count = Math.min(partitions.size(), limit);
+    Map<Integer, TopicRequest> requests = new HashMap<>();
+    for (int index = 0; index < count; index++) {
+      int share = limit / count + (index < limit % count ? 1 : 0);
+      requests.put(
+          partitions.get(index), new TopicRequest.Poll(subscription, leaseId, share, 0, leaseMs));
+    }
+    BlockingQueue<Answer> answers = sendRequests(requests);
+    List<LeasedBatch> batches = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Answer answer = takeAnswer(answers);
+      // The next probe reports a failure. Throwing here would abandon the other leases.
+      if (answer.response() instanceof Batch batch) {
+        int messageCount = batch.messages().size();
+        Receipt receipt = batch.createReceipt(leaseId, messageCount);
+        batches.add(
+            new LeasedBatch(
+                new PartitionReceipt(answer.partition(), receipt, messageCount), batch.messages()));
+      }
+    }
+    Collections.shuffle(batches, ThreadLocalRandom.current());
+    return batches;
+  }
+
+  private BlockingQueue<Answer> sendRequests(Map<Integer, TopicRequest> requests) {
+    BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    connection.useTopicClient(client ->
+        requests.forEach((partition, request) ->
+            client.sendRequest(
+                partition, request, response -> answers.add(new Answer(partition, response)))));
+    return answers;
+  }
+
+  private static boolean isReady(Answer answer) {
+    throwIfFailure(answer.response());
+    return answer.response() instanceof Batch;
+  }
+
+  private static void throwIfFailure(TopicResponse response) {
+    if (response instanceof Failure failure) {
+      throw SubscriptionException.convertFailure(failure);
+    }
+  }
+
+  private static Answer takeAnswer(BlockingQueue<Answer> answers) {
+    Answer answer = pollAnswer(answers, System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
+    if (answer == null) {
+      throw new HttpException(HttpStatus.BAD_GATEWAY, "this node's client has not answered");
+    }
+    return answer;
+  }
+
+  private static @Nullable Answer pollAnswer(BlockingQueue<Answer> answers, long deadlineNs) {
+    try {
+      return answers.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new HttpException(HttpStatus.BAD_GATEWAY, "interrupted while polling");
+    }
+  }
+}
