@@ -1,5 +1,7 @@
 # Leaders avoid degraded nodes
 
+[Waits for a core](core-waits.md) supersedes the measurement of stalls, and adds a rule for short ones.
+
 ## Problem
 Raft replaces a leader that is silent. One that answers late keeps leading, and delays every event that touches its shards.
 On three real nodes in network namespaces, at 7e05279, `status --check` passed throughout each of these:

@@ -17,7 +17,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that runs all protocol state machines and socket I/O of a node or a client.
@@ -41,6 +43,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private final IterationPacer pacer = new IterationPacer();
   private final boolean isPaced;
   private final NettyLoop nettyLoop;
+  private @Nullable StallProbe stallProbe;
   private volatile boolean isStopped;
 
   /**
@@ -101,6 +104,16 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   public Cancellable schedule(long delayNs, Runnable task) {
     Future<?> timer = nettyLoop.schedule(() -> runGuarded(task), delayNs, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void scheduleProbe(long delayNs, LongConsumer task) {
+    StallProbe probe = new StallProbe(getNowNs() + delayNs, this::getCpuTimeNs);
+    stallProbe = probe;
+    // A loop that sleeps samples its wait for a core far more often than the probe does.
+    schedule(
+        delayNs,
+        () -> task.accept(Math.max(probe.computeStallNs(getNowNs()), pacer.getMeanCoreWaitNs())));
   }
 
   @Override
@@ -247,6 +260,9 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     @Override
     protected void afterRunningAllTasks() {
       finishIteration();
+      if (stallProbe != null) {
+        stallProbe.recordIterationEnd(System.nanoTime(), isPaced ? pacer.getRemainingNs() : 0);
+      }
       if (isPaced) {
         pacer.awaitNextIteration(this);
       }

@@ -84,7 +84,13 @@ final class IterationPacer {
     }
   }
 
-  private long getRemainingNs() {
+  /** Returns by how much the recent sleeps have overrun, on average. */
+  long getMeanCoreWaitNs() {
+    return meanCoreWaitNs;
+  }
+
+  /** Returns how long the loop would sleep if the iteration ended now, or 0 or less. */
+  long getRemainingNs() {
     return iterationStartNs + getMinimumDurationNs() - System.nanoTime();
   }
 

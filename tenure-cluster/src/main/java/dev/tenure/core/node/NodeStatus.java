@@ -40,13 +40,14 @@ public record NodeStatus(
   static final String DRAINED_PROBLEM =
       "this node was drained; stop it, and empty its data directory before it joins again";
 
-  /** The gauges that each loop reports for its whole process, and that are therefore not summed. */
+  /** The gauges of which a process has the highest value of its loops, and not their sum. */
   private static final Set<String> PROCESS_GAUGES =
       Set.of(
           "store.used_bytes",
           "store.limit_bytes",
           "placement.degraded",
           "placement.avoided",
+          "placement.core_wait_microseconds",
           "deployment.regional_rules_mismatch",
           ClusterClock.SKEW_GAUGE);
 

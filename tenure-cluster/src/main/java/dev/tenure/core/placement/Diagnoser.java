@@ -1,11 +1,13 @@
 package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.placement.HealthReport.CoreWait;
 import dev.tenure.core.placement.HealthReport.LinkFault;
 import dev.tenure.core.placement.HealthReport.StallWindow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ final class Diagnoser {
 
   /** The short window needs more, since a machine that is short of CPU starves nodes in turn. */
   private static final int MIN_SHORT_DELAY_RATIO = 2 * MIN_DELAY_RATIO;
+
+  /** A median over seconds has less noise than the windows' means, so a lower ratio suffices. */
+  private static final int MIN_CORE_WAIT_RATIO = 3;
 
   /** Fewer gaps than this are isolated interruptions. */
   private static final int MIN_LOSSY_GAP_COUNT = 3;
@@ -68,6 +73,7 @@ final class Diagnoser {
     diagnoser.addMinority(diagnoser.diagnoseLinks());
     diagnoser.addMinority(diagnoser.diagnoseStalls(0, MIN_SHORT_DELAY_RATIO));
     diagnoser.addMinority(diagnoser.diagnoseStalls(1, MIN_DELAY_RATIO));
+    diagnoser.addMinority(diagnoser.diagnoseCoreWaits());
     return List.copyOf(diagnoser.diagnoses.values());
   }
 
@@ -107,10 +113,42 @@ final class Diagnoser {
     return found;
   }
 
-  /** A node without a report has no stalls. */
+  /**
+   * An avoided node has less work, and so shorter waits. It therefore stays diagnosed at a lower
+   * ratio, and without load.
+   */
+  private List<Diagnosis> diagnoseCoreWaits() {
+    SortedMap<Address, Integer> waitsUs = new TreeMap<>();
+    Set<Address> loadedNodes = new HashSet<>();
+    for (HealthReport report : reports.values()) {
+      waitsUs.merge(report.node().getProcess(), report.coreWait().medianUs(), Math::max);
+      if (report.coreWait().isLoaded()) {
+        loadedNodes.add(report.node().getProcess());
+      }
+    }
+    int medianUs = Math.max(computeMedian(waitsUs.values().stream()), CoreWait.MIN_NOTABLE_US);
+    List<Diagnosis> found = new ArrayList<>();
+    waitsUs.forEach((node, waitUs) -> {
+      if (isAvoided.test(node)
+          ? waitUs >= (MIN_CORE_WAIT_RATIO - 1) * medianUs
+          : waitUs >= MIN_CORE_WAIT_RATIO * medianUs && loadedNodes.contains(node)) {
+        String cause =
+            "its event loops wait %d microseconds for a core, and those of most nodes at most %d"
+                .formatted(waitUs, medianUs);
+        found.add(new Diagnosis(node, cause, waitUs));
+      }
+    });
+    return found;
+  }
+
   private int computeMedianStallUs(int windowIndex) {
-    return findWorstWindows(windowIndex).values().stream()
-        .map(StallWindow::meanStallUs)
+    return computeMedian(
+        findWorstWindows(windowIndex).values().stream().map(StallWindow::meanStallUs));
+  }
+
+  /** A node without a report counts as 0. */
+  private int computeMedian(Stream<Integer> reportedValues) {
+    return reportedValues
         .sorted(Comparator.reverseOrder())
         .skip(nodeCount / 2)
         .findFirst()

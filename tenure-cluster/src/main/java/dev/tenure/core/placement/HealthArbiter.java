@@ -18,6 +18,13 @@ final class HealthArbiter {
   /** Covers a report that a lossy link delays, and two that go to a dead relay. */
   private static final long REPORT_TTL_NS = MILLISECONDS.toNanos(1_500);
 
+  /**
+   * A shorter delay takes seconds to measure, so the nodes notice a shared one at different times.
+   */
+  private static final int MIN_URGENT_DELAY_US = 5_000;
+
+  private static final long SLOW_CONFIRMATION_NS = MILLISECONDS.toNanos(1_200);
+
   private record TimedReport(HealthReport report, long timeNs) {}
 
   private final MapService maps;
@@ -71,15 +78,17 @@ final class HealthArbiter {
   }
 
   /**
-   * Keeps the diagnoses that have held for one report interval. By then the other nodes have
-   * reported too, if the symptom began on all of them at once.
+   * Keeps the diagnoses that have held for one report interval, or longer if they are mild. By then
+   * the other nodes have reported too, if the symptom began on all of them at once.
    */
   private List<Diagnosis> confirmDiagnoses(List<Diagnosis> diagnoses, long nowNs) {
     onsetTimesNs.keySet().retainAll(diagnoses.stream().map(Diagnosis::node).toList());
     return diagnoses.stream()
         .filter(diagnosis ->
             nowNs - onsetTimesNs.computeIfAbsent(diagnosis.node(), _ -> nowNs)
-                    >= HealthService.REPORT_INTERVAL_NS
+                    >= (diagnosis.delayUs() < MIN_URGENT_DELAY_US
+                        ? SLOW_CONFIRMATION_NS
+                        : HealthService.REPORT_INTERVAL_NS)
                 || table.isAvoided(diagnosis.node(), nowNs))
         .toList();
   }

@@ -17,12 +17,19 @@ import org.jspecify.annotations.Nullable;
 record HealthReport(
     Address node,
     List<StallWindow> stallWindows,
+    CoreWait coreWait,
     List<LinkFault> linkFaults,
     boolean isUnreachable,
     boolean leadsHotShard) {
 
   /** The mean stall of the ticks in a window, and whether many of them were late. */
   record StallWindow(int meanStallUs, boolean isSustained) {}
+
+  /** The median of the recent stalls, and whether the loop had enough work to suffer from them. */
+  record CoreWait(int medianUs, boolean isLoaded) {
+    /** A shorter wait also occurs beside idle cores, and is no symptom. */
+    static final int MIN_NOTABLE_US = 80;
+  }
 
   /** The recent gaps in the pongs of {@code peer}, and whether the current one is a timeout. */
   record LinkFault(Address peer, int gapCount, boolean isSilent) {}
@@ -37,6 +44,7 @@ record HealthReport(
     return new HealthReport(
         node,
         windows,
+        new CoreWait(reader.readVarInt(), reader.readBoolean()),
         reader.readList(_ ->
             new LinkFault(Address.readFrom(reader), reader.readVarInt(), reader.readBoolean())),
         reader.readBoolean(),
@@ -50,6 +58,8 @@ record HealthReport(
             stallWindows,
             (window, _) ->
                 writer.writeVarInt(window.meanStallUs()).writeBoolean(window.isSustained()))
+        .writeVarInt(coreWait.medianUs())
+        .writeBoolean(coreWait.isLoaded())
         .writeList(
             linkFaults,
             (fault, _) -> {
@@ -61,6 +71,11 @@ record HealthReport(
   }
 
   boolean hasSymptoms() {
+    return hasUrgentSymptoms() || coreWait.medianUs() >= CoreWait.MIN_NOTABLE_US;
+  }
+
+  /** Waits for a core are not urgent, and all nodes of a busy machine have them all the time. */
+  boolean hasUrgentSymptoms() {
     return !stallWindows.isEmpty() || !linkFaults.isEmpty() || isUnreachable;
   }
 

@@ -40,6 +40,10 @@ final class HealthService {
   private static final long MIN_TICK_NS = MILLISECONDS.toNanos(25);
 
   private static final long MAX_TICK_NS = MILLISECONDS.toNanos(75);
+
+  /** Symptoms that are not urgent are reported in only one of this many intervals. */
+  private static final int INTERVALS_PER_SLOW_REPORT = 2;
+
   private static final long PEER_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
   /** After this long, verdicts of a lower term are accepted, since lost disks can lose terms. */
@@ -61,7 +65,8 @@ final class HealthService {
   private long nextReportNs;
   private long nextPeerCheckNs;
   private int relayIndex;
-  private boolean hasReportedSymptoms;
+  private int skippedReportCount;
+  private @Nullable HealthReport lastReport;
   private boolean wasDegraded;
   private boolean wasAvoided;
 
@@ -89,6 +94,10 @@ final class HealthService {
         .counters()
         .registerGauge("placement.degraded", () -> getDegradation() == null ? 0 : 1);
     environment.counters().registerGauge("placement.avoided", () -> isAvoided(self) ? 1 : 0);
+    environment
+        .counters()
+        .registerGauge(
+            "placement.core_wait_microseconds", () -> stalls.summarizeCoreWait().medianUs());
     scheduleTick();
   }
 
@@ -138,12 +147,10 @@ final class HealthService {
 
   private void scheduleTick() {
     long intervalNs = environment.random().nextLong(MIN_TICK_NS, MAX_TICK_NS);
-    stalls.startInterval(intervalNs);
-    environment.scheduler().schedule(intervalNs, () -> runTick(intervalNs));
+    stalls.scheduleTick(intervalNs, () -> runTick(intervalNs));
   }
 
   private void runTick(long intervalNs) {
-    stalls.endInterval();
     scheduleTick();
     long nowNs = getNowNs();
     if (nowNs - nextPeerCheckNs >= 0) {
@@ -189,10 +196,17 @@ final class HealthService {
         new HealthReport(
             self,
             stalls.summarizeWindows(),
+            stalls.summarizeCoreWait(),
             links.listFaults(),
             listeners.isUnreachable(),
             hotShards.hasHotShard());
-    if (report.hasSymptoms() || hasReportedSymptoms) {
+    boolean isDue =
+        report.hasUrgentSymptoms()
+            || (lastReport != null && lastReport.hasUrgentSymptoms())
+            || ++skippedReportCount >= INTERVALS_PER_SLOW_REPORT;
+    if (isDue && (report.hasSymptoms() || (lastReport != null && lastReport.hasSymptoms()))) {
+      lastReport = report;
+      skippedReportCount = 0;
       if (arbiter != null) {
         arbiter.recordReport(report, getNowNs());
       }
@@ -207,7 +221,6 @@ final class HealthService {
               : List.of(relays.get(Math.floorMod(relayIndex++, relays.size()))),
           new Symptoms(report));
     }
-    hasReportedSymptoms = report.hasSymptoms();
   }
 
   /** The relay passes a report to the arbiter, and to the far end of each link that it names. */

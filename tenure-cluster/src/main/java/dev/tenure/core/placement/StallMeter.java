@@ -4,24 +4,29 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.placement.HealthReport.CoreWait;
 import dev.tenure.core.placement.HealthReport.StallWindow;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Measures how late one timer fires. The <em>stall</em> of a tick is its lateness less the CPU time
- * that the loop has used since the previous tick, so a loop that is merely busy has none.
+ * Samples the <em>stalls</em> of a loop: the time for which a timer is due while the loop is not
+ * running. The cause may be a hypervisor, a CPU quota, other processes or a pause. A loop that is
+ * merely busy has none.
  */
 final class StallMeter {
-  /** A tick with a shorter stall is not late. */
-  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(10);
-
-  /** Limits the weight of one long pause in a mean. */
-  private static final long MAX_STALL_NS = MILLISECONDS.toNanos(50);
-
   /** A tick this late, for any reason, shows that the loop has not been answering. */
   private static final long MIN_PAUSE_NS = MILLISECONDS.toNanos(50);
 
   private static final long BUSY_MEMORY_NS = SECONDS.toNanos(2);
+
+  /** A tick with a shorter stall is not late. */
+  private static final int MIN_STALL_US = 10_000;
+
+  /** Limits the weight of one long pause in a mean. */
+  private static final int MAX_STALL_US = 50_000;
 
   /** The stalls are sustained if {@code minLateCount} of the last {@code tickCount} are late. */
   private record Window(int tickCount, int minLateCount) {}
@@ -31,10 +36,18 @@ final class StallMeter {
 
   static final int WINDOW_COUNT = WINDOWS.size();
 
+  /** The ticks of about two seconds, which {@link #summarizeCoreWait} covers. */
+  private static final int CORE_WAIT_TICK_COUNT = 40;
+
+  /** A loop that uses less of a core than this serves too few events to suffer from short waits. */
+  private static final double MIN_LOADED_CPU_SHARE = 0.05;
+
+  private record Tick(int stallUs, long durationNs, long cpuNs) {}
+
   private final Scheduler scheduler;
 
-  /** A ring of the latest stalls, with 0 for a tick that was not late. */
-  private final int[] stallsUs = new int[WINDOWS.getLast().tickCount()];
+  /** A ring of the latest ticks. */
+  private final Tick[] ticks = new Tick[WINDOWS.getLast().tickCount()];
 
   private int nextIndex;
   private long startNs;
@@ -47,28 +60,20 @@ final class StallMeter {
     this.scheduler = scheduler;
     lastBusyNs = scheduler.getNowNs();
     dueNs = lastBusyNs;
+    Arrays.fill(ticks, new Tick(0, 0, 0));
   }
 
-  /** Records that the timer has been set to fire after {@code intervalNs}. */
-  void startInterval(long intervalNs) {
+  /** Runs {@code task} after {@code intervalNs}, and records the stall of that tick first. */
+  void scheduleTick(long intervalNs, Runnable task) {
     startNs = scheduler.getNowNs();
     startCpuNs = scheduler.getCpuTimeNs();
     dueNs = startNs + intervalNs;
-  }
-
-  /** Records that the timer has fired. */
-  void endInterval() {
-    long nowNs = scheduler.getNowNs();
-    long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
-    long stallNs = nowNs - dueNs - cpuNs;
-    stallsUs[nextIndex] =
-        stallNs < MIN_STALL_NS ? 0 : (int) (Math.min(stallNs, MAX_STALL_NS) / 1000);
-    nextIndex = (nextIndex + 1) % stallsUs.length;
-    if (nowNs - dueNs >= MIN_PAUSE_NS || 4 * cpuNs > 3 * (nowNs - startNs)) {
-      lastBusyNs = nowNs;
-    }
-    pausedNs = getPausedNs();
-    dueNs = nowNs;
+    scheduler.scheduleProbe(
+        intervalNs,
+        stallNs -> {
+          recordTick(stallNs);
+          task.run();
+        });
   }
 
   /** Returns the total time in which the loop has not been answering, busy or not. */
@@ -86,28 +91,49 @@ final class StallMeter {
   List<StallWindow> summarizeWindows() {
     boolean isNotable =
         WINDOWS.stream()
-            .anyMatch(window -> countLateTicks(window) >= Math.ceilDiv(window.minLateCount(), 6));
+            .anyMatch(window ->
+                streamLateStallsUs(window).count() >= Math.ceilDiv(window.minLateCount(), 6));
     return isNotable ? WINDOWS.stream().map(this::summarizeWindow).toList() : List.of();
   }
 
+  /** A median is unaffected by collections and other pauses, which the windows cover. */
+  CoreWait summarizeCoreWait() {
+    int[] stallsUs = streamTicks(CORE_WAIT_TICK_COUNT).mapToInt(Tick::stallUs).sorted().toArray();
+    long cpuNs = streamTicks(CORE_WAIT_TICK_COUNT).mapToLong(Tick::cpuNs).sum();
+    long durationNs = streamTicks(CORE_WAIT_TICK_COUNT).mapToLong(Tick::durationNs).sum();
+    return new CoreWait(stallsUs[stallsUs.length / 2], cpuNs > MIN_LOADED_CPU_SHARE * durationNs);
+  }
+
+  private void recordTick(long stallNs) {
+    long nowNs = scheduler.getNowNs();
+    Tick tick =
+        new Tick(
+            (int) Math.min(stallNs / 1000, MAX_STALL_US),
+            nowNs - startNs,
+            scheduler.getCpuTimeNs() - startCpuNs);
+    ticks[nextIndex] = tick;
+    nextIndex = (nextIndex + 1) % ticks.length;
+    if (nowNs - dueNs >= MIN_PAUSE_NS || 4 * tick.cpuNs() > 3 * tick.durationNs()) {
+      lastBusyNs = nowNs;
+    }
+    pausedNs = getPausedNs();
+    dueNs = nowNs;
+  }
+
   private StallWindow summarizeWindow(Window window) {
-    int sumUs = 0;
-    for (int age = 0; age < window.tickCount(); age++) {
-      sumUs += getStallUs(age);
-    }
     return new StallWindow(
-        sumUs / window.tickCount(), countLateTicks(window) >= window.minLateCount());
+        streamLateStallsUs(window).sum() / window.tickCount(),
+        streamLateStallsUs(window).count() >= window.minLateCount());
   }
 
-  private int countLateTicks(Window window) {
-    int lateCount = 0;
-    for (int age = 0; age < window.tickCount(); age++) {
-      lateCount += getStallUs(age) > 0 ? 1 : 0;
-    }
-    return lateCount;
+  private IntStream streamLateStallsUs(Window window) {
+    return streamTicks(window.tickCount())
+        .mapToInt(Tick::stallUs)
+        .filter(stallUs -> stallUs >= MIN_STALL_US);
   }
 
-  private int getStallUs(int age) {
-    return stallsUs[Math.floorMod(nextIndex - 1 - age, stallsUs.length)];
+  private Stream<Tick> streamTicks(int tickCount) {
+    return IntStream.rangeClosed(1, tickCount)
+        .mapToObj(age -> ticks[Math.floorMod(nextIndex - age, ticks.length)]);
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.server.fault;
 
 import dev.tenure.core.environment.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** Offsets the wall clock as the node's {@link NodeFault}s require. */
 final class FaultyScheduler implements Scheduler {
@@ -40,6 +41,11 @@ final class FaultyScheduler implements Scheduler {
   @Override
   public Cancellable schedule(long delayNs, Runnable task) {
     return delegate.schedule(delayNs, task);
+  }
+
+  @Override
+  public void scheduleProbe(long delayNs, LongConsumer task) {
+    delegate.scheduleProbe(delayNs, task);
   }
 
   @Override

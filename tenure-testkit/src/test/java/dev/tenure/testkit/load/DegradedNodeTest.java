@@ -27,6 +27,7 @@ class DegradedNodeTest {
   private static final ApplicationCode APPLICATION =
       ApplicationLoader.loadClasses(CounterGroup.class);
   private static final int RATE = 500;
+  private static final Duration MESSAGE_COST = Duration.ofNanos(30_000);
 
   private SimulatedCluster cluster;
   private OpenLoad load;
@@ -131,6 +132,59 @@ class DegradedNodeTest {
     load.runPhase(RATE, 15_000);
 
     assertOnlyAvoidedNode(hotNode, "timers fire");
+  }
+
+  /** Two other threads share each core with the node, and every stall is shorter than 10 ms. */
+  @ParameterizedTest
+  @CsvSource({"3, 3", "12, 3", "12, 1"})
+  void nodeThatLosesTwoThirdsOfItsCpuHandsOver(int nodeCount, int sliceMs) {
+    startLoad(nodeCount);
+    cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
+    load.runPhase(RATE, 4_000);
+
+    hotNode.setMessageCost(MESSAGE_COST.multipliedBy(3));
+    throttle(hotNode, sliceMs, 2 * sliceMs);
+    Phase onset = load.runPhase(RATE, 5_000);
+    Phase recovered = load.runPhase(RATE, 20_000);
+    load.awaitOutcomes();
+
+    assertOnlyAvoidedNode(hotNode, "for a core");
+    assertThat(List.of(onset, recovered)).flatMap(phase -> phase.failureReasons).isEmpty();
+    // With one fast follower, no replica hides a slow sync of another, as after a crash.
+    hotNode.crash();
+    load.runPhase(RATE, 2_000);
+    Phase withoutNode = load.runPhase(RATE, 10_000);
+    assertThat(recovered.getP99LatencyMs()).isLessThanOrEqualTo(withoutNode.getP99LatencyMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void nodesThatAllWaitForCoresKeepTheirShards(int nodeCount) {
+    startLoad(nodeCount);
+    cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
+
+    for (int burst = 0; burst < 3; burst++) {
+      List<Runnable> repairs = new ArrayList<>();
+      for (SimulatedNode node : cluster.getNodes()) {
+        repairs.add(throttle(node, 1, 4));
+        load.runPhase(RATE, 600 / nodeCount);
+      }
+      load.runPhase(RATE, 5_000);
+      repairs.forEach(Runnable::run);
+      load.runPhase(RATE, 3_000);
+    }
+
+    assertThat(countEvents("placement.avoidances")).isZero();
+  }
+
+  @Test
+  void idleNodeThatWaitsForCoresIsNotDegraded() {
+    startLoad(3);
+
+    throttle(hotNode, 3, 6);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(countEvents("placement.avoidances")).isZero();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tenure.core.environment;
 
+import java.util.function.LongConsumer;
+
 /** The event loop and clocks of one process. Only {@link #execute} may be called off the loop. */
 public interface Scheduler {
   /** A scheduled task. Cancelling it after it has run has no effect. */
@@ -26,6 +28,15 @@ public interface Scheduler {
   void execute(Runnable task);
 
   Cancellable schedule(long delayNs, Runnable task);
+
+  /**
+   * Runs {@code task} after {@code delayNs}, and passes it a sample of the nanoseconds for which
+   * the loop is runnable but not running when it has work, or 0 if that is not measured. One probe
+   * may be pending.
+   */
+  default void scheduleProbe(long delayNs, LongConsumer task) {
+    schedule(delayNs, () -> task.accept(0));
+  }
 
   /**
    * Returns a delay for a task whose order is not promised. It is 0 except in the simulator, which
