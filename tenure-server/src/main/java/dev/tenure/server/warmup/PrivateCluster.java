@@ -138,7 +138,11 @@ final class PrivateCluster implements Closeable {
     }
   }
 
-  private AdminSession openAdminSession() {
+  List<Address> getAddresses() {
+    return addresses;
+  }
+
+  AdminSession openAdminSession() {
     return new AdminSession(addresses, Credentials.load(credentialsDirectory, Role.ADMIN));
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -51,21 +52,32 @@ final class Workload {
   /** New customers keep the caches missing, and each batch is a bulk import. */
   private static final int NEW_CUSTOMERS_PER_BATCH = 60;
 
+  /** One batch in so many is a race for the budget of one warehouse, whose shard coordinates it. */
+  private static final int BATCHES_PER_RACE = 3;
+
+  private static final Ref<Warehouse> CONTENDED_WAREHOUSE =
+      Ref.of(Warehouse.class, "w" + WAREHOUSE_COUNT);
+  private static final int MAX_CONTENDED_ORDER_COUNT = 48;
+  private static final int CUSTOMERS_PER_CONTENDER = 3;
+
   private record Order(int customerIndex, Ref<Lot> lot) {}
 
   private final TenureClient client;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Order> openOrders = new ConcurrentLinkedQueue<>();
+  private final Queue<Order> contendedOrders = new ConcurrentLinkedQueue<>();
   private final AtomicInteger committedCount = new AtomicInteger();
   private int customerCount;
+  private int batchCount;
 
   /** Creates the contexts on the empty cluster of {@code client}. */
   Workload(TenureClient client) {
     this.client = client.withDirectCallbacks();
     client.create(Company::new, COMPANY.getId());
     for (int index = 0; index < WAREHOUSE_COUNT; index++) {
-      createWarehouse(index);
+      createWarehouse(getWarehouse(index), index, MAX_WAREHOUSE_ORDER_COUNT);
     }
+    createWarehouse(CONTENDED_WAREHOUSE, WAREHOUSE_COUNT, MAX_CONTENDED_ORDER_COUNT);
   }
 
   int getCommittedCount() {
@@ -75,12 +87,13 @@ final class Workload {
   /** Runs {@code eventCount} events at a random concurrency, and waits for their outcomes. */
   void runBatch(int eventCount) throws InterruptedException {
     addCustomers();
+    boolean isRace = ++batchCount % BATCHES_PER_RACE == 0;
     int concurrency = random.nextInt(2, MAX_CONCURRENCY + 1);
     Semaphore permits = new Semaphore(concurrency);
     for (int index = 0; index < eventCount; index++) {
       permits.acquire();
       var _ =
-          submitEvent()
+          (isRace ? submitContendedEvent() : submitEvent())
               .whenComplete((outcome, _) -> {
                 if (outcome instanceof Outcome.Committed) {
                   committedCount.incrementAndGet();
@@ -91,12 +104,13 @@ final class Workload {
     permits.acquire(concurrency);
   }
 
-  private void createWarehouse(int warehouseIndex) {
-    Ref<Warehouse> warehouse = getWarehouse(warehouseIndex);
-    client.create(Warehouse::new, warehouse.getId(), MAX_WAREHOUSE_ORDER_COUNT);
+  private void createWarehouse(Ref<Warehouse> warehouse, int warehouseIndex, int maxOrderCount) {
+    client.create(Warehouse::new, warehouse.getId(), maxOrderCount);
     client.call(COMPANY, Company::addWarehouse, asContext(warehouse));
     List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
-    for (int index = 0; index < PRODUCTS_PER_WAREHOUSE; index++) {
+    // The audit of a larger warehouse reads a snapshot behind a gate, and any other takes access.
+    int productCount = PRODUCTS_PER_WAREHOUSE * (warehouseIndex % 4 == 0 ? 2 : 1);
+    for (int index = 0; index < productCount; index++) {
       String productId = getProductId(warehouseIndex, index);
       Offer.Size size = new Offer.Size(index, 40 * index, index / 4.0, index % 2 == 0);
       List<Offer> offers =
@@ -132,6 +146,9 @@ final class Workload {
       warehouses.add(asContext(getWarehouse(index)));
       if (index % 5 < 2) {
         warehouses.add(asContext(getWarehouse(0)));
+      }
+      if (index % CUSTOMERS_PER_CONTENDER == 0) {
+        warehouses.add(asContext(CONTENDED_WAREHOUSE));
       }
       registrations.add(new Company.Registration(asContext(customer), warehouses));
     }
@@ -170,8 +187,8 @@ final class Workload {
       case 14, 15, 16, 17 -> client.submit(lot, Lot::getStock);
       case 18, 19, 20, 21 -> client.submit(customer, Customer::getStatement);
       case 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 ->
-          changeOldestOrder(new Order(customerIndex, lot));
-      default -> placeOrder(new Order(customerIndex, lot));
+          changeOldestOrder(openOrders, new Order(customerIndex, lot), this::chooseCustomerLot);
+      default -> placeOrder(openOrders, new Order(customerIndex, lot));
     };
   }
 
@@ -190,33 +207,51 @@ final class Workload {
     };
   }
 
-  private CompletableFuture<Outcome<Integer>> placeOrder(Order order) {
-    Customer customer = asContext(getCustomer(order.customerIndex()));
-    return recordOrder(
-        order, client.submit(COMPANY, Company::placeOrder, customer, asContext(order.lot())));
+  /** Slightly more orders are placed than cancelled, which keeps the budget at its limit. */
+  private CompletableFuture<Outcome<Integer>> submitContendedEvent() {
+    int customerIndex =
+        CUSTOMERS_PER_CONTENDER * random.nextInt(customerCount / CUSTOMERS_PER_CONTENDER);
+    Order order = new Order(customerIndex, chooseLot(WAREHOUSE_COUNT));
+    return contendedOrders.isEmpty() || random.nextInt(5) < 2
+        ? placeOrder(contendedOrders, order)
+        : changeOldestOrder(contendedOrders, order, _ -> chooseLot(WAREHOUSE_COUNT));
   }
 
-  /** Cancels or replaces the oldest order, or {@code defaultOrder} if none is open. */
-  private CompletableFuture<Outcome<Integer>> changeOldestOrder(Order defaultOrder) {
-    Order order = openOrders.isEmpty() ? defaultOrder : openOrders.remove();
+  private CompletableFuture<Outcome<Integer>> placeOrder(Queue<Order> orders, Order order) {
+    Customer customer = asContext(getCustomer(order.customerIndex()));
+    return recordOrder(
+        orders,
+        order,
+        client.submit(COMPANY, Company::placeOrder, customer, asContext(order.lot())));
+  }
+
+  /** Cancels or replaces the oldest of {@code orders}, or {@code defaultOrder} if there is none. */
+  private CompletableFuture<Outcome<Integer>> changeOldestOrder(
+      Queue<Order> orders, Order defaultOrder, IntFunction<Ref<Lot>> lotByCustomer) {
+    Order order = orders.isEmpty() ? defaultOrder : orders.remove();
     Customer customer = asContext(getCustomer(order.customerIndex()));
     if (random.nextBoolean()) {
       return client.submit(COMPANY, Company::cancelOrder, customer, asContext(order.lot()));
     }
-    Ref<Lot> lot = chooseLot(chooseWarehouseIndex(order.customerIndex()));
+    Ref<Lot> lot = lotByCustomer.apply(order.customerIndex());
     return recordOrder(
+        orders,
         new Order(order.customerIndex(), lot),
         client.submit(
             COMPANY, Company::replaceOrder, customer, asContext(order.lot()), asContext(lot)));
   }
 
-  private CompletableFuture<Outcome<Integer>> recordOrder(
-      Order order, CompletableFuture<Outcome<Integer>> outcome) {
+  private static CompletableFuture<Outcome<Integer>> recordOrder(
+      Queue<Order> orders, Order order, CompletableFuture<Outcome<Integer>> outcome) {
     return outcome.whenComplete((result, _) -> {
       if (result instanceof Outcome.Committed) {
-        openOrders.add(order);
+        orders.add(order);
       }
     });
+  }
+
+  private Ref<Lot> chooseCustomerLot(int customerIndex) {
+    return chooseLot(chooseWarehouseIndex(customerIndex));
   }
 
   /** Warehouse 0 is hot, and rejects the customers that are not registered there. */

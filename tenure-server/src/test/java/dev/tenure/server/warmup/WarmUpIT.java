@@ -8,6 +8,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.server.Account;
 import dev.tenure.server.TestApplication;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -94,6 +96,31 @@ class WarmUpIT {
                 .isSubsetOf(earlierThreads));
   }
 
+  @Test
+  void workloadRunsTheCodeOfContendedEvents() throws IOException, InterruptedException {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (PrivateCluster cluster = new PrivateCluster();
+        TenureClient client = cluster.start(/* usesTls= */ false, failures::add);
+        AdminSession session = cluster.openAdminSession()) {
+      Workload workload = new Workload(client);
+
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(() -> {
+            workload.runBatch(250);
+            for (String name :
+                List.of("coordinator.adopted_grants", "gate.closings", "event.large_plans")) {
+              assertThat(cluster.getAddresses())
+                  .as(name)
+                  .anyMatch(
+                      node -> queryStatus(session, node).counters().getOrDefault(name, 0L) > 0);
+            }
+          });
+    }
+    assertThat(failures).isEmpty();
+  }
+
   private LaunchSettings createSettings(int eventCount) throws IOException {
     return LaunchSettings.of(1, TestApplication.writeJar(directory))
         .withJvmOption("-D" + WarmUp.EVENT_COUNT_PROPERTY + "=" + eventCount);
@@ -105,16 +132,16 @@ class WarmUpIT {
 
   private static NodeStatus queryStatus(LocalCluster cluster) {
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      byte[] body =
-          session
-              .sendToNode(
-                  cluster.getNode(0).getAddress(),
-                  NodeStatus.COMMAND,
-                  AdminClient.NO_ARGUMENTS,
-                  TIMEOUT)
-              .join()
-              .body();
-      return NodeStatus.readFrom(new ByteReader(body));
+      return queryStatus(session, cluster.getNode(0).getAddress());
     }
+  }
+
+  private static NodeStatus queryStatus(AdminSession session, Address node) {
+    byte[] body =
+        session
+            .sendToNode(node, NodeStatus.COMMAND, AdminClient.NO_ARGUMENTS, TIMEOUT)
+            .join()
+            .body();
+    return NodeStatus.readFrom(new ByteReader(body));
   }
 }

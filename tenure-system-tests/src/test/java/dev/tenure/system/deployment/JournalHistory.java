@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * version.
  */
 final class JournalHistory {
-  private static final int SHEET_COUNT = 8;
+  static final int SHEET_COUNT = 8;
 
   /** {@code minVersion} is the highest version that was acknowledged before the event was sent. */
   private record SentEvent(int minVersion, CompletableFuture<Outcome<Integer>> outcome) {}
@@ -40,13 +40,22 @@ final class JournalHistory {
   }
 
   CompletableFuture<Outcome<Integer>> sendEvent(TenureClient client) {
+    int first = random.nextInt(SHEET_COUNT);
+    return sendEvent(client, first, (first + random.nextInt(1, SHEET_COUNT)) % SHEET_COUNT);
+  }
+
+  /** Sends an event from the sheet {@code first}, which is not 0, that also writes sheet 0. */
+  CompletableFuture<Outcome<Integer>> sendContendedEvent(TenureClient client, int first) {
+    return sendEvent(client, first, 0);
+  }
+
+  private CompletableFuture<Outcome<Integer>> sendEvent(
+      TenureClient client, int first, int second) {
     for (SentEvent event : events) {
       if (event.outcome.getNow(null) instanceof Outcome.Committed<Integer> committed) {
         recordVersion(committed.result());
       }
     }
-    int first = random.nextInt(SHEET_COUNT);
-    int second = (first + random.nextInt(1, SHEET_COUNT)) % SHEET_COUNT;
     events.add(
         new SentEvent(
             acknowledgedVersion,

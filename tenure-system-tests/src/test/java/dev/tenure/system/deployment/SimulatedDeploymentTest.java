@@ -26,11 +26,14 @@ import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,16 @@ class SimulatedDeploymentTest {
   @Test
   void versionChangesAtomicallyUnderAllFaultsIfALostNodeReturns() {
     runSeeds(seed -> runSeed(seed, List.of(Fault.values()), SimulatedNode::restart));
+  }
+
+  @Test
+  void versionChangesAtomicallyWhileHandedDownEventsCarryGrants() {
+    List<Long> adoptedCounts = new ArrayList<>();
+    runSeeds(seed -> adoptedCounts.add(runContendedSeed(seed)));
+
+    assertThat(adoptedCounts.stream().filter(count -> count > 0).count())
+        .as("seeds with a grant adopted during the deployment")
+        .isGreaterThan(SEED_COUNT / 2);
   }
 
   @Test
@@ -218,6 +231,50 @@ class SimulatedDeploymentTest {
     sendEvents.run();
     history.checkHistory(cluster.getClient(), cluster::await);
     cluster.checkInvariants();
+  }
+
+  /** Returns how many carried grants were adopted while the deployment ran. */
+  private static long runContendedSeed(long seed) {
+    SimulatedCluster cluster = startCluster(seed);
+    RandomGenerator random = new SplittableRandom(seed);
+    JournalHistory history = new JournalHistory(cluster.getClient(), random);
+    FaultInjector faults = new FaultInjector(cluster, Duration.ofSeconds(3));
+    Map<Integer, CompletableFuture<?>> eventsBySheet = new HashMap<>();
+    IntConsumer runLoad =
+        durationMs -> {
+          for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 2) {
+            int sheet = random.nextInt(1, JournalHistory.SHEET_COUNT);
+            if (!eventsBySheet.containsKey(sheet) || eventsBySheet.get(sheet).isDone()) {
+              eventsBySheet.put(sheet, history.sendContendedEvent(cluster.getClient(), sheet));
+            }
+            cluster.runFor(Duration.ofMillis(2));
+          }
+        };
+    runLoad.accept(200);
+
+    long initialCount = countAdoptedGrants(cluster);
+    CompletableFuture<ApplicationVersion> deployment = startDeployment(cluster, history);
+    CompletableFuture<Long> finalCount = deployment.handle((_, _) -> countAdoptedGrants(cluster));
+    List<Fault> allowedFaults = listRecoverableFaults(seed);
+    for (int round = 0; round < 2; round++) {
+      runLoad.accept(random.nextInt(60));
+      faults.injectFault(allowedFaults.get(random.nextInt(allowedFaults.size())));
+      runLoad.accept(random.nextInt(400));
+    }
+    faults.healFaults();
+    cluster.runUntil(deployment::isDone, "the deployment has ended");
+    cluster.runUntilSettled();
+
+    assertThat(cluster.await(startDeployment(cluster, history)))
+        .isEqualTo(new ApplicationVersion(2, SECOND.getDigest()));
+    runLoad.accept(50);
+    history.checkHistory(cluster.getClient(), cluster::await);
+    cluster.checkInvariants();
+    return finalCount.join() - initialCount;
+  }
+
+  private static long countAdoptedGrants(SimulatedCluster cluster) {
+    return cluster.getCounters().getOrDefault("coordinator.adopted_grants", 0L);
   }
 
   private static SimulatedCluster startCluster(long seed) {
