@@ -11,6 +11,7 @@ public enum Feature {
   FAN_OUT(1, 1_000, "send a follow-up to each of *n* contexts, until the sender commits"),
   DUE_TIMERS(1, 1_000, "schedule *n* timers of 10 ms, until all have run"),
   STORED_TIMERS(1, 1_000, "schedule *n* timers and store them in a list", "cancel those timers"),
+  MESSAGES(100, 1_000, "publish *n* records with distinct keys, until a subscriber has all"),
   CART(3, 1_000, "cart: change a counter in *n* contexts hashed over the shards"),
   CONTEXTS(1, 1_000, "create *n* owned contexts", "delete those contexts"),
   SORTED_MAP(10, 10_000, "return *n* of the 2*n* values of a sorted map"),

@@ -54,6 +54,10 @@ final class JsonClient implements Closeable {
     return encodeRequest("GET", path, "");
   }
 
+  byte[] encodeEmptyPost(String path) {
+    return encodeRequest("POST", path, "");
+  }
+
   byte[] encodePost(String path, Object argument, String... headers) {
     return encodeRequest(
         "POST", path, JsonMapper.shared().writeValueAsString(List.of(argument)), headers);

@@ -12,6 +12,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One request in its Java and HTTP forms, with the checks of its answer and its latencies. */
 final class Operation {
+  /** Further requests that belong to the HTTP form. */
+  interface HttpContinuation {
+    void sendRequests() throws IOException;
+  }
+
   private final Supplier<?> javaCall;
   private final byte[] httpRequest;
   private final String requestLine;
@@ -21,6 +26,7 @@ final class Operation {
   private final List<Long> httpLatenciesNs = new ArrayList<>();
   private IntConsumer timedWait = _ -> {};
   private IntConsumer untimedCheck = _ -> {};
+  private HttpContinuation httpContinuation = () -> {};
   private boolean hasJavaResult = true;
   private int callCount;
 
@@ -41,6 +47,11 @@ final class Operation {
   /** Adds a step to each call that counts toward its latency. It receives the call count. */
   Operation withWait(IntConsumer wait) {
     timedWait = wait;
+    return this;
+  }
+
+  Operation withHttpContinuation(HttpContinuation continuation) {
+    httpContinuation = continuation;
     return this;
   }
 
@@ -70,6 +81,7 @@ final class Operation {
   void callThroughHttp(JsonClient client) throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     byte[] body = client.sendRequest(httpRequest);
+    httpContinuation.sendRequests();
     timedWait.accept(++callCount);
     httpLatenciesNs.add(System.nanoTime() - startNs);
     checkResult(JsonClient.selectMember(body, resultPointer));

@@ -1,5 +1,6 @@
 package dev.tenure.benchmarks.feature;
 
+import dev.tenure.MethodReference.Function1;
 import dev.tenure.MethodReference.Procedure1;
 import dev.tenure.Ref;
 import dev.tenure.benchmarks.scenario.BulkEvents;
@@ -25,6 +26,7 @@ record OperationFactory(ShopFixture fixture, int size) {
       case FAN_OUT -> List.of(prepareFanOut());
       case DUE_TIMERS -> List.of(prepareDeferredIncrements(Shop::scheduleIncrements));
       case STORED_TIMERS -> prepareStoredTimers();
+      case MESSAGES -> List.of(prepareMessages());
       case CART -> List.of(prepareCart());
       case CONTEXTS -> prepareContexts();
       case SORTED_MAP -> List.of(prepareRange());
@@ -79,6 +81,23 @@ record OperationFactory(ShopFixture fixture, int size) {
             .callProcedure(Shop::storeTimers, size)
             .withCheck(fixture.expectState(Shop::getTimerCount, _ -> size)),
         fixture.callFunction(Shop::cancelTimers, size, size));
+  }
+
+  /** Each form has its own topic, and its own subscriber. */
+  private Operation prepareMessages() {
+    MessageSubscribers subscribers = new MessageSubscribers(fixture, size);
+    Function1<Shop, Shop.Publication, Integer> method = Shop::publishLines;
+    return new Operation(
+            () -> {
+              Shop.Publication publication = new Shop.Publication(subscribers.javaTopic, size);
+              int count = fixture.client().call(fixture.shop(), method, publication);
+              subscribers.awaitJavaMessages();
+              return count;
+            },
+            fixture.encodeRequest(method, new Shop.Publication(subscribers.httpTopic, size)),
+            "/result",
+            size)
+        .withHttpContinuation(subscribers::pollHttpMessages);
   }
 
   private Operation prepareCart() {

@@ -21,6 +21,9 @@ public class Shop {
   /** A record in an argument or an exception. */
   public record Line(int quantity, String name) {}
 
+  /** How many messages to publish to a topic. */
+  public record Publication(String topic, int count) {}
+
   /** An exception whose size the caller chooses. */
   @SuppressWarnings("serial") // Tenure does not use Java serialization.
   public static final class LinesException extends RuntimeException {
@@ -115,6 +118,14 @@ public class Shop {
       pendingCount += Tenure.cancelTimer(timers.removeFirst()) ? 1 : 0;
     }
     return pendingCount;
+  }
+
+  /** Returns the number of messages. */
+  public int publishLines(Publication publication) {
+    for (Line line : createLines(publication.count())) {
+      Tenure.publish(publication.topic(), line.name(), line);
+    }
+    return publication.count();
   }
 
   public void adoptItems(List<Item> adopted) {
