@@ -13,8 +13,10 @@ import dev.tenure.core.topic.Topics;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -60,7 +62,7 @@ final class PartitionPoller {
   /** Returns at most {@code limit} messages, or none if none is available by {@code deadlineNs}. */
   List<LeasedBatch> pollBatches(int limit, int leaseMs, long deadlineNs) {
     while (true) {
-      List<Integer> readyPartitions = findReadyPartitions(deadlineNs);
+      Set<Integer> readyPartitions = awaitReadyPartitions(deadlineNs);
       List<LeasedBatch> batches = leaseBatches(readyPartitions, limit, leaseMs);
       if (!batches.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
         return batches;
@@ -87,10 +89,34 @@ final class PartitionPoller {
     }
   }
 
-  /** Asks every partition at once, so that the nearest cannot starve the others, and then waits. */
-  private List<Integer> findReadyPartitions(long deadlineNs) {
+  /** Returns the partitions that have messages and no lease, and waits for the first. */
+  private Set<Integer> awaitReadyPartitions(long deadlineNs) {
+    Set<Integer> ready = findReadyPartitions();
+    if (!ready.isEmpty()) {
+      return ready;
+    }
+    // Even without a wait, a partition that is slower than the grace gets its turn here.
+    long waitNs = Math.clamp(deadlineNs - System.nanoTime(), 0, MAX_WAIT_NS);
+    long endNs = System.nanoTime() + waitNs + LATE_ANSWER_NS;
+    BlockingQueue<Answer> answers = probePartitions((int) Math.ceilDiv(waitNs, 1_000_000));
+    for (int count = 0; count < partitionCount; count++) {
+      Answer answer = pollAnswer(answers, endNs);
+      if (answer == null) {
+        break;
+      } else if (isReady(answer)) {
+        // The other messages of a burst cost one more round trip now, and a whole poll later.
+        ready = findReadyPartitions();
+        ready.add(answer.partition());
+        break;
+      }
+    }
+    return ready;
+  }
+
+  /** Asks every partition at once, so that the nearest cannot starve the others. */
+  private Set<Integer> findReadyPartitions() {
     BlockingQueue<Answer> answers = probePartitions(/* waitMs= */ 0);
-    List<Integer> ready = new ArrayList<>();
+    Set<Integer> ready = new HashSet<>();
     Answer answer = takeAnswer(answers);
     long graceEndNs = System.nanoTime() + GRACE_NS;
     for (int count = 1; answer != null; count++) {
@@ -99,22 +125,7 @@ final class PartitionPoller {
       }
       answer = count < partitionCount ? pollAnswer(answers, graceEndNs) : null;
     }
-    if (!ready.isEmpty()) {
-      return ready;
-    }
-    // Even without a wait, a partition that is slower than the grace gets its turn here.
-    long waitMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()) + 1;
-    answers = probePartitions(Math.clamp(waitMs, 0, TopicRequest.MAX_WAIT_MS));
-    long endNs = Math.min(deadlineNs - System.nanoTime(), MAX_WAIT_NS) + System.nanoTime();
-    for (int count = 0; count < partitionCount; count++) {
-      answer = pollAnswer(answers, endNs + LATE_ANSWER_NS);
-      if (answer == null) {
-        break;
-      } else if (isReady(answer)) {
-        return List.of(answer.partition());
-      }
-    }
-    return List.of();
+    return ready;
   }
 
   private BlockingQueue<Answer> probePartitions(int waitMs) {
@@ -128,7 +139,7 @@ final class PartitionPoller {
   }
 
   /** Takes the partitions in random order, so that a message that always fails blocks only one. */
-  private List<LeasedBatch> leaseBatches(List<Integer> readyPartitions, int limit, int leaseMs) {
+  private List<LeasedBatch> leaseBatches(Set<Integer> readyPartitions, int limit, int leaseMs) {
     List<Integer> partitions = new ArrayList<>(readyPartitions);
     Collections.shuffle(partitions, ThreadLocalRandom.current());
     int count = Math.min(partitions.size(), limit);
