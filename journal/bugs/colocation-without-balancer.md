@@ -1,5 +1,7 @@
 # Contexts move although `--balancer` is `false`
 
+Superseded by [gathering](../gathering.md), which stores each context's origin.
+
 **Found by** a reviewer, in the simulator: two seconds of contention moved 40 contexts from 10 shards to one.
 
 **Cause.** Colocation runs on each shard's leader, and did not consult the option.

@@ -1,6 +1,8 @@
 package dev.tenure.testkit;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.execution.Displacement;
+import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
@@ -139,6 +141,17 @@ final class RandomOperator {
         });
   }
 
+  /** Half of the moves are like the automatic ones, whose triggers a seed's load rarely reaches. */
+  private byte[] drawMove(ContextKey context, int destination) {
+    if (random.nextBoolean()) {
+      return SystemEvents.encodeMove(
+          List.of(context), destination, random.nextInt(MAX_MOVED_CONTEXTS));
+    }
+    long precedence = random.nextBoolean() ? Displacement.Cause.NOT_GATHERED : random.nextInt(3);
+    Displacement.Cause cause = new Displacement.Cause(precedence, 1 << random.nextInt(10));
+    return SystemEvents.encodeRelocation(new Relocation(destination, cause), List.of(context));
+  }
+
   void moveContext() {
     int shard = random.nextInt(cluster.getShardCount());
     cluster
@@ -152,9 +165,7 @@ final class RandomOperator {
           if (!contexts.isEmpty()) {
             ContextKey context = contexts.get(random.nextInt(contexts.size()));
             int destination = random.nextInt(cluster.getShardCount());
-            byte[] move =
-                SystemEvents.encodeMove(
-                    List.of(context), destination, random.nextInt(MAX_MOVED_CONTEXTS));
+            byte[] move = drawMove(context, destination);
             leader.execute(() ->
                 leader
                     .getShardHost()

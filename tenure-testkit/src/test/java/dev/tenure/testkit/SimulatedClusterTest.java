@@ -61,7 +61,8 @@ class SimulatedClusterTest {
 
   @Test
   void detectsCycleWhenLevelsAreNotValidated() {
-    startCluster(1, () -> PlantedBug.skipValidation(GRAPH));
+    // A handed-down event would run again on current levels, and so hide the planted bug.
+    startCluster(1, () -> PlantedBug.skipValidation(GRAPH), "hand-down");
     raceToCloseCycle();
     assertViolation("acyclicity");
   }
@@ -142,12 +143,14 @@ class SimulatedClusterTest {
   }
 
   /** Starts a cluster with four vertices, each on its own shard. */
-  private void startCluster(long seed, Supplier<EventRunner> runnerFactory) {
+  private void startCluster(
+      long seed, Supplier<EventRunner> runnerFactory, String... disabledFeatures) {
     cluster =
         SimulatedCluster.builder(runnerFactory)
             .setSeed(seed)
             .setNodeCount(4)
-            .configureNodes(config -> config.setShardCount(4))
+            .configureNodes(
+                config -> config.setShardCount(4).setDisabledFeatures(List.of(disabledFeatures)))
             .start();
     client = cluster.getClient();
     for (int number = 0; vertices.size() < 4; number++) {

@@ -130,11 +130,6 @@ public record NodeConfig(
               ProtocolOptions.parse(disabledFeatures).disabledFeatures()));
     }
 
-    public Builder setLoadSpreadingEnabled(boolean isEnabled) {
-      return setProtocolOptions(
-          protocolOptions.withAutomaticMoves(isEnabled, protocolOptions.colocatesContexts()));
-    }
-
     /** Sets the commit protocol's switches and limits. */
     public Builder setProtocolOptions(ProtocolOptions protocolOptions) {
       this.protocolOptions = protocolOptions;
@@ -148,8 +143,8 @@ public record NodeConfig(
     }
 
     /**
-     * Sets whether replicas, leaders and data are evened out, and contended contexts colocated.
-     * Repairs and drains run regardless.
+     * Sets whether replicas, leaders and data are evened out, and busy contexts relocated. Repairs
+     * and drains run regardless.
      */
     public Builder setBalancerEnabled(boolean isBalancerEnabled) {
       this.isBalancerEnabled = isBalancerEnabled;
@@ -183,7 +178,7 @@ public record NodeConfig(
           zone,
           machine,
           ipAddress,
-          protocolOptions.withAutomaticMoves(protocolOptions.spreadsLoad(), isBalancerEnabled),
+          isBalancerEnabled ? protocolOptions : protocolOptions.withoutRelocation(),
           new ControllerOptions(failureTimeout, isBalancerEnabled, splitThresholdBytes),
           replicationOptions);
     }

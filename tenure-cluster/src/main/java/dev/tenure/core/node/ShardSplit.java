@@ -1,8 +1,8 @@
 package dev.tenure.core.node;
 
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.event.ResidentTree;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.relocation.ResidentTree;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;

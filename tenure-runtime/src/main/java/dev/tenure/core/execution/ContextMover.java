@@ -7,8 +7,10 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -29,15 +31,31 @@ final class ContextMover {
   /** One fetch covers the uncached ones of this many members. */
   private static final int MEMBER_BATCH_SIZE = 1_024;
 
+  /** What differs between an operator's move and a {@link Relocation}. */
+  interface Policy {
+    default boolean takesMembers(ContextUnits owner) {
+      return true;
+    }
+
+    default boolean takesMember(ContextKey owner, ContextKey member) {
+      return true;
+    }
+
+    /** Called for each moved {@code context}, with its topmost owner that takes it along. */
+    void recordMove(ContextUnits context, ContextKey root);
+  }
+
   private final Transaction transaction;
   private final OwnershipGraph graph;
   private final int destination;
+  private final Policy policy;
   private final Set<ContextKey> visited = new HashSet<>();
+  private final Map<ContextKey, ContextKey> rootsByMember = new HashMap<>();
   private int movedCount;
   private int unitCount;
   private long byteCount;
 
-  ContextMover(Transaction transaction, OwnershipGraph graph, int destination) {
+  ContextMover(Transaction transaction, OwnershipGraph graph, int destination, Policy policy) {
     int shardCount = transaction.getView().getShardCount();
     if (destination < 0 || destination >= shardCount) {
       throw new IllegalArgumentException(
@@ -49,6 +67,7 @@ final class ContextMover {
     this.transaction = transaction;
     this.graph = graph;
     this.destination = destination;
+    this.policy = policy;
   }
 
   /**
@@ -58,6 +77,8 @@ final class ContextMover {
    * @return how many contexts moved
    */
   int moveContexts(List<ContextUnits> roots, int maxDescendants) {
+    // The move's time bounds those of earlier writers, and so carries them to the destination.
+    transaction.getView().recordTimeRead();
     List<ContextUnits> queue = new ArrayList<>();
     for (ContextUnits root : roots) {
       root.claimHeader();
@@ -74,10 +95,15 @@ final class ContextMover {
               movedCount++;
               enqueueMembers(source, queue, (long) rootCount + maxDescendants);
               moveContext(source);
+              policy.recordMove(source, getRoot(source.getKey()));
             }
           });
     }
     return movedCount;
+  }
+
+  private ContextKey getRoot(ContextKey context) {
+    return rootsByMember.getOrDefault(context, context);
   }
 
   private boolean canMoveNext(int rootCount) {
@@ -86,7 +112,7 @@ final class ContextMover {
   }
 
   private void enqueueMembers(ContextUnits owner, List<ContextUnits> queue, long maxQueueSize) {
-    if (queue.size() >= maxQueueSize) {
+    if (queue.size() >= maxQueueSize || !policy.takesMembers(owner)) {
       return;
     }
     List<ContextKey> keys = new ArrayList<>();
@@ -95,7 +121,10 @@ final class ContextMover {
       transaction.forEachBatchingMisses(
           keys.subList(start, Math.min(start + MEMBER_BATCH_SIZE, keys.size())),
           key -> {
-            if (queue.size() < maxQueueSize && visited.add(key)) {
+            rootsByMember.putIfAbsent(key, getRoot(owner.getKey()));
+            if (queue.size() < maxQueueSize
+                && policy.takesMember(owner.getKey(), key)
+                && visited.add(key)) {
               ContextUnits member = transaction.openContext(key);
               // The choice of members affects no result, so it needs no guard.
               if (member.isResident()

@@ -10,6 +10,7 @@ import dev.tenure.core.ownership.Neighborhood;
 import dev.tenure.core.ownership.OwnershipGraph;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -39,6 +40,7 @@ public final class SystemEvents {
   private static final int MIGRATION_STEP = 12;
   private static final int MIGRATION_CALL = 13;
   private static final int LIST_MEMBERS = 14;
+  private static final int RELOCATE = 15;
 
   private SystemEvents() {}
 
@@ -53,6 +55,13 @@ public final class SystemEvents {
             .writeInt(maxDescendants)
             .writeList(contexts, ContextKey::writeTo);
     return Invocation.ofSystemEvent(contexts.getFirst(), MOVE, arguments.toByteArray()).encode();
+  }
+
+  /** Returns the payload of an event, for the home shard of {@code contexts}, that moves them. */
+  public static byte[] encodeRelocation(Relocation relocation, List<ContextKey> contexts) {
+    byte[] arguments =
+        relocation.writeTo(new ByteWriter()).writeList(contexts, ContextKey::writeTo).toByteArray();
+    return Invocation.ofSystemEvent(SystemContexts.DISPLACEMENTS, RELOCATE, arguments).encode();
   }
 
   /** Returns how many contexts a move with {@code result} moved. */
@@ -198,6 +207,7 @@ public final class SystemEvents {
     OwnershipGraph graph = table.beginGraphChange();
     return switch (invocation.methodId()) {
       case MOVE -> moveContexts(arguments, table, graph);
+      case RELOCATE -> relocateContexts(arguments, table.getTransaction(), graph);
       case DESCRIBE ->
           Neighborhood.readAround(
                   graph,
@@ -257,16 +267,29 @@ public final class SystemEvents {
 
   private static byte[] moveContexts(
       ByteReader arguments, ContextTable table, OwnershipGraph graph) {
-    // The move's time bounds those of earlier writers, and so carries them to the destination.
-    table.getTransaction().getView().recordTimeRead();
-    ContextMover mover = new ContextMover(table.getTransaction(), graph, arguments.readInt());
+    Transaction transaction = table.getTransaction();
+    // A context stays where an operator has put it.
+    ContextMover.Policy policy =
+        (context, _) ->
+            transaction
+                .openSystemContext(context.getShard(), SystemContexts.DISPLACEMENTS)
+                .deleteUnit(context.getKey().encode());
+    ContextMover mover = new ContextMover(transaction, graph, arguments.readInt(), policy);
     int maxDescendants = arguments.readInt();
     List<ContextUnits> roots = new ArrayList<>();
-    table
-        .getTransaction()
-        .forEachBatchingMisses(
-            arguments.readList(ContextKey::readFrom),
-            key -> roots.add(table.openExistingContext(key)));
-    return new ByteWriter().writeVarInt(mover.moveContexts(roots, maxDescendants)).toByteArray();
+    transaction.forEachBatchingMisses(
+        arguments.readList(ContextKey::readFrom), key -> roots.add(table.openExistingContext(key)));
+    int movedCount = mover.moveContexts(roots, maxDescendants);
+    // A root that already lives at the destination stays there too.
+    roots.forEach(root -> policy.recordMove(root, root.getKey()));
+    return new ByteWriter().writeVarInt(movedCount).toByteArray();
+  }
+
+  private static byte[] relocateContexts(
+      ByteReader arguments, Transaction transaction, OwnershipGraph graph) {
+    int movedCount =
+        Relocation.readFrom(arguments)
+            .moveContexts(arguments.readList(ContextKey::readFrom), transaction, graph);
+    return new ByteWriter().writeVarInt(movedCount).toByteArray();
   }
 }

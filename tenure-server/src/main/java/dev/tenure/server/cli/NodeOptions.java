@@ -56,7 +56,8 @@ final class NodeOptions {
       paramLabel = "FEATURE",
       description =
           "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, own-units-last,"
-              + " escrow, hand-down, standing-access, snapshot-reads, late-effects, carried-grants.")
+              + " escrow, hand-down, standing-access, snapshot-reads, late-effects, carried-grants,"
+              + " gathering.")
   List<String> disabledFeatures = new ArrayList<>();
 
   @Option(
@@ -73,14 +74,6 @@ final class NodeOptions {
       paramLabel = "true|false",
       description = "Whether leaders, replicas and data are evened out. Default: true.")
   boolean isBalancerEnabled = true;
-
-  @Option(
-      names = "--spread-load",
-      arity = "1",
-      paramLabel = "true|false",
-      description =
-          "Whether a saturated shard moves its busy subtrees to other shards. Default: false.")
-  boolean isLoadSpreadingEnabled;
 
   @Option(
       names = "--split-threshold-bytes",
@@ -140,7 +133,6 @@ final class NodeOptions {
         .setDisabledFeatures(disabledFeatures.stream().filter(name -> !name.isEmpty()).toList())
         .setFailureTimeout(Duration.ofSeconds(failureTimeoutSeconds))
         .setBalancerEnabled(isBalancerEnabled)
-        .setLoadSpreadingEnabled(isLoadSpreadingEnabled)
         .setSplitThresholdBytes(splitThresholdBytes);
   }
 

@@ -142,6 +142,16 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     return stall == null || parts.waitsForBlockedHolder() ? null : stall.awaitedContext();
   }
 
+  /**
+   * Returns a shard other than {@code excludedShard} that is prepared again because this shard's
+   * units keep changing, or -1.
+   */
+  public int findDependentShard(int excludedShard) {
+    return state == State.PREPARING && waitPolicy.isRepeatedlyStaleInOwnUnits()
+        ? parts.findRepreparedShard(excludedShard)
+        : -1;
+  }
+
   /** Takes the access that {@code next} needs, keeping what it can of the previous plan's. */
   public void preparePlan(Plan next) {
     preparePlan(next, null);

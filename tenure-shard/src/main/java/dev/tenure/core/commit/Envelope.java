@@ -20,6 +20,7 @@ import dev.tenure.core.commit.ShardMessage.FetchPage;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.FetchedPage;
 import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
+import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
@@ -63,7 +64,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     FETCHED_PAGE,
     AWAITED,
     FOLLOW_UP_HAND_BACK,
-    SNAPSHOT_STEP
+    SNAPSHOT_STEP,
+    GATHER
   }
 
   private static final Type[] TYPES = Type.values();
@@ -154,6 +156,12 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case CONTENDED -> new Contended(ContextKey.readFrom(reader), reader.readBytes());
       case SNAPSHOT_STEP ->
           new SnapshotStep(AttemptId.readFrom(reader), ReadMessage.readFrom(reader));
+      case GATHER ->
+          new Gather(
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readList(ContextKey::readFrom),
+              reader.readList(ContextKey::readFrom));
       case NOT_LEADER -> new NotLeader();
     };
   }
@@ -267,6 +275,13 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case StorageReport report -> writer.writeEnum(Type.STORAGE_REPORT).writeEnum(report.level());
       case SnapshotStep step ->
           step.message().writeTo(writeHead(writer, Type.SNAPSHOT_STEP, step.read()));
+      case Gather gather ->
+          writer
+              .writeEnum(Type.GATHER)
+              .writeVarInt(gather.shard())
+              .writeVarLong(gather.precedence())
+              .writeList(gather.contexts(), ContextKey::writeTo)
+              .writeList(gather.partners(), ContextKey::writeTo);
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
   }

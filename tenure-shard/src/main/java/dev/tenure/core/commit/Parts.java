@@ -127,6 +127,15 @@ final class Parts {
     return false;
   }
 
+  int findRepreparedShard(int excludedShard) {
+    for (RemotePart part = local.next; part != null; part = part.next) {
+      if (part.state == Part.State.PENDING && part.sequence > 1 && part.shard != excludedShard) {
+        return part.shard;
+      }
+    }
+    return -1;
+  }
+
   boolean hasPartIn(Part.State state) {
     for (Part part = local; part != null; part = part.next) {
       if (part.state == state) {

@@ -17,8 +17,8 @@ import java.util.Set;
  *     standing access
  * @param cacheCapacityBytes the largest size of a loop's cache of remote units
  * @param heapBytes the memory from which a node's limits derive; see {@link NodeMemory}
- * @param spreadsLoad whether a shard with too many prepares moves its busy subtrees away
- * @param colocatesContexts whether contended contexts that events need together move to one shard
+ * @param returnPeriodNs for how long a context that has moved automatically must be cold before it
+ *     returns
  * @param storeLayout the sizes of pages and slabs, which tests reduce
  */
 public record ProtocolOptions(
@@ -27,8 +27,7 @@ public record ProtocolOptions(
     int standingReadThreshold,
     long cacheCapacityBytes,
     long heapBytes,
-    boolean spreadsLoad,
-    boolean colocatesContexts,
+    long returnPeriodNs,
     StoreLayout storeLayout) {
   public static final ProtocolOptions DEFAULT =
       new ProtocolOptions(
@@ -37,8 +36,7 @@ public record ProtocolOptions(
           32,
           1L << 30,
           Runtime.getRuntime().maxMemory(),
-          false,
-          true,
+          30_000_000_000L,
           StoreLayout.DEFAULT);
 
   /**
@@ -65,7 +63,9 @@ public record ProtocolOptions(
     /** Without it a plan with other effects is prepared again, and no grant is carried. */
     LATE_EFFECTS,
     /** Without it the anchor's shard prepares the sender; see journal/carried-grants.md. */
-    CARRIED_GRANTS;
+    CARRIED_GRANTS,
+    /** Without it contended contexts stay apart; see journal/gathering.md. */
+    GATHERING;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -93,22 +93,15 @@ public record ProtocolOptions(
         standingReadThreshold,
         cacheCapacityBytes,
         heapBytes,
-        spreadsLoad,
-        colocatesContexts,
+        returnPeriodNs,
         storeLayout);
   }
 
-  public ProtocolOptions withAutomaticMoves(
-      boolean isSpreadingEnabled, boolean isColocationEnabled) {
-    return new ProtocolOptions(
-        disabledFeatures,
-        outcomeEpochNs,
-        standingReadThreshold,
-        cacheCapacityBytes,
-        heapBytes,
-        isSpreadingEnabled,
-        isColocationEnabled,
-        storeLayout);
+  /** Returns these options without the features that move contexts. */
+  public ProtocolOptions withoutRelocation() {
+    Set<Feature> features = EnumSet.of(Feature.GATHERING);
+    features.addAll(disabledFeatures);
+    return withDisabledFeatures(features);
   }
 
   /** Returns these options for a simulated node, which shares its JVM's heap with others. */
@@ -119,14 +112,17 @@ public record ProtocolOptions(
         standingReadThreshold,
         cacheCapacityBytes,
         byteCount,
-        spreadsLoad,
-        colocatesContexts,
+        returnPeriodNs,
         storeLayout);
   }
 
   /** Returns the size of each cache of a node with {@code loopCount} loops. */
   public long computeCacheBytes(int loopCount) {
     return Math.min(cacheCapacityBytes, heapBytes / 5 / loopCount);
+  }
+
+  public boolean relocatesContexts() {
+    return isEnabled(Feature.GATHERING);
   }
 
   public boolean isEnabled(Feature feature) {

@@ -167,6 +167,13 @@ public sealed interface ShardMessage {
   /** Tells a sender of hand-downs that the unit {@code key} is still contended. */
   record Contended(ContextKey context, byte[] key) implements ShardMessage {}
 
+  /**
+   * Asks the home of {@code contexts} to move them to {@code shard}. If they are bound to their
+   * home with a lower {@code precedence}, it asks for the sender's {@code partners} instead.
+   */
+  record Gather(int shard, long precedence, List<ContextKey> contexts, List<ContextKey> partners)
+      implements ShardMessage {}
+
   /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
   record StorageReport(StorageLevel level) implements ShardMessage {}
 

@@ -78,6 +78,11 @@ final class WaitPolicy {
     holdsOwnUnitsUntilWait = ++ownStalePlanCount >= MAX_PLANS_STALE_IN_OWN_UNITS;
   }
 
+  /** Returns whether its own units have changed during two round trips. */
+  boolean isRepeatedlyStaleInOwnUnits() {
+    return ownStalePlanCount >= 2;
+  }
+
   /** Holding own units throughout a wait for another shard would join the two queues. */
   void recordLastingRemoteWait() {
     holdsOwnUnitsUntilWait = false;

@@ -1,11 +1,15 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.relocation.Obstacle;
+import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,23 +56,57 @@ final class Anchors {
   /**
    * Records a wait on another shard, and returns whether the event should be handed to that shard.
    */
-  boolean recordRemoteWait(EventSpec spec, Wait wait, boolean canHandDown, long startedNs) {
-    byte[] contendedKey = wait.contendedKey();
-    if (contendedKey == null || wait.position().context().isSystem()) {
+  boolean recordRemoteWait(
+      EventSpec spec, Plan plan, Planner planner, Wait wait, boolean canHandDown) {
+    ContextKey context = wait.position().context();
+    // A queue behind a move, or behind another event with a rank, ends with that event.
+    if (SystemContexts.isSharedTable(context) || wait.isOutranked()) {
       return false;
     }
+    recordObstacle(spec, plan, planner, context, wait.position().shard());
     long nowNs = events.leader.getNowNs();
-    events.contendedUnits.markUnit(wait.position().context(), contendedKey, nowNs);
-    if (!canHandDown && spec.handedDownFor() != null) {
-      events.colocation.recordWait(spec.handedDownFor(), wait.position(), nowNs - startedNs);
+    if (wait.contendedKey() != null) {
+      events.contendedUnits.markUnit(context, wait.contendedKey(), nowNs);
+    } else if (ContendedUnits.writesSeveralShards(plan, events.leader.getShard())) {
+      events.contendedUnits.markContext(context, nowNs);
+    } else {
+      return false;
     }
     return canHandDown;
   }
 
+  /** Records that {@code attempt} has been asked to prepare {@code plan}. */
+  void recordPrepare(EventSpec spec, Plan plan, Planner planner, Attempt attempt) {
+    ContextKey anchor = spec.handedDownFor();
+    // The sender's part is prepared again if it has carried no grant, which no move would change.
+    int shard = anchor == null ? -1 : attempt.findDependentShard(planner.getRoutingShard());
+    if (anchor != null && shard >= 0) {
+      recordObstacle(spec, plan, planner, anchor, shard);
+    }
+  }
+
   void recordLocalWait(Wait wait) {
     byte[] contendedKey = wait.contendedKey();
-    if (contendedKey != null && !wait.position().context().isSystem()) {
-      events.contention.recordWait(wait.position().context(), contendedKey);
+    ContextKey context = wait.position().context();
+    if (contendedKey != null && !SystemContexts.isSharedTable(context) && !wait.isOutranked()) {
+      events.contention.recordWait(context, contendedKey);
+    }
+  }
+
+  private void recordObstacle(
+      EventSpec spec, Plan plan, Planner planner, ContextKey context, int shard) {
+    ContextKey anchor = spec.handedDownFor();
+    if (anchor != null && !context.isSystem() && plan.hasEffect() && !plan.isLarge()) {
+      events.leader.incrementCounter("relocation.obstacles");
+      EventInput input = planner.createInput();
+      events.relocation.recordObstacle(
+          new Obstacle(
+              plan,
+              anchor,
+              planner.getRoutingContext(),
+              context,
+              shard,
+              view -> events.runner.findDominator(input, view)));
     }
   }
 }

@@ -172,6 +172,7 @@ final class Event implements AttemptListener, RunningEvent {
     Plan plan = proposals.getPlan();
     Refusal refusal = proposals.getCurrent().findRefusal();
     if (refusal == null) {
+      events.relocation.recordPlan(plan.contexts());
       if (plan.hasEffect()) {
         commitEvent(plan);
       } else {
@@ -224,7 +225,7 @@ final class Event implements AttemptListener, RunningEvent {
   @Override
   public void onWaiting(Wait wait) {
     timeline.enterPhase(Phase.WAITING);
-    if (events.anchors.recordRemoteWait(spec, wait, canHandDown(), attempts.getStartedNs())) {
+    if (events.anchors.recordRemoteWait(spec, proposals.getPlan(), planner, wait, canHandDown())) {
       handDownEvent(wait.position().shard(), wait.position().context());
     }
   }
@@ -284,6 +285,7 @@ final class Event implements AttemptListener, RunningEvent {
     } else {
       enterState(EventState.PREPARING);
       attempts.getCurrent().preparePlan(plan, proposals.canStage() ? this::stageOutcome : null);
+      events.anchors.recordPrepare(spec, plan, planner, attempts.getCurrent());
     }
   }
 

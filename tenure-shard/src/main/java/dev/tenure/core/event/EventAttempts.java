@@ -58,10 +58,6 @@ final class EventAttempts {
     return attempt;
   }
 
-  long getStartedNs() {
-    return startedNs;
-  }
-
   long getDeadlineNs() {
     return deadlineNs;
   }

@@ -12,11 +12,11 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
-import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.read.SnapshotReads;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.relocation.RelocationController;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventRunner;
-import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
@@ -38,12 +38,11 @@ public final class EventCoordinator {
   final SnapshotReads snapshotReads;
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
-  final Colocation colocation = new Colocation(this);
+  final RelocationController relocation;
   final Anchors anchors = new Anchors(this);
   final Counters.Counter runCounter;
   final EventDiagnostics diagnostics;
 
-  private final LoadSpreading spreading;
   private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
 
   public EventCoordinator(
@@ -64,13 +63,17 @@ public final class EventCoordinator {
     this.snapshotReads = new SnapshotReads(leader, nodeState);
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
-    this.spreading = new LoadSpreading(this);
+    this.relocation = new RelocationController(leader, nodeState, fetcher, this::startMove);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
     this.diagnostics = new EventDiagnostics(leader, runner);
   }
 
   public SnapshotReads getSnapshotReads() {
     return snapshotReads;
+  }
+
+  public RelocationController getRelocation() {
+    return relocation;
   }
 
   public Coordinator getCoordinator() {
@@ -132,13 +135,6 @@ public final class EventCoordinator {
     return runner.findVersionRefusal(payload, leader.getStore()::getValue);
   }
 
-  /** Reports that another shard has asked for {@code contexts}. */
-  public void recordPrepare(List<ContextClaims> contexts) {
-    if (leader.getOptions().spreadsLoad()) {
-      spreading.recordPrepare(contexts);
-    }
-  }
-
   /** Reports that {@code fromShard} handed an event down for {@code context}. */
   public void recordHandDown(int fromShard, ContextKey context) {
     contention.recordHandDown(fromShard, context);
@@ -189,9 +185,15 @@ public final class EventCoordinator {
   }
 
   /** Starts a move with exclusive admission, which puts it ahead of the queue that it is to end. */
-  void startUrgentMove(ContextKey root, int shard, int maxDescendants, Consumer<EventEnd> onEnd) {
-    byte[] move = SystemEvents.encodeMove(List.of(root), shard, maxDescendants);
-    startEvent(EventSpec.createExclusive(move, leader.getNowNs()), onEnd);
+  private void startMove(byte[] payload, Consumer<byte @Nullable []> onEnd) {
+    startEvent(
+        EventSpec.createExclusive(payload, leader.getNowNs()),
+        end ->
+            onEnd.accept(
+                end instanceof EventEnd.Completed completed
+                        && completed.outcome().status() == Reply.Status.COMMITTED
+                    ? completed.outcome().body()
+                    : null));
   }
 
   void reportAttempt(Attempt attempt, EventSpec spec) {

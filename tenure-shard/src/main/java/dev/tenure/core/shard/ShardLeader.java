@@ -25,6 +25,7 @@ import dev.tenure.core.commit.ShardMessage.FetchPage;
 import dev.tenure.core.commit.ShardMessage.Fetched;
 import dev.tenure.core.commit.ShardMessage.FetchedPage;
 import dev.tenure.core.commit.ShardMessage.FollowUpHandBack;
+import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
@@ -181,7 +182,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   @Override
   public void onPrepare(List<ContextClaims> contexts) {
-    events.recordPrepare(contexts);
+    events.getRelocation().recordPrepare(contexts);
   }
 
   void handleMessage(Address sender, int fromShard, ShardMessage message) {
@@ -212,6 +213,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
+      case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
       case HandBack handBack -> admission.handleHandBack(handBack);
       case FollowUpHandBack handBack -> {

@@ -34,7 +34,6 @@ class ContentionRefusalsTest {
   }
 
   @Test
-  @ExpectedFailure(message = "overloaded")
   void allWritesCommitAmongFewContexts(SimulatedCluster cluster, Random random) {
     assertAllWritesCommit(cluster, random, 200);
   }

@@ -125,6 +125,7 @@ public final class Scenario<C> {
         runWithoutFaults(() -> recorder.startSession(workload.createFinalReads().iterator()));
     OutcomeChecker.checkHistory(recorder.getHistory());
     workload.checkHistory(recorder.getHistory(), finalReads);
+    ReturnChecker.checkReturns(cluster, settings.protocol());
     cluster.checkInvariants();
     return summarizeRun(injector);
   }

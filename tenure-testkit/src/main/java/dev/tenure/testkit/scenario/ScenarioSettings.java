@@ -72,8 +72,7 @@ record ScenarioSettings(
         /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
         ProtocolOptions.DEFAULT.heapBytes(),
-        ProtocolOptions.DEFAULT.spreadsLoad(),
-        ProtocolOptions.DEFAULT.colocatesContexts(),
+        /* returnPeriodNs= */ Duration.ofMillis(20L << random.nextInt(8)).toNanos(),
         StoreLayout.SMALL);
   }
 

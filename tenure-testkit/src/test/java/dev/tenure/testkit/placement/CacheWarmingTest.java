@@ -156,8 +156,7 @@ class CacheWarmingTest {
             defaults.standingReadThreshold(),
             /* cacheCapacityBytes= */ 256 << 10,
             defaults.heapBytes(),
-            defaults.spreadsLoad(),
-            defaults.colocatesContexts(),
+            defaults.returnPeriodNs(),
             defaults.storeLayout());
     importTree(
         Clusters.createBuilder(NODE_COUNT)

@@ -3,8 +3,6 @@ package dev.tenure.testkit.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
-import dev.tenure.client.Outcome;
-import dev.tenure.client.TenureClient;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.execution.SystemEvents;
@@ -14,14 +12,11 @@ import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ElasticityTest {
@@ -236,44 +231,6 @@ class ElasticityTest {
           .extracting(cluster::findHomeShard)
           .containsOnly(cluster.findHomeShard(branch));
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"5, false", "16, true"})
-  void spreadsTheBusySubtreesOfAShardWithTooManyPrepares(int eventsPerMs, boolean isSpread) {
-    SimulatedCluster cluster =
-        Clusters.createBuilder(3)
-            .configureNodes(config -> config.setLoadSpreadingEnabled(true))
-            .start();
-    TenureClient client = cluster.getClient();
-    Ref<TreeNode> root = Clusters.createOnShard(cluster, 0);
-    client.call(root, TreeNode::addChildren, 45);
-    List<Ref<TreeNode>> visitors = getChildren(root, 5);
-    List<Ref<TreeNode>> branches = getChildren(root, 45).subList(5, 45);
-    branches.forEach(branch -> client.call(branch, TreeNode::addChildren, 1));
-    IntStream.range(0, 5).forEach(index -> moveContext(cluster, visitors.get(index), index + 1));
-
-    List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
-    for (int index = 0; index < 1_500 * eventsPerMs; index++) {
-      outcomes.add(
-          client.submit(
-              root,
-              TreeNode::incrementWith,
-              TenureClient.asContext(visitors.get(index % 5)),
-              TenureClient.asContext(branches.get(index % 40))));
-      cluster.runFor(Duration.ofMillis(1).dividedBy(eventsPerMs));
-    }
-    outcomes.forEach(outcome -> cluster.await(outcome).getOrThrow());
-
-    assertThat(cluster.findHomeShard(root)).isZero();
-    for (Ref<TreeNode> branch : branches) {
-      int hashShard = StoredNames.getContextKey(branch).getHashShard(cluster.getShardCount());
-      assertThat(List.of(branch, getChildren(branch, 1).getFirst()))
-          .extracting(cluster::findHomeShard)
-          .containsOnly(isSpread ? hashShard : 0);
-    }
-    assertThat(branches.stream().mapToInt(branch -> client.call(branch, TreeNode::getCount)).sum())
-        .isEqualTo(outcomes.size());
   }
 
   @Test

@@ -89,8 +89,7 @@ class UnneededShardTest {
             ProtocolOptions.DEFAULT.standingReadThreshold(),
             cacheBytes,
             ProtocolOptions.DEFAULT.heapBytes(),
-            false,
-            true,
+            ProtocolOptions.DEFAULT.returnPeriodNs(),
             StoreLayout.DEFAULT);
     this.cluster =
         SimulatedCluster.builder(CODE)

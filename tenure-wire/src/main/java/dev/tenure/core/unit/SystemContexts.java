@@ -51,6 +51,9 @@ public final class SystemContexts {
   /** The progress and the pending calls of each migration, for this hash shard's contexts. */
   public static final ContextKey MIGRATIONS = new ContextKey(40, "");
 
+  /** The origins of the contexts that have moved to this shard automatically. */
+  public static final ContextKey DISPLACEMENTS = new ContextKey(45, "");
+
   /** The bounds of this shard's partition of each topic. */
   public static final ContextKey PARTITIONS = new ContextKey(50, "");
 

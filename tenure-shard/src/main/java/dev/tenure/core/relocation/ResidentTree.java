@@ -1,8 +1,10 @@
-package dev.tenure.core.event;
+package dev.tenure.core.relocation;
 
+import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
@@ -20,6 +22,12 @@ public record ResidentTree(UnitStore store) {
     List<Unit> edges = store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2);
     ContextKey owner = edges.size() == 1 ? UnitKeys.parseOwnerKey(edges.getFirst().key()) : null;
     return owner != null && isResident(owner) ? owner : null;
+  }
+
+  /** Returns the way back of {@code context}, or null if it has not moved here automatically. */
+  public @Nullable Displacement findDisplacement(ContextKey context) {
+    return Displacement.decodeNullable(
+        store.getValue(SystemContexts.DISPLACEMENTS, context.encode()));
   }
 
   public boolean isResident(ContextKey context) {

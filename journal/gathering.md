@@ -1,0 +1,49 @@
+# Gathering contended contexts at their dominator
+
+Replaces the colocation of [contention backlogs](contention-backlogs.md). [Returning](returning-moved-contexts.md) is the way back.
+
+## Problem
+A marketplace's checkout writes a product's exact sales count, a seller's next invoice number and a ranking whose keys contain that count. The three live on up to three shards, and a few of each are hot.
+On 40 nodes at 10,000 requests/s, 54% of `steady` and 50% of `flash_sale` were refused from the first second on, with 10 of 32 cores idle.
+
+`tenure hot` showed waiters 2 s old, one at its attempt 711. The simulator shows the same with no CPU shortage: on 20 nodes the busiest loop was 35% busy while half the requests were refused.
+So the cause is the protocol. An event takes only one shard's units last, and holds a hot unit of a second shard for two replication rounds. Its queue then moves once a round trip.
+
+Colocation should have ended that, and had three faults:
+- **It was late.** It needed 16 waits of one pair in 250 ms, or events that were 200 ms old. By then the queues of all hot units had joined.
+- **It chose the lower shard id.** Contexts moved several times, and ended on shard 1 while the fee account and some rankings stayed on shard 5. Every checkout still needed two shards.
+- **It moved one context without its members,** so a product's page then read two shards.
+
+## Options
+The figures are from the real code in the simulator, with 7 µs charged for a message, 30 µs for a run and 5 µs for a socket write. The load is `flash_sale` at 10,000/s, on 12 nodes with a tenth of the data.
+Each is one deterministic run. The first second starts from a cold placement; a wave makes other products hot every 1 or 2 s.
+
+| | p99 of the first second | p99 of the waves | refused |
+| --- | --- | --- | --- |
+| Colocation (20 nodes) | 3,266 ms | not reached | half |
+| Gather at the dominator after two obstacles | 113 | 31 | 0 |
+| and hand down at any wait, marking the whole context for all events | 35 | 28 | 0 |
+| the same, gathering after one obstacle | 36 | 28, with twice the moves | 0 |
+| hand down at any wait if the plan writes two other shards, without a mark | 173 | 37 | 0 |
+| **the same, with a mark that applies only to such plans** | 61 | 35 | 0 |
+
+A mark for all events is fastest here, but sends a registration's plain enrollments to a hot department's loop after one wait of a swap. The prototype measured 6 to 20 ms for that.
+
+**Counting obstacles gathered the wrong contexts.** In `last_seats`, 1% of the anchored events met an obstacle, mostly because a rejection became a commit and so needed a third shard.
+Two a second were enough to move 98 contexts to the university's shard in the first second, away from their quotas, which then followed. The slowest request rose from 28 to 67 ms.
+So a context has a score, which an obstacle raises by 4 and any use lowers by 1, and a repeated prepare counts only after two plans that were stale in the anchor's units. `last_seats` then moves nothing, also with its hot loops 94% busy.
+
+## Decisions
+- **The destination is the dominator's shard,** not the target's as in the prototype. Events with different targets and common members would pull those back and forth.
+- **Destinations are totally ordered,** by the dominator's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB never moves, and precedes every dominator.
+  Under the implicit root the lower of the two shards is chosen, so unrelated contention does not meet on shard 0.
+- **The home shard runs the move.** Its run reads only its own store, and a stale plan costs no fetch.
+- **Everything that the plan writes on the two shards moves,** apart from the routing context, and an owner of up to 8 members takes them along. Cold contexts that come along return.
+- **Waits at the routing context** count with a threshold 16 times as high. The prototype ignored them, which would leave two hot accounts that pay each other apart.
+- **A wait behind an event with a rank marks nothing.** That includes every move.
+
+## Cost
+All contention beneath one dominator ends on one loop. The reads of the gathered contexts go there too.
+
+## Tests
+`GatheringTest`, `ColocationIssueTest`, `ContentionBacklogTest`. `ContentionRefusalsTest` now commits 20,000 events a second on 200 contexts without a refusal.

@@ -1,0 +1,121 @@
+package dev.tenure.core.relocation;
+
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Runs the moves that leave one shard, a few at a time and in batches. A move stops the events of
+ * its contexts for about two replication rounds, so a batch is small.
+ */
+final class MoveQueue {
+  private static final int MAX_RUNNING_MOVES = 4;
+  private static final int MAX_ROOTS_PER_MOVE = 16;
+
+  /** A batch takes no further root once its roots have this size. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private static final int MAX_ROOT_BYTES = 4 << 20;
+
+  /** A move that has failed would most likely stop its contexts' events again, and fail again. */
+  private static final long RETRY_DELAY_NS = 10_000_000_000L;
+
+  private final LeaderTerm leader;
+  private final RelocationController.Mover mover;
+  private final SequencedMap<Relocation, Deque<ContextKey>> queuedRoots = new LinkedHashMap<>();
+
+  /** The contexts whose move is queued or running, or has lately failed. */
+  private final Set<ContextKey> movingContexts = new HashSet<>();
+
+  private int runningCount;
+
+  MoveQueue(LeaderTerm leader, RelocationController.Mover mover) {
+    this.leader = leader;
+    this.mover = mover;
+  }
+
+  boolean isIdle() {
+    return runningCount == 0 && queuedRoots.isEmpty();
+  }
+
+  /** Returns whether {@code context} is small enough for its events to wait for its move. */
+  boolean isMovable(ContextKey context) {
+    return leader.getStore().getByteCount(context) <= MAX_ROOT_BYTES;
+  }
+
+  /** Queues those of {@code roots} that are movable and not moving. Gatherings go first. */
+  void addMoves(Relocation relocation, List<ContextKey> roots) {
+    List<ContextKey> added =
+        roots.stream().filter(this::isMovable).filter(movingContexts::add).toList();
+    if (added.isEmpty()) {
+      return;
+    }
+    Deque<ContextKey> queue = queuedRoots.computeIfAbsent(relocation, _ -> new ArrayDeque<>());
+    queue.addAll(added);
+    if (isGathering(relocation)) {
+      queuedRoots.putFirst(relocation, queue);
+    }
+    // The caller may be inside the access table or an attempt.
+    leader.scheduleTask(0, this::startMoves);
+  }
+
+  private void startMoves() {
+    while (runningCount < MAX_RUNNING_MOVES && !queuedRoots.isEmpty()) {
+      Map.Entry<Relocation, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
+      List<ContextKey> roots = new ArrayList<>();
+      long byteCount = 0;
+      while (roots.size() < MAX_ROOTS_PER_MOVE
+          && byteCount < BATCH_BYTES
+          && !next.getValue().isEmpty()) {
+        roots.add(next.getValue().remove());
+        byteCount += leader.getStore().getByteCount(roots.getLast());
+      }
+      if (!next.getValue().isEmpty()) {
+        queuedRoots.putLast(next.getKey(), next.getValue());
+      }
+      startMove(next.getKey(), roots);
+    }
+  }
+
+  private void startMove(Relocation relocation, List<ContextKey> roots) {
+    runningCount++;
+    mover.startMove(
+        SystemEvents.encodeRelocation(relocation, roots),
+        result -> {
+          runningCount--;
+          if (result == null) {
+            leader.incrementCounter("relocation.failed_moves");
+            leader.scheduleTask(RETRY_DELAY_NS, () -> roots.forEach(movingContexts::remove));
+          } else {
+            leader
+                .getEnvironment()
+                .counters()
+                .getCounter(getCounterName(relocation))
+                .add(SystemEvents.decodeMovedCount(result));
+            roots.forEach(movingContexts::remove);
+          }
+          leader.scheduleTask(0, this::startMoves);
+        });
+  }
+
+  private static boolean isGathering(Relocation relocation) {
+    return relocation.cause() != null && relocation.cause().isGathering();
+  }
+
+  private static String getCounterName(Relocation relocation) {
+    if (relocation.cause() == null) {
+      return "relocation.returned_contexts";
+    }
+    return isGathering(relocation) ? "relocation.gathered_contexts" : "relocation.spread_contexts";
+  }
+}

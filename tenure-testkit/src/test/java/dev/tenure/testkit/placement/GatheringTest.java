@@ -1,0 +1,303 @@
+package dev.tenure.testkit.placement;
+
+import static dev.tenure.client.TenureClient.asContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.node.ContextMoveRequest;
+import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.instrument.ApplicationLoader;
+import dev.tenure.testkit.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Events that take numbers from sequences on different shards. */
+class GatheringTest {
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int CALLER_COUNT = 200;
+  private static final Duration RETURN_PERIOD =
+      Duration.ofNanos(ProtocolOptions.DEFAULT.returnPeriodNs());
+  private static final Ref<Issuer> ISSUER = Ref.of(Issuer.class, "issuer");
+  private static final Ref<Sequence> FIRST = Ref.of(Sequence.class, "first");
+  private static final Ref<Sequence> SECOND = Ref.of(Sequence.class, "other");
+  private static final int ISSUER_SHARD = 7;
+  private static final int FIRST_SHARD = 2;
+  private static final int SECOND_SHARD = 4;
+
+  /** A counter whose exact value every event reads. */
+  @Context
+  public static class Sequence {
+    @Id final String id;
+    final List<byte[]> blocks = new ArrayList<>();
+    final Map<Long, String> callersByNumber = new TreeMap<>();
+    final List<Sequence> members = new ArrayList<>();
+    long count;
+
+    Sequence(String id) {
+      this.id = id;
+    }
+
+    public void addBlock() {
+      blocks.add(new byte[BLOCK_BYTES]);
+    }
+
+    public void addMember(String memberId) {
+      members.add(new Sequence(memberId));
+    }
+
+    public long getCount() {
+      return count;
+    }
+  }
+
+  /** The owner of both sequences, and of one for each caller. */
+  @Context
+  public static class Issuer {
+    @Id final String id;
+    private final Sequence first = new Sequence("first");
+    private final Sequence second = new Sequence("other");
+    private final List<Sequence> callers = new ArrayList<>();
+
+    public Issuer(String id) {
+      this.id = id;
+      IntStream.range(0, CALLER_COUNT).forEach(index -> callers.add(new Sequence("c" + index)));
+    }
+
+    public long takeNumbers() {
+      return ++first.count + ++second.count;
+    }
+
+    public long takeNumber(Sequence caller, boolean isFirst) {
+      return ++caller.count + (isFirst ? ++first.count : ++second.count);
+    }
+
+    public long takeBothNumbers(Sequence caller) {
+      return ++caller.count + takeNumbers();
+    }
+
+    /** No two events write the same unit of the second sequence. */
+    public long recordNumber(Sequence caller) {
+      long number = ++first.count;
+      second.callersByNumber.put(number, caller.id);
+      return number;
+    }
+  }
+
+  @Test
+  void contendedSequencesMoveToTheShardOfTheirDominatorAndReturn() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+
+    assertThat(takeNumbers(cluster, 2_000, Duration.ofMillis(1)))
+        .doesNotHaveDuplicates()
+        .contains(4_000L);
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+
+    cluster.runFor(RETURN_PERIOD.multipliedBy(2));
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+    assertThat(cluster.getClient().call(ISSUER, Issuer::takeNumbers)).isEqualTo(4_002);
+  }
+
+  @Test
+  void gatheredSequencesStayWhileTheyAreWrittenButNotWhileTheyAreRead() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    takeNumbers(cluster, 500, Duration.ofMillis(1));
+
+    takeNumbers(cluster, 400, RETURN_PERIOD.dividedBy(150));
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+
+    runEvents(
+        cluster,
+        400,
+        RETURN_PERIOD.dividedBy(150),
+        _ -> cluster.getClient().submit(FIRST, Sequence::getCount));
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void membersMoveAndReturnWithTheirOwnerEvenIfCreatedMeanwhile() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    List<Ref<Sequence>> members =
+        List.of(Ref.of(Sequence.class, "earlier"), Ref.of(Sequence.class, "later"));
+    cluster.getClient().call(FIRST, Sequence::addMember, "earlier");
+
+    takeNumbers(cluster, 500, Duration.ofMillis(1));
+    cluster.getClient().call(FIRST, Sequence::addMember, "later");
+    takeNumbers(cluster, 400, RETURN_PERIOD.dividedBy(150));
+    assertThat(members).extracting(cluster::findHomeShard).containsOnly(ISSUER_SHARD);
+
+    cluster.runFor(RETURN_PERIOD.multipliedBy(2));
+    assertThat(members).extracting(cluster::findHomeShard).containsOnly(FIRST_SHARD);
+  }
+
+  @Test
+  void contextStaysWhereAnOperatorHasMovedIt() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    takeNumbers(cluster, 500, Duration.ofMillis(1));
+
+    moveContext(cluster, FIRST, 0);
+    moveContext(cluster, SECOND, ISSUER_SHARD);
+    cluster.runFor(RETURN_PERIOD.multipliedBy(3));
+
+    assertHomeShards(cluster, 0, ISSUER_SHARD);
+  }
+
+  @Test
+  void sequenceMovesIfItsNumbersAreKeysOnAnotherShard() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+
+    List<Long> numbers =
+        runEvents(
+            cluster,
+            2_000,
+            Duration.ofMillis(1),
+            index -> cluster.getClient().submit(ISSUER, Issuer::recordNumber, getCaller(index)));
+
+    assertThat(numbers).doesNotHaveDuplicates().contains(2_000L);
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+  }
+
+  @Test
+  void busySequencesStayApartIfFewEventsWaitForBoth() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+
+    runEvents(
+        cluster,
+        10_000,
+        Duration.ofNanos(500_000),
+        index ->
+            index > 1_000 && index % 41 == 0
+                ? cluster.getClient().submit(ISSUER, Issuer::takeBothNumbers, getCaller(index))
+                : cluster
+                    .getClient()
+                    .submit(ISSUER, Issuer::takeNumber, getCaller(index), index % 2 == 0));
+
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void uncontendedSequencesStayApart() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    takeNumbers(cluster, 100, Duration.ofMillis(50));
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void contendedSequencesStayApartWithoutTheBalancer() {
+    SimulatedCluster cluster = startCluster(config -> config.setBalancerEnabled(false));
+
+    submitEvents(cluster, 500, Duration.ofMillis(1), _ -> submitTakeNumbers(cluster))
+        .forEach(cluster::await);
+
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void sequenceThatIsTooLargeToMoveAttractsTheOther() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    addBlocks(cluster, SECOND);
+
+    takeNumbers(cluster, 1_000, Duration.ofMillis(1));
+
+    assertHomeShards(cluster, SECOND_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void noMoveStartsIfBothSequencesAreTooLarge() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    addBlocks(cluster, FIRST);
+    addBlocks(cluster, SECOND);
+
+    takeNumbers(cluster, 300, Duration.ofMillis(1));
+
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+    assertThat(cluster.getCounters())
+        .containsKey("relocation.obstacles")
+        .doesNotContainKeys("relocation.gathered_contexts", "relocation.failed_moves");
+  }
+
+  private static SimulatedCluster startCluster(Consumer<NodeConfig.Builder> configuration) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(ApplicationLoader.loadClasses(Issuer.class, Sequence.class))
+            .setNodeCount(5)
+            .configureNodes(configuration)
+            .start();
+    cluster.getClient().create(Issuer::new, ISSUER.getId());
+    moveContext(cluster, ISSUER, ISSUER_SHARD);
+    moveContext(cluster, FIRST, FIRST_SHARD);
+    moveContext(cluster, SECOND, SECOND_SHARD);
+    for (int index = 0; index < CALLER_COUNT; index++) {
+      Ref<Sequence> caller = Ref.of(Sequence.class, "c" + index);
+      moveContext(cluster, caller, cluster.getClient().getHashShard(caller));
+    }
+    return cluster;
+  }
+
+  private static void moveContext(SimulatedCluster cluster, Ref<?> context, int shard) {
+    ContextMoveRequest move = new ContextMoveRequest(StoredNames.getContextKey(context), shard, 0);
+    assertThat(Clusters.runOnLeader(cluster, shard, ContextMoveRequest.COMMAND, move).isSuccess())
+        .isTrue();
+  }
+
+  private static void addBlocks(SimulatedCluster cluster, Ref<Sequence> sequence) {
+    for (int count = 0; count < 5; count++) {
+      cluster.getClient().call(sequence, Sequence::addBlock);
+    }
+  }
+
+  private static void assertHomeShards(SimulatedCluster cluster, int firstShard, int secondShard) {
+    cluster.checkInvariants();
+    assertThat(List.of(FIRST, SECOND))
+        .extracting(cluster::findHomeShard)
+        .containsExactly(firstShard, secondShard);
+  }
+
+  private static Sequence getCaller(int index) {
+    return asContext(Ref.of(Sequence.class, "c" + index % CALLER_COUNT));
+  }
+
+  private static CompletableFuture<Outcome<Long>> submitTakeNumbers(SimulatedCluster cluster) {
+    return cluster.getClient().submit(ISSUER, Issuer::takeNumbers);
+  }
+
+  private static List<Long> takeNumbers(
+      SimulatedCluster cluster, int eventCount, Duration interval) {
+    return runEvents(cluster, eventCount, interval, _ -> submitTakeNumbers(cluster));
+  }
+
+  /** Returns the results, and fails if any event is refused. */
+  private static List<Long> runEvents(
+      SimulatedCluster cluster,
+      int eventCount,
+      Duration interval,
+      IntFunction<CompletableFuture<Outcome<Long>>> submitEvent) {
+    return submitEvents(cluster, eventCount, interval, submitEvent).stream()
+        .map(outcome -> cluster.await(outcome).getOrThrow())
+        .toList();
+  }
+
+  private static List<CompletableFuture<Outcome<Long>>> submitEvents(
+      SimulatedCluster cluster,
+      int eventCount,
+      Duration interval,
+      IntFunction<CompletableFuture<Outcome<Long>>> submitEvent) {
+    List<CompletableFuture<Outcome<Long>>> outcomes = new ArrayList<>();
+    for (int index = 0; index < eventCount; index++) {
+      outcomes.add(submitEvent.apply(index));
+      cluster.runFor(interval);
+    }
+    return outcomes;
+  }
+}
