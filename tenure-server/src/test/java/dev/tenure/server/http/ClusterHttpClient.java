@@ -30,6 +30,14 @@ final class ClusterHttpClient implements AutoCloseable {
     return client.send(startRequest(node, path).build(), BodyHandlers.ofString());
   }
 
+  /** Sends a request without a body. */
+  HttpResponse<String> sendRequest(LocalNode node, String method, String path)
+      throws IOException, InterruptedException {
+    return client.send(
+        startRequest(node, path).method(method, BodyPublishers.noBody()).build(),
+        BodyHandlers.ofString());
+  }
+
   /** Sends an event. {@code idempotencyKey} may be null. */
   HttpResponse<String> sendEvent(LocalNode node, String path, String body, String idempotencyKey)
       throws IOException, InterruptedException {
