@@ -17,6 +17,7 @@ import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.loop.NodeLoops;
+import dev.tenure.server.monitor.BackupAge;
 import dev.tenure.server.monitor.LogWriter;
 import dev.tenure.server.monitor.MetricRoutes;
 import dev.tenure.server.monitor.OtlpTracer;
@@ -196,6 +197,7 @@ public final class NodeServer implements Closeable {
   }
 
   private void registerCommands() {
+    registerGauge(BackupAge.GAUGE, BackupAge.registerCommand(loops));
     loops.registerCommand(
         NodeStatus.COMMAND, _ -> loops.collectStatus().thenApply(AdminResult::ofSuccess));
     if (settings.isFaultInjectionEnabled()) {
@@ -239,7 +241,10 @@ public final class NodeServer implements Closeable {
         new NodeSchemas(runner, this::openAdminSession).createCache(),
         () -> openClientConnection(clientCredentials));
     MetricRoutes.addRoutes(
-        endpoint, loops, () -> servers.stream().anyMatch(LoopServer::isRecovering));
+        endpoint,
+        loops,
+        settings.dataDirectory(),
+        () -> servers.stream().anyMatch(LoopServer::isRecovering));
     StatusPageRoutes.addRoutes(endpoint, runner, this::openAdminSession);
     endpoint.start();
     httpEndpoint = endpoint;

@@ -74,6 +74,7 @@ final class RaftHost implements ReplicationHost {
     environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
     registerGauge("replication.leaderless_replicas", ReplicaMonitor::isLeaderless);
     registerGauge("replication.lagging_replicas", ReplicaMonitor::isLagging);
+    registerGauge("replication.under_replicated_shards", ReplicaMonitor::lacksVoter);
     environment.counters().registerGauge("replication.cached_bytes", this::sumCachedBytes);
     compactor = new LogCompactor(getServices(), groups.values(), options.minLogBytes());
     scheduleTick(compactor, new Scrubber(getServices(), groups.values()));

@@ -46,6 +46,13 @@ final class ReplicaMonitor {
     return laggingTicks >= TIMEOUT_TICKS && group.getLeaderAddress() != null && isRequired();
   }
 
+  /** Returns whether this replica leads, and one of its voters could not join a majority. */
+  boolean lacksVoter() {
+    Leader leader = group.getLeaderRole();
+    return leader != null
+        && !group.log.getMembership().voters().stream().allMatch(leader::isAvailable);
+  }
+
   /** Returns a phrase whose subject is the replica, or null if there is no problem. */
   @Nullable String describeProblem() {
     if (isLeaderless()) {

@@ -5,6 +5,7 @@ import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.server.monitor.BackupAge;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -55,6 +56,7 @@ final class BackupCommand implements Callable<Integer> {
           attemptCount,
           header.startTime());
       RestoreCommand.printRequirements(header);
+      BackupAge.recordBackup(session, header.startTime());
     }
     return ExitCode.OK;
   }

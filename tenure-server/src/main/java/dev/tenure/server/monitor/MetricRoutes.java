@@ -9,7 +9,9 @@ import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteResponse;
 import dev.tenure.server.loop.NodeLoop;
 import dev.tenure.server.loop.NodeLoops;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +41,7 @@ public final class MetricRoutes {
    *     that grows with the data, so the health checks answer without it.
    */
   public static void addRoutes(
-      HttpEndpoint endpoint, NodeLoops loops, BooleanSupplier isRecovering) {
+      HttpEndpoint endpoint, NodeLoops loops, Path dataDirectory, BooleanSupplier isRecovering) {
     endpoint.addPublicRoute(
         "/health",
         () ->
@@ -68,7 +70,9 @@ public final class MetricRoutes {
           // Counters that lack a loop would seem to have been reset.
           List<LoopMetrics> metrics =
               limitWait(loops.callOnLoops(LoopMetrics::readFrom)).join().orElse(null);
-          return metrics == null ? createTimeoutResponse() : encodeMetrics(metrics);
+          return metrics == null
+              ? createTimeoutResponse()
+              : encodeMetrics(metrics, dataDirectory.toFile());
         });
   }
 
@@ -78,14 +82,18 @@ public final class MetricRoutes {
     counters.registerGauge("heap.max_bytes", runtime::maxMemory);
   }
 
-  private static RouteResponse encodeMetrics(List<LoopMetrics> loops) throws IOException {
+  private static RouteResponse encodeMetrics(List<LoopMetrics> loops, File dataDirectory)
+      throws IOException {
     SortedMap<String, MethodMetrics.Snapshot> methods = new TreeMap<>();
     for (LoopMetrics loop : loops) {
       loop.methods.forEach(
           (name, method) -> methods.merge(name, method, MethodMetrics.Snapshot::addSnapshot));
     }
-    return PrometheusEncoder.encodeStatus(
-        NodeStatus.mergeLoops(loops.stream().map(LoopMetrics::status).toList()), methods);
+    NodeStatus status = NodeStatus.mergeLoops(loops.stream().map(LoopMetrics::status).toList());
+    // These calls can block on a stalled disk, so no loop makes them.
+    status.gauges().put("disk.free_bytes", dataDirectory.getUsableSpace());
+    status.gauges().put("disk.size_bytes", dataDirectory.getTotalSpace());
+    return PrometheusEncoder.encodeStatus(status, methods);
   }
 
   private static CompletableFuture<RouteResponse> awaitResponse(

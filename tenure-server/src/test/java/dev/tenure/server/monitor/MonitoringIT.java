@@ -10,6 +10,7 @@ import dev.tenure.server.cli.Launcher;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
+import dev.tenure.server.security.CertificateExpiry;
 import dev.tenure.transport.Role;
 import io.opentelemetry.proto.trace.v1.Span;
 import java.io.IOException;
@@ -20,7 +21,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AutoClose;
@@ -165,6 +169,43 @@ class MonitoringIT {
       assertThat(gauges.get(name).asLong()).as(name).isPositive();
       assertThat(sumMetric("tenure_" + name.replace('.', '_'))).as(name).isPositive();
     }
+  }
+
+  @Test
+  void nodeHasEveryMetricOfTheAlertsAndTheDashboard() throws Exception {
+    Path monitoringDirectory = Path.of("../deploy/monitoring");
+    String queries =
+        Files.readString(monitoringDirectory.resolve("alerts.yml"))
+            + JsonCodec.MAPPER.readTree(monitoringDirectory.resolve("dashboard.json"));
+    List<String> names =
+        Pattern.compile("tenure_\\w+")
+            .matcher(queries)
+            .results()
+            .map(MatchResult::group)
+            // This cluster has no TLS.
+            .filter(name -> !name.equals("tenure_" + CertificateExpiry.GAUGE.replace('.', '_')))
+            .toList();
+    StringBuilder metrics = new StringBuilder();
+    for (LocalNode node : cluster.getNodes()) {
+      metrics.append(sendRequest(node, "/metrics", readToken(Role.CLIENT)).body());
+    }
+
+    assertThat(metrics.toString().lines().map(line -> line.split("[ {]", 2)[0])).containsAll(names);
+    assertThat(sumMetric("tenure_disk_free_bytes"))
+        .isPositive()
+        .isLessThan(sumMetric("tenure_disk_size_bytes"));
+  }
+
+  @Test
+  void backupSetsItsGaugeAndAFailedOneDoesNot() throws Exception {
+    runCommand(1, "backup missing/first.backup");
+    assertThat(sumMetric("tenure_backup_last_time_seconds")).isZero();
+
+    long startSeconds = Instant.now().getEpochSecond();
+    runCommand(0, "backup first.backup");
+    waitUntil(() ->
+        assertThat(sumMetric("tenure_backup_last_time_seconds"))
+            .isGreaterThanOrEqualTo((double) startSeconds));
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A node whose replicas cannot do their work says so, and becomes ready again by itself. */
@@ -40,6 +41,21 @@ class ReplicaProblemTest {
 
     followers.forEach(SimulatedNode::restart);
     Clusters.waitUntil(cluster, "the survivor is ready", leader.getNode()::isReady);
+  }
+
+  @Test
+  void leaderOfAnIdleShardCountsItsSilentVoter() {
+    LongSupplier shardCount =
+        () -> leader.getNode().getStatus().gauges().get("replication.under_replicated_shards");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(shardCount.getAsLong()).isZero();
+
+    followers.getFirst().crash();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(shardCount.getAsLong()).isPositive();
+
+    followers.getFirst().restart();
+    Clusters.waitUntil(cluster, "no shard lacks a voter", () -> shardCount.getAsLong() == 0);
   }
 
   @Test
