@@ -85,6 +85,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tenure_store_dead_letters{job="tenure", instance="n1"}', values: "1x20" }
+      - { series: 'tenure_topic_nearly_full_backlogs{job="tenure", instance="n1"}', values: "2x20" }
+      - { series: 'tenure_topic_nearly_full_backlogs{job="tenure-b", instance="n1"}', values: "0x20" }
       - { series: 'tenure_placement_degraded{job="tenure", instance="n1"}', values: "1x20" }
       - { series: 'tenure_clock_skew_ms{job="tenure", instance="n1"}', values: "1500x20" }
       - { series: 'tenure_certificate_remaining_seconds{job="tenure", instance="n1"}', values: "2500000x20" }
@@ -101,3 +103,4 @@ tests:
           - { labels: '{alertname="TenureClockSkew", job="tenure"}', value: 1 }
           - { labels: '{alertname="TenureDeadLetters", job="tenure"}', value: 1 }
           - { labels: '{alertname="TenureNodeDegraded", job="tenure"}', value: 1 }
+          - { labels: '{alertname="TenureSubscriberBacklog", job="tenure"}', value: 1 }

@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "Follow-up events were rejected. Retry or discard them with 'tenure dead-letters'."
 
+      - alert: TenureSubscriberBacklog
+        expr: sum by (job) (tenure_topic_nearly_full_backlogs) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A subscriber's backlog is near its limit. 'tenure subscriptions list' names it; run it, or delete it."
+
   - name: tenure-machines
     rules:
       - alert: TenureClockSkew

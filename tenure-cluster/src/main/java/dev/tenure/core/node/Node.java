@@ -161,6 +161,7 @@ public final class Node {
     ClusterMap map = getMap();
     return new NodeStatus(
         address,
+        Release.VERSION,
         Objects.requireNonNullElse(findProblem(), ""),
         services == null
             ? ""

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 /**
  * What a node, or one of its loops, reports about itself to operators.
  *
+ * @param version the node's {@link Release}; empty if it is unknown
  * @param problem why the node is not ready; empty if it is
  * @param degradation why the node is much slower or harder to reach than the others; empty if it is
  *     not
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
  */
 public record NodeStatus(
     Address address,
+    String version,
     String problem,
     String degradation,
     long clusterId,
@@ -55,6 +57,7 @@ public record NodeStatus(
   public static NodeStatus ofProblem(Address address, String problem) {
     return new NodeStatus(
         address,
+        "",
         problem,
         "",
         ClusterMap.NO_CLUSTER,
@@ -79,6 +82,7 @@ public record NodeStatus(
     boolean isMember = first.clusterId != ClusterMap.NO_CLUSTER && !first.isDrained();
     return new NodeStatus(
         first.address,
+        first.version,
         isMember
             ? loops.stream()
                 .map(NodeStatus::problem)
@@ -112,6 +116,7 @@ public record NodeStatus(
         Address.readFrom(reader),
         reader.readString(),
         reader.readString(),
+        reader.readString(),
         reader.readLong(),
         reader.readVarLong(),
         reader.readList(ReplicaReport::readFrom),
@@ -125,6 +130,7 @@ public record NodeStatus(
   public void writeTo(ByteWriter writer) {
     address.writeTo(writer);
     writer
+        .writeString(version)
         .writeString(problem)
         .writeString(degradation)
         .writeLong(clusterId)

@@ -74,7 +74,16 @@ final class StatusCommand implements Callable<Integer> {
   private static String formatNodes(List<NodeRow> nodes) {
     TextTable table =
         new TextTable(
-            "NODE", "STATE", "READY", "ZONE", "MACHINE", "LOOPS", "LEADERS", "REPLICAS", "DATA");
+            "NODE",
+            "STATE",
+            "READY",
+            "ZONE",
+            "MACHINE",
+            "LOOPS",
+            "LEADERS",
+            "REPLICAS",
+            "DATA",
+            "VERSION");
     for (NodeRow node : nodes) {
       table.addRow(
           node.address(),
@@ -85,7 +94,8 @@ final class StatusCommand implements Callable<Integer> {
           node.loopCount(),
           node.leaderCount(),
           node.replicaCount(),
-          formatSize(node.sizeBytes()));
+          formatSize(node.sizeBytes()),
+          node.version().isEmpty() ? "-" : node.version());
     }
     return table.toString();
   }

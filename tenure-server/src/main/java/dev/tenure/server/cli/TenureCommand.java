@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.node.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -45,12 +46,17 @@ public final class TenureCommand {
       description = "Show this help.")
   boolean isHelpRequested;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release of Tenure.")
+  boolean isVersionRequested;
+
   public static void main(String[] arguments) {
     System.exit(createCommandLine().execute(arguments));
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new TenureCommand())
+    CommandLine commandLine = new CommandLine(new TenureCommand());
+    commandLine.getCommandSpec().version("tenure " + Release.VERSION);
+    return commandLine
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -199,9 +199,12 @@ final class JsonOutcomes {
       return;
     }
     ValueType resultType = schema.findResultType(resultId);
-    if (resultType == null || completion.body().length == 0) {
+    if (resultType == null) {
       throw new MalformedDataException(
           "the request id names no method of the application, or one whose result type has changed");
+    } else if (completion.body().length == 0) {
+      throw new MalformedDataException(
+          "the event committed, but its result did not arrive before the deadline, or its type has changed; repeat the request with its idempotency key, or look up request_id");
     }
     output.writeName("result");
     TreeDecoder.decodeResult(

@@ -38,6 +38,7 @@ public record StatusDocument(
   /** One node, with all its loops. Its counts leave out the metadata group. */
   public record NodeRow(
       String address,
+      String version,
       String state,
       String zone,
       String machine,
@@ -150,6 +151,7 @@ public record StatusDocument(
             .toList();
     return new NodeRow(
         member.address().toString(),
+        node == null ? "" : node.version(),
         formatEnum(member.state()),
         member.zone(),
         member.machine(),

@@ -209,6 +209,16 @@ class MonitoringIT {
   }
 
   @Test
+  void statusShowsTheVersionThatTheCommandPrints() throws Exception {
+    String output = Launcher.runCommand(directory, 0, "--version").strip();
+    assertThat(output).matches("tenure \\d+\\.\\d+\\.\\d+\\S*");
+    assertThat(
+            JsonCodec.MAPPER.readTree(runCommand(0, "status --json")).findValuesAsString("version"))
+        .hasSize(3)
+        .containsOnly(output.substring("tenure ".length()));
+  }
+
+  @Test
   void grantAndDecisionGaugesReturnToZero() {
     for (String name : List.of("tenure_participant_grants", "tenure_store_decision_records")) {
       runUnderLoad(

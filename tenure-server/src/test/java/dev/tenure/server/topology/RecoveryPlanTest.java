@@ -105,6 +105,7 @@ class RecoveryPlanTest {
         node,
         "",
         "",
+        "",
         1,
         2,
         List.of(replica),
