@@ -99,7 +99,7 @@ class HttpOverloadIT {
 
   @Test
   void pipelinedRequestsWhoseResponsesAreNotRead() throws Exception {
-    String requests = formatPost("listFrames", "[3000]") + "GET / HTTP/1.1\r\n\r\n".repeat(4000);
+    String requests = formatPost("listFrames", "[3000]") + "GET /x HTTP/1.1\r\n\r\n".repeat(4000);
     for (int index = 0; index < 500; index++) {
       openConnection().sendText(requests);
     }
