@@ -21,13 +21,14 @@ Each is one deterministic run. The first second starts from a cold placement; a 
 | | p99 of the first second | p99 of the waves | refused |
 | --- | --- | --- | --- |
 | Colocation (20 nodes) | 3,266 ms | not reached | half |
-| Gather at the dominator after two obstacles | 113 | 31 | 0 |
+| **Gather at the dominator after two obstacles** | 113 | 31 | 0 |
 | and hand down at any wait, marking the whole context for all events | 35 | 28 | 0 |
 | the same, gathering after one obstacle | 36 | 28, with twice the moves | 0 |
 | hand down at any wait if the plan writes two other shards, without a mark | 173 | 37 | 0 |
-| **the same, with a mark that applies only to such plans** | 61 | 35 | 0 |
+| the same, with a mark that applies only to such plans | 61 | 35 | 0 |
 
 A mark for all events is fastest here, but sends a registration's plain enrollments to a hot department's loop after one wait of a swap. The prototype measured 6 to 20 ms for that.
+The narrower mark gained nothing in the waves, and was removed.
 
 **Counting obstacles gathered the wrong contexts.** In `last_seats`, 1% of the anchored events met an obstacle, mostly because a rejection became a commit and so needed a third shard.
 Two a second were enough to move 98 contexts to the university's shard in the first second, away from their quotas, which then followed. The slowest request rose from 28 to 67 ms.

@@ -61,8 +61,7 @@ class SimulatedClusterTest {
 
   @Test
   void detectsCycleWhenLevelsAreNotValidated() {
-    // A handed-down event would run again on current levels, and so hide the planted bug.
-    startCluster(1, () -> PlantedBug.skipValidation(GRAPH), "hand-down");
+    startCluster(1, () -> PlantedBug.skipValidation(GRAPH));
     raceToCloseCycle();
     assertViolation("acyclicity");
   }
@@ -143,14 +142,12 @@ class SimulatedClusterTest {
   }
 
   /** Starts a cluster with four vertices, each on its own shard. */
-  private void startCluster(
-      long seed, Supplier<EventRunner> runnerFactory, String... disabledFeatures) {
+  private void startCluster(long seed, Supplier<EventRunner> runnerFactory) {
     cluster =
         SimulatedCluster.builder(runnerFactory)
             .setSeed(seed)
             .setNodeCount(4)
-            .configureNodes(
-                config -> config.setShardCount(4).setDisabledFeatures(List.of(disabledFeatures)))
+            .configureNodes(config -> config.setShardCount(4))
             .start();
     client = cluster.getClient();
     for (int number = 0; vertices.size() < 4; number++) {

@@ -64,14 +64,11 @@ final class Anchors {
       return false;
     }
     recordObstacle(spec, plan, planner, context, wait.position().shard());
-    long nowNs = events.leader.getNowNs();
-    if (wait.contendedKey() != null) {
-      events.contendedUnits.markUnit(context, wait.contendedKey(), nowNs);
-    } else if (ContendedUnits.writesSeveralShards(plan, events.leader.getShard())) {
-      events.contendedUnits.markContext(context, nowNs);
-    } else {
+    byte[] contendedKey = wait.contendedKey();
+    if (contendedKey == null) {
       return false;
     }
+    events.contendedUnits.markUnit(context, contendedKey, events.leader.getNowNs());
     return canHandDown;
   }
 

@@ -19,7 +19,6 @@ public final class ContendedUnits {
   private record Mark(byte[] key, long lifetimeNs, long expiryNs) {}
 
   private final LinkedHashMap<ContextKey, Mark> marks = new LinkedHashMap<>();
-  private final LinkedHashMap<ContextKey, Long> contextExpiriesNs = new LinkedHashMap<>();
 
   /** A mark expires unless the unit's shard renews it, and lasts longer each time it returns. */
   void markUnit(ContextKey context, byte[] key, long nowNs) {
@@ -33,30 +32,6 @@ public final class ContendedUnits {
             ? Math.min(4 * previous.lifetimeNs(), MAX_LIFETIME_NS)
             : INITIAL_LIFETIME_NS;
     putMark(context, new Mark(key, lifetimeNs, nowNs + lifetimeNs));
-  }
-
-  /**
-   * Marks all of {@code context}, but only for plans that write several other shards. Such a plan
-   * holds one shard's units while it waits on another, so any wait of it delays further events.
-   */
-  void markContext(ContextKey context, long nowNs) {
-    contextExpiriesNs.putLast(context, nowNs + INITIAL_LIFETIME_NS);
-    if (contextExpiriesNs.size() > MAX_CONTEXTS) {
-      contextExpiriesNs.pollFirstEntry();
-    }
-  }
-
-  static boolean writesSeveralShards(Plan plan, int ownShard) {
-    int firstShard = -1;
-    for (ContextClaims claims : plan.contexts()) {
-      if (claims.hasEffect() && claims.level() > 0 && claims.shard() != ownShard) {
-        if (firstShard >= 0 && claims.shard() != firstShard) {
-          return !plan.isLarge();
-        }
-        firstShard = claims.shard();
-      }
-    }
-    return false;
   }
 
   void renewMark(Contended notice, long nowNs) {
@@ -82,17 +57,6 @@ public final class ContendedUnits {
           && leader.getNowNs() - mark.expiryNs() < 0
           && leader.borrowCursor().moveTo(claims).advanceTo(mark.key())) {
         return claims;
-      }
-    }
-    while (!contextExpiriesNs.isEmpty()
-        && leader.getNowNs() - contextExpiriesNs.firstEntry().getValue() >= 0) {
-      contextExpiriesNs.pollFirstEntry();
-    }
-    if (!contextExpiriesNs.isEmpty() && writesSeveralShards(plan, leader.getShard())) {
-      for (ContextClaims claims : plan.contexts()) {
-        if (claims.hasEffect() && contextExpiriesNs.containsKey(claims.context())) {
-          return claims;
-        }
       }
     }
     return null;
