@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An application's context classes by id, and the names of its contexts and units. Thread-safe. */
 final class ApplicationCatalog implements ContextCatalog {
@@ -100,6 +101,10 @@ final class ApplicationCatalog implements ContextCatalog {
   /** Unlike {@link #getDrops}, includes those whose purge finished before this version. */
   List<Drop> getDropsOfAllVersions() {
     return dropsOfAllVersions;
+  }
+
+  @Nullable ContextClass findContextClass(int classId) {
+    return classesById.findValue(classId);
   }
 
   ContextClass getContextClass(int classId) {

@@ -259,7 +259,7 @@ final class EventRun implements RunHandler {
     if (abortReason == AbortReason.NEEDS_WORKER) {
       return RunResult.Incomplete.NEEDS_WORKER;
     } else if (abortReason == AbortReason.CACHE_MISS) {
-      new Prefetcher(transaction).prefetchContexts(table.getInstances(), invocation);
+      new Prefetcher(catalog, transaction).prefetchContexts(table.getInstances(), invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }
     table.claimExistence();

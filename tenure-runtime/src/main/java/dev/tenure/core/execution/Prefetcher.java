@@ -34,13 +34,16 @@ final class Prefetcher {
   private static final int MAX_FAN_OUT = 8;
 
   private static final int LOOKAHEAD_UNITS = 64;
+  private static final int MAX_BULK_CONTEXTS = 1 << 20;
 
+  private final ApplicationCatalog catalog;
   private final Transaction transaction;
   private final StateView view;
   private final Set<ContextKey> requested = new HashSet<>();
   private final List<ContextKey> contexts = new ArrayList<>();
 
-  Prefetcher(Transaction transaction) {
+  Prefetcher(ApplicationCatalog catalog, Transaction transaction) {
+    this.catalog = catalog;
     this.transaction = transaction;
     this.view = transaction.getView();
   }
@@ -53,14 +56,50 @@ final class Prefetcher {
     for (int index = 0; index < instances.getCount(); index++) {
       requestContext(instances.getValue(index).getKey());
     }
-    if (contexts.size() > BULK_CONTEXT_COUNT) {
-      Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections();
+    if (view.isBulkRead()) {
+      requestBulkContents();
+    } else if (contexts.size() > BULK_CONTEXT_COUNT) {
+      Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
       int maxContextCount = contexts.size() * MAX_FAN_OUT;
       for (int index = 0; index < contexts.size() && contexts.size() < maxContextCount; index++) {
         ContextKey context = contexts.get(index);
         requestContents(context, prefixesByClass.getOrDefault(context.getClassId(), Set.of()));
       }
     }
+  }
+
+  /**
+   * Predicts that a collection that the run has scanned from its start will be read whole, in every
+   * context of its class. Any other gets {@link #MAX_FAN_OUT} entries for each known context.
+   */
+  private void requestBulkContents() {
+    Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
+    Map<Integer, Set<byte[]>> scannedByClass = transaction.findReadCollections(true);
+    int maxContextCount = contexts.size() * MAX_FAN_OUT;
+    for (int index = 0; index < contexts.size(); index++) {
+      ContextKey context = contexts.get(index);
+      for (byte[] prefix : prefixesByClass.getOrDefault(context.getClassId(), Set.of())) {
+        Set<byte[]> scanned = scannedByClass.get(context.getClassId());
+        int maxCount =
+            scanned != null && scanned.contains(prefix) ? MAX_BULK_CONTEXTS : maxContextCount;
+        forEachCachedUnit(
+            context,
+            prefix,
+            Math.max(LOOKAHEAD_UNITS, maxCount - contexts.size()),
+            unit -> Members.findMembers(unit, this::requestContext));
+      }
+      if (mayHaveMembers(context)) {
+        requestMembers(context, UnitKeys.FIELDS);
+      }
+      if (contexts.size() > Math.max(MAX_BULK_CONTEXTS, maxContextCount)) {
+        return;
+      }
+    }
+  }
+
+  private boolean mayHaveMembers(ContextKey context) {
+    ContextClass contextClass = catalog.findContextClass(context.getClassId());
+    return contextClass == null || contextClass.isPolymorphic || contextClass.mayHaveMembers;
   }
 
   private void requestNamedContexts(Invocation invocation) {
@@ -87,24 +126,31 @@ final class Prefetcher {
     }
     collectionPrefixes.forEach(prefix -> requestMembers(context, prefix));
     forEachCachedUnit(
-        context, UnitKeys.OWNERS, edge -> requestContext(UnitKeys.parseOwnerKey(edge.key())));
+        context,
+        UnitKeys.OWNERS,
+        LOOKAHEAD_UNITS,
+        edge -> requestContext(UnitKeys.parseOwnerKey(edge.key())));
   }
 
   private void requestMembers(ContextKey context, byte[] prefix) {
-    forEachCachedUnit(context, prefix, unit -> Members.findMembers(unit, this::requestContext));
+    forEachCachedUnit(
+        context, prefix, LOOKAHEAD_UNITS, unit -> Members.findMembers(unit, this::requestContext));
   }
 
-  private void forEachCachedUnit(ContextKey context, byte[] prefix, Consumer<Unit> action) {
+  private void forEachCachedUnit(
+      ContextKey context, byte[] prefix, int maxCount, Consumer<Unit> action) {
     try {
-      for (Unit unit :
-          view.scanPage(
-              view.locateContext(context),
-              context,
-              prefix,
-              UnitKeys.getPrefixEnd(prefix),
-              false,
-              LOOKAHEAD_UNITS)) {
-        action.accept(unit);
+      int shard = view.locateContext(context);
+      byte[] from = prefix;
+      for (int limit = maxCount; limit > 0; ) {
+        List<Unit> page =
+            view.scanPage(shard, context, from, UnitKeys.getPrefixEnd(prefix), false, limit);
+        page.forEach(action);
+        if (StateView.isLastPage(page, limit)) {
+          return;
+        }
+        from = UnitKeys.getSuccessor(page.getLast().key());
+        limit -= page.size();
       }
     } catch (CacheMissException _) {
       // The view has noted what to fetch.

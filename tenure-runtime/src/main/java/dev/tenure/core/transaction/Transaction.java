@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * transaction.
  */
 public final class Transaction implements AutoCloseable {
-  /** The most contexts, units and key ranges that one event may access. */
+  /** The most contexts, units and key ranges that an event with guards may access. */
   public static final int MAX_UNITS = 500_000;
+
+  /** Likewise for a read on snapshots. One thread cannot read many more within a deadline. */
+  private static final int MAX_READ_UNITS = 10_000_000;
 
   /**
    * The most bytes of context keys, unit keys and written values that one event may buffer. With
@@ -67,6 +70,10 @@ public final class Transaction implements AutoCloseable {
   private @Nullable RunMemory memory;
 
   private boolean isRolledBack;
+
+  /** See {@link StateView#continueLongRead}. */
+  private boolean isLongRead;
+
   private int unitCount;
   private long byteCount;
 
@@ -177,7 +184,7 @@ public final class Transaction implements AutoCloseable {
     if (prefetchHints == null) {
       prefetchHints = new ArrayList<>();
     }
-    if (prefetchHints.size() < MAX_UNITS) {
+    if (prefetchHints.size() < getMaxUnitCount()) {
       prefetchHints.add(context);
     }
   }
@@ -188,14 +195,15 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * Returns, by root class id, the entry prefixes of the collections that the run scanned or
-   * missed.
+   * missed, or only of those that it scanned {@code fromStart}.
    */
-  public Map<Integer, Set<byte[]>> findReadCollections() {
+  public Map<Integer, Set<byte[]>> findReadCollections(boolean fromStart) {
     Map<Integer, Set<byte[]>> prefixesByClass = new HashMap<>();
     for (ContextUnits units = firstOpened; units != null; units = units.next) {
       int classId = units.getKey().getClassId();
       units.forEachFetchedKey(key -> {
         if (key.length >= UnitKeys.ENTRY_PREFIX_LENGTH
+            && (!fromStart || key.length == UnitKeys.ENTRY_PREFIX_LENGTH)
             && UnitKeys.hasPrefix(key, UnitKeys.ENTRIES)) {
           prefixesByClass
               .computeIfAbsent(classId, _ -> new TreeSet<>(UnitKeys.ORDER))
@@ -268,18 +276,21 @@ public final class Transaction implements AutoCloseable {
   }
 
   void checkUnitCount(int count) {
-    if (count > MAX_UNITS && !isRolledBack) {
+    if (count > getMaxUnitCount() && !isRolledBack) {
       throw scope.abort(
           AbortReason.LIMIT_EXCEEDED,
           "the event accesses more than "
-              + MAX_UNITS
+              + getMaxUnitCount()
               + " contexts, fields and collection entries; split it into several events");
     }
   }
 
   void countUnit(int keyLength) {
-    checkUnitCount(++unitCount);
-    countBytes(keyLength);
+    if (++unitCount % StateView.LONG_READ_STEP_UNITS == 0 && !isRolledBack) {
+      reviewLongRead();
+    }
+    checkUnitCount(unitCount);
+    countBytes(isLongRead ? 0 : keyLength);
     if (!hasMissed() && !isRolledBack) {
       countSteps(STEPS_PER_UNIT);
     }
@@ -345,6 +356,30 @@ public final class Transaction implements AutoCloseable {
       registerUnits(units);
     }
     return units;
+  }
+
+  private int getMaxUnitCount() {
+    return isLongRead ? MAX_READ_UNITS : MAX_UNITS;
+  }
+
+  private void reviewLongRead() {
+    try {
+      isLongRead = !hasWrites() && view.continueLongRead(unitCount);
+    } catch (CacheMissException e) {
+      throw abortOnMiss();
+    }
+  }
+
+  private boolean hasWrites() {
+    BufferedUnits buffer = getMemory().buffer;
+    for (int unit = UnitRecords.getPreviousRecord(buffer.records.getNextRecord());
+        unit != UnitRecords.NONE;
+        unit = UnitRecords.getPreviousRecord(unit)) {
+      if (buffer.isChanged(unit)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasMissed() {

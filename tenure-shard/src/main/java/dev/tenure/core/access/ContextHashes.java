@@ -2,6 +2,7 @@ package dev.tenure.core.access;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.store.ReadSnapshot;
 import dev.tenure.core.unit.ContextKey;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,14 +12,20 @@ import java.util.Collection;
  * further context, which can only delay a writer or repeat a read.
  */
 public final class ContextHashes {
-  private final int[] hashes;
+  /** Contains every context that snapshots cover. */
+  public static final ContextHashes ALL = new ContextHashes(new int[0], /* isAll= */ true);
 
-  private ContextHashes(int[] hashes) {
+  private final int[] hashes;
+  private final boolean isAll;
+
+  private ContextHashes(int[] hashes, boolean isAll) {
     this.hashes = hashes;
+    this.isAll = isAll;
   }
 
   public static ContextHashes of(Collection<ContextKey> contexts) {
-    return new ContextHashes(contexts.stream().mapToInt(ContextKey::hashCode).sorted().toArray());
+    return new ContextHashes(
+        contexts.stream().mapToInt(ContextKey::hashCode).sorted().toArray(), false);
   }
 
   public static ContextHashes readFrom(ByteReader reader) {
@@ -28,7 +35,7 @@ public final class ContextHashes {
       hash += reader.readVarInt();
       hashes[index] = hash;
     }
-    return new ContextHashes(hashes);
+    return new ContextHashes(hashes, reader.readBoolean());
   }
 
   /** Writes the differences between consecutive hashes, none of which is negative. */
@@ -39,15 +46,20 @@ public final class ContextHashes {
       writer.writeVarInt(hash - previousHash);
       previousHash = hash;
     }
+    writer.writeBoolean(isAll);
   }
 
-  /** Takes time in proportion to the size of {@code other}. */
+  public long countBytes() {
+    return (long) Integer.BYTES * hashes.length;
+  }
+
+  /** Takes time in proportion to the size of {@code other}. Neither set may be {@link #ALL}. */
   public boolean containsAny(ContextHashes other) {
     return Arrays.stream(other.hashes).anyMatch(this::containsHash);
   }
 
   boolean contains(ContextKey context) {
-    return containsHash(context.hashCode());
+    return isAll ? ReadSnapshot.coversContext(context) : containsHash(context.hashCode());
   }
 
   private boolean containsHash(int hash) {

@@ -35,9 +35,13 @@ public final class NodeMemory {
   /** For the writes that other shards have prepared on one shard. More loops have more shards. */
   final long maxPreparedBytes;
 
+  /** For what reads on snapshots have fetched. */
+  final long readLimitBytes;
+
   final long backlogLimitBytes;
   final ProcessTally requestUsage;
   final ProcessTally eventUsage;
+  final ProcessTally readUsage;
 
   /**
    * Returns the bytes of replies that one client may leave unread: half of the limit for events.
@@ -52,12 +56,14 @@ public final class NodeMemory {
     long fixedBytes = FIXED_BYTES * process.getLoopCount();
     this.requestUsage = process.createTally(ProcessResources.MemoryUse.REQUESTS);
     this.eventUsage = process.createTally(ProcessResources.MemoryUse.EVENTS);
+    this.readUsage = process.createTally(ProcessResources.MemoryUse.READS);
     this.storage =
         new StorageMeter(
             process, Math.max(heapBytes - fixedBytes, heapBytes / 2) / 2, onNearlyFull);
     this.network = environment.network();
     this.requestLimitBytes = heapBytes / 12;
     this.eventLimitBytes = heapBytes / 8;
+    this.readLimitBytes = heapBytes / 3;
     this.maxWriteBytes = heapBytes / 20;
     this.maxPreparedBytes = maxWriteBytes / 2 / process.getLoopCount();
     this.maxPinnedBytes = heapBytes / 4 / process.getLoopCount();

@@ -22,6 +22,7 @@ public final class TermMemory {
   private final Scheduler scheduler;
   private long requestBytes;
   private long eventBytes;
+  private long readBytes;
   private boolean isClosed;
   private StorageLevel reportedLevel = StorageLevel.NORMAL;
   private long reportedNs;
@@ -57,6 +58,33 @@ public final class TermMemory {
       eventBytes += byteCount;
       node.eventUsage.addBytes(byteCount);
     }
+  }
+
+  /**
+   * Reserves memory for a read on snapshots, if it fits. Such reads have a limit of their own, so
+   * that no writer is refused for them.
+   */
+  public boolean tryAddReadBytes(long byteCount) {
+    if (isClosed || node.readUsage.getTotalBytes() + byteCount > getMaxReadBytes()) {
+      return false;
+    }
+    readBytes += byteCount;
+    node.readUsage.addBytes(byteCount);
+    return true;
+  }
+
+  public void releaseReadBytes(long byteCount) {
+    if (!isClosed) {
+      readBytes -= byteCount;
+      node.readUsage.addBytes(-byteCount);
+    }
+  }
+
+  /** Returns the limit of all the node's reads on snapshots. It shrinks as the replicas grow. */
+  public long getMaxReadBytes() {
+    long freeStorageBytes = node.storage.getLimitBytes() - node.storage.getUsedBytes();
+    return Math.clamp(
+        node.eventLimitBytes + freeStorageBytes, node.eventLimitBytes, node.readLimitBytes);
   }
 
   /** Returns whether {@code client} has so many replies to read that it gets no large one more. */
@@ -102,6 +130,7 @@ public final class TermMemory {
   void close() {
     addRequestBytes(-requestBytes);
     addEventBytes(-eventBytes);
+    releaseReadBytes(readBytes);
     isClosed = true;
   }
 }

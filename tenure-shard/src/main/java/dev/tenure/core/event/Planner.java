@@ -185,6 +185,13 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     return true;
   }
 
+  @Override
+  public void allowLongRun() {
+    if (stepBudget == INITIAL_WORKER_STEPS) {
+      var _ = raiseStepBudget();
+    }
+  }
+
   long computeRank(boolean isExclusive) {
     return Demand.computeRank(isExclusive, timeUs / 1_000, randomSeed);
   }
@@ -386,8 +393,8 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
       listener.validateOverrun(result);
       return;
     }
-    if (reader != null && result instanceof RunResult.Incomplete) {
-      reader.discardRun();
+    if (reader != null && result instanceof RunResult.Incomplete && reader.handleIncompleteRun()) {
+      return;
     }
     if (runView.hasMissedLargeValue()) {
       readsLargeValue = true;

@@ -1,6 +1,5 @@
 package dev.tenure.core.read;
 
-import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage;
@@ -99,13 +98,18 @@ final class Cut {
    * Fetches {@code reads}, which are not empty. A shard without a snapshot answers with its current
    * units. They can locate a context, but a run that claims any of them is void.
    */
-  void fetchUnits(Map<Integer, List<RangeRead>> reads) {
+  void fetchUnits(EncodedReads reads) {
     if (state != State.READY) {
       throw new IllegalStateException("cut " + id + " is " + state + ", expected READY");
     }
     state = State.FETCHING;
-    pendingCount = reads.size();
-    reads.forEach((shard, shardReads) -> openRemote(shard).fetchUnits(shardReads));
+    pendingCount = reads.readsByShard.size();
+    reads.readsByShard.forEach((shard, shardReads) -> openRemote(shard).fetchUnits(shardReads));
+  }
+
+  /** Ends the current fetch with the requests that have been sent. */
+  void truncateFetch() {
+    remotes.values().forEach(RemoteSnapshot::truncateFetch);
   }
 
   /** Returns a silent shard whose answer is pending, or -1. */
@@ -128,7 +132,7 @@ final class Cut {
       } else if (answer instanceof SnapshotTaken taken) {
         snapshots.put(shard, taken);
       } else if (answer instanceof SnapshotFetched fetched) {
-        remote.fetchUnits(fetched.remainingReads());
+        remote.continueFetch(fetched.remainingReads());
         listener.onSlices(shard, fetched.encodedSlices());
       }
       if (!remote.isPending()) {

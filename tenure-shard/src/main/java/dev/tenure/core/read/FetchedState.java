@@ -2,16 +2,12 @@ package dev.tenure.core.read;
 
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.cache.PlanningView;
-import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.SnapshotCache;
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.RunResult;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +27,7 @@ final class FetchedState {
   private final SnapshotCache cache;
   private final Queue<Answer> answers = new ArrayDeque<>();
   private long reservedBytes;
-  private byte[] encodedMisses = {};
+  private EncodedReads misses = EncodedReads.EMPTY;
   private boolean hasNewMisses;
 
   FetchedState(LeaderTerm leader, NodeState nodeState) {
@@ -43,26 +39,27 @@ final class FetchedState {
 
   /** Keeps an answer for the next run, and returns null, or why the read is refused. */
   @Nullable Refusal addSlices(int shard, byte[] encodedSlices) {
-    TermMemory memory = leader.getMemory();
-    long byteCount = reservedBytes + (long) MEMORY_FACTOR * encodedSlices.length;
-    releaseMemory();
-    if (byteCount / MEMORY_FACTOR > memory.getMaxPinnedBytes()
-        || !memory.hasRoomForEvent(byteCount)) {
+    long byteCount = (long) MEMORY_FACTOR * encodedSlices.length;
+    if (!leader.getMemory().tryAddReadBytes(byteCount)) {
       leader.incrementCounter("event.memory_refusals");
       return RefusalCause.MEMORY.createRefusal(
           "overloaded: the leader of shard "
               + leader.getShard()
               + " has no memory for more state of other shards; read less in one event");
     }
-    reservedBytes = byteCount;
-    memory.addEventBytes(byteCount);
+    reservedBytes += byteCount;
     answers.add(new Answer(shard, encodedSlices));
     return null;
   }
 
   void releaseMemory() {
-    leader.getMemory().addEventBytes(-reservedBytes);
+    leader.getMemory().releaseReadBytes(reservedBytes);
     reservedBytes = 0;
+  }
+
+  /** Returns whether there is memory for state that the read may not need. */
+  boolean hasSpareMemory() {
+    return reservedBytes < leader.getMemory().getMaxReadBytes() / 2;
   }
 
   PlanningView createView() {
@@ -76,19 +73,21 @@ final class FetchedState {
     }
     RunResult result = run.get();
     if (result instanceof RunResult.Incomplete) {
-      ByteWriter writer = new ByteWriter();
+      EncodedReads.Builder builder = new EncodedReads.Builder();
       view.collectMisses()
-          .forEach(
-              (shard, reads) -> writer.writeVarInt(shard).writeList(reads, RangeRead::writeTo));
-      byte[] misses = writer.toByteArray();
-      hasNewMisses = misses.length > 0 && !Arrays.equals(misses, encodedMisses);
-      encodedMisses = misses;
+          .forEach((shard, reads) -> reads.forEach(read -> builder.addRead(shard, read)));
+      EncodedReads previous = misses;
+      misses = builder.build();
+      hasNewMisses = !misses.isEmpty() && !misses.hasSameReads(previous);
     }
     return result;
   }
 
-  /** Returns whether a fetch can help the last run. Snapshots answer an equal fetch equally. */
-  boolean hasNewMisses() {
-    return hasNewMisses;
+  /**
+   * Returns what the last run has missed, or null if no fetch can help it. Snapshots answer an
+   * equal fetch equally.
+   */
+  @Nullable EncodedReads findNewMisses() {
+    return hasNewMisses ? misses : null;
   }
 }

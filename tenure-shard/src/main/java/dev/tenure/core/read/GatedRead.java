@@ -31,7 +31,7 @@ final class GatedRead implements Cut.Listener {
 
   private final SnapshotReads reads;
   private final LeaderTerm leader;
-  private final ReadSet expectedReads;
+  private ReadSet expectedReads;
   private final SequencedSet<SnapshotReader> callers = new LinkedHashSet<>();
   private @Nullable Cut cut;
 
@@ -40,6 +40,9 @@ final class GatedRead implements Cut.Listener {
 
   /** That of the run on a worker. */
   private @Nullable PlanningView runView;
+
+  /** Whether the last run has asked for whole collections, which it may not need. */
+  private boolean isPredicting;
 
   private boolean hasEnded;
 
@@ -84,7 +87,7 @@ final class GatedRead implements Cut.Listener {
 
   @Override
   public void onTaken() {
-    if (!SnapshotRun.isStable(expectedReads, getCut().snapshots)) {
+    if (expectedReads.isKnown() && !SnapshotRun.isStable(expectedReads, getCut().snapshots)) {
       repeatRead(expectedReads, /* isShareable= */ true);
       return;
     }
@@ -95,9 +98,11 @@ final class GatedRead implements Cut.Listener {
     }
     if (expectedReads.spansShards()) {
       fetchedState = new FetchedState(leader, reads.nodeState);
-      getCut().fetchUnits(expectedReads.remoteReads());
-    } else {
+    }
+    if (expectedReads.remoteReads().isEmpty()) {
       startRun();
+    } else {
+      getCut().fetchUnits(expectedReads.remoteReads());
     }
   }
 
@@ -106,6 +111,8 @@ final class GatedRead implements Cut.Listener {
     Refusal refusal = Objects.requireNonNull(fetchedState).addSlices(shard, encodedSlices);
     if (refusal != null) {
       endRead(caller -> caller.listener.onFetchFailed(refusal));
+    } else if (isPredicting && !fetchedState.hasSpareMemory()) {
+      getCut().truncateFetch();
     }
   }
 
@@ -123,7 +130,12 @@ final class GatedRead implements Cut.Listener {
   @Override
   public void onShardSilent(int shard, long requestedNs) {
     long nowNs = leader.getNowNs();
-    if (expectedReads.mayTakeAccess()) {
+    if (!expectedReads.isKnown() && expectedReads.contexts().containsKey(shard)) {
+      if (nowNs - requestedNs >= MAX_SILENCE_NS) {
+        // The read may not need that shard.
+        endRead(caller -> caller.awaitGate(ReadSet.ofAllContexts(leader), /* isShareable= */ true));
+      }
+    } else if (expectedReads.mayTakeAccess()) {
       if (nowNs - requestedNs >= MAX_SILENCE_NS) {
         reads.recentReads.recordReadSet(key, null);
         endRead(SnapshotReader::takeAccess);
@@ -144,9 +156,18 @@ final class GatedRead implements Cut.Listener {
     FetchedState state = fetchedState;
     PlanningView base =
         state == null ? new PlanningView(reads.nodeState, leader.getShard()) : state.createView();
-    SnapshotRun run = new SnapshotRun(leader, base, getCut().local, getCut().snapshots);
+    SnapshotRun run =
+        new SnapshotRun(
+            leader, base, getCut().local, getCut().snapshots, /* mayRequestCut= */ false);
     SnapshotReader.Listener planner = callers.getFirst().listener;
+    if (expectedReads.isHuge()) {
+      planner.allowLongRun();
+    }
     EventInput input = planner.createInput();
+    isPredicting = state != null && expectedReads.isHuge() && state.hasSpareMemory();
+    if (isPredicting) {
+      run.view.markBulkRead();
+    }
     runView = base;
     leader
         .getEnvironment()
@@ -192,8 +213,15 @@ final class GatedRead implements Cut.Listener {
   }
 
   private void handleMiss() {
-    if (fetchedState != null && fetchedState.hasNewMisses() && getCut().local.isReadable()) {
-      getCut().fetchUnits(Objects.requireNonNull(runView).collectMisses());
+    EncodedReads misses = fetchedState == null ? null : fetchedState.findNewMisses();
+    if (misses != null && getCut().local.isReadable()) {
+      if (!expectedReads.isKnown()) {
+        // If this call reaches its deadline, an equal one need not repeat the runs so far.
+        expectedReads = expectedReads.addReads(misses);
+        reads.recentReads.recordReadSet(key, expectedReads);
+      }
+      leader.incrementCounter("read.repeated_runs");
+      getCut().fetchUnits(misses);
     } else {
       // The run needs the node's cache, or a move was half applied.
       reads.recentReads.recordReadSet(key, null);

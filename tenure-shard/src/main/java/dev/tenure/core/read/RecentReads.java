@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class RecentReads {
   private static final int MAX_ENTRY_COUNT = 256;
 
-  /** A read of several shards retains about 10 bytes for each unit of its cost. */
-  private static final long MAX_TOTAL_COST = 1 << 22;
+  /** The entries may use this fraction of the heap. */
+  private static final int HEAP_DIVISOR = 64;
 
   private static final int MAX_PAYLOAD_BYTES = 16 << 10;
   private static final long LIFETIME_NS = 10_000_000_000L;
@@ -22,7 +22,7 @@ final class RecentReads {
   /** From the oldest to the newest. */
   private final SequencedMap<CallKey, Entry> entries = new LinkedHashMap<>();
 
-  private long totalCost;
+  private long totalBytes;
   private boolean isExpiryScheduled;
 
   RecentReads(LeaderTerm leader) {
@@ -39,20 +39,20 @@ final class RecentReads {
     removeEntry(key);
     if (readSet != null && readSet.isLarge() && key.payload().capacity() <= MAX_PAYLOAD_BYTES) {
       entries.put(key, new Entry(readSet, leader.getNowNs()));
-      totalCost += readSet.cost();
+      totalBytes += readSet.countBytes();
       evictEntries();
     }
   }
 
   private void removeEntry(CallKey key) {
     Entry removed = entries.remove(key);
-    totalCost -= removed == null ? 0 : removed.readSet().cost();
+    totalBytes -= removed == null ? 0 : removed.readSet().countBytes();
   }
 
   private void evictEntries() {
     while (!entries.isEmpty()
         && (entries.size() > MAX_ENTRY_COUNT
-            || totalCost > MAX_TOTAL_COST
+            || totalBytes > leader.getOptions().heapBytes() / HEAP_DIVISOR
             || leader.getNowNs() - entries.firstEntry().getValue().recordedNs() >= LIFETIME_NS)) {
       removeEntry(entries.firstEntry().getKey());
     }

@@ -1,6 +1,7 @@
 package dev.tenure.core.read;
 
 import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.GrantId;
 import dev.tenure.core.commit.LeaderTerm;
@@ -15,7 +16,6 @@ import dev.tenure.core.commit.ReadMessage.TakeSnapshot;
 import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Urgency;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +39,12 @@ final class RemoteSnapshot {
 
   private final LeaderTerm leader;
   private final AttemptId read;
-  private final ArrayDeque<RangeRead> unsentReads = new ArrayDeque<>();
+  private ByteReader unsentReads = new ByteReader(new byte[0]);
   private ReadMessage.@Nullable Request request;
   private @Nullable Address destination;
   private long resendNs;
   private int lastSequence;
+  private boolean isTruncated;
 
   RemoteSnapshot(LeaderTerm leader, AttemptId read, int shard) {
     this.leader = leader;
@@ -78,16 +79,28 @@ final class RemoteSnapshot {
     return isExpected;
   }
 
-  /** Puts {@code reads} ahead of the unsent ones, and requests the first few, if there are any. */
-  void fetchUnits(List<RangeRead> reads) {
-    reads.reversed().forEach(unsentReads::addFirst);
-    List<RangeRead> sent = new ArrayList<>();
-    for (int byteCount = 0;
-        !unsentReads.isEmpty() && sent.size() < MAX_READS_PER_FETCH && byteCount < MAX_FETCH_BYTES;
+  /** Starts to fetch the reads of {@code encodedReads}. The previous fetch must have ended. */
+  void fetchUnits(byte[] encodedReads) {
+    unsentReads = new ByteReader(encodedReads);
+    isTruncated = false;
+    continueFetch(List.of());
+  }
+
+  void truncateFetch() {
+    isTruncated = true;
+  }
+
+  /** Requests {@code remainingReads} and the next few unsent ones, if there are any. */
+  void continueFetch(List<RangeRead> remainingReads) {
+    List<RangeRead> sent = new ArrayList<>(remainingReads);
+    for (int byteCount = sent.stream().mapToInt(RangeRead::countBytes).sum();
+        unsentReads.hasRemaining()
+            && sent.size() < MAX_READS_PER_FETCH
+            && byteCount < MAX_FETCH_BYTES;
         byteCount += sent.getLast().countBytes()) {
-      sent.add(unsentReads.removeFirst());
+      sent.add(RangeRead.readFrom(unsentReads));
     }
-    if (!sent.isEmpty()) {
+    if (!sent.isEmpty() && !isTruncated) {
       sendRequest(new FetchSnapshot(drain, ++lastSequence, sent));
     }
   }

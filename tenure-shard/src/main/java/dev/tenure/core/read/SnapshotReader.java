@@ -41,6 +41,9 @@ public final class SnapshotReader {
     /** Gives later inputs the current time, or one after {@code boundUs} if that is later. */
     void advanceTime(long boundUs);
 
+    /** Gives later inputs the steps of a huge read, which would otherwise need another gate. */
+    void allowLongRun();
+
     /** Runs the event's code. Thread-safe. */
     RunResult runEvent(EventInput input, StateView view);
 
@@ -65,6 +68,7 @@ public final class SnapshotReader {
   private int gateCount;
   private int shardCount = 1;
   private boolean isDisabled;
+  private boolean hasRequestedCut;
 
   /** Whether a gated run has missed the cache, from which only a first run can fetch. */
   private boolean needsFirstRun;
@@ -107,7 +111,12 @@ public final class SnapshotReader {
     snapshot = new ShardSnapshot(leader);
     snapshot.openSnapshot();
     run =
-        new SnapshotRun(leader, base, snapshot, Map.of(leader.getShard(), snapshot.takeSnapshot()));
+        new SnapshotRun(
+            leader,
+            base,
+            snapshot,
+            Map.of(leader.getShard(), snapshot.takeSnapshot()),
+            /* mayRequestCut= */ !hasRequestedCut);
     if (leader.getLog().getSnapshots().getOpenCount() > MAX_OPEN_SNAPSHOTS) {
       snapshot.close();
     }
@@ -130,6 +139,8 @@ public final class SnapshotReader {
       acceptValidResult(result, 1);
     } else if (readSet != null && readSet.isLarge() && isWorthGate(readSet, durationNs)) {
       awaitGate(readSet, !finished.view.hasReadSeed());
+    } else if (finished.hasExceededLimits) {
+      takeAccess();
     } else {
       // A small read may be small only because the cache is stale.
       isDisabled = readSet == null || readSet.isLarge();
@@ -142,8 +153,23 @@ public final class SnapshotReader {
     return run != null;
   }
 
-  /** Closes the snapshot of a first run that has ended. */
-  public void discardRun() {
+  /**
+   * Closes the snapshot of any first run, which was incomplete. Returns whether this reader has
+   * interrupted that run, and so continues the event.
+   */
+  public boolean handleIncompleteRun() {
+    boolean needsCut = run != null && run.needsCut;
+    discardRun();
+    if (needsCut) {
+      leader.incrementCounter("read.unbounded_cuts");
+      hasRequestedCut = true;
+      needsFirstRun = false;
+      awaitGate(ReadSet.ofAllContexts(leader), /* isShareable= */ true);
+    }
+    return needsCut;
+  }
+
+  private void discardRun() {
     run = null;
     closeSnapshot();
   }

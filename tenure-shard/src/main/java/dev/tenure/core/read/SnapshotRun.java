@@ -4,8 +4,10 @@ import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.SnapshotView;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage.SnapshotTaken;
+import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Footprint;
 import java.util.ArrayList;
 import java.util.Map;
@@ -16,9 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotRun {
   final SnapshotView view;
 
+  /**
+   * Whether the run was interrupted because it reads much of other shards, which is cheaper from
+   * snapshots than through the node's cache.
+   */
+  boolean needsCut;
+
+  /** Whether the run may have exceeded the limits of an event, so that its plan is of no use. */
+  boolean hasExceededLimits;
+
   /** Null if the run was incomplete, or cannot count without access. */
   @Nullable ReadSet readSet;
 
+  private final boolean mayRequestCut;
   private final ShardSnapshot local;
   private final Map<Integer, SnapshotTaken> snapshots;
 
@@ -26,14 +38,22 @@ final class SnapshotRun {
    * Prepares a run on {@code local} and {@code base}.
    *
    * @param snapshots by shard. If there are several, {@code base} reads only their copies
+   * @param mayRequestCut whether the run may end with {@link #needsCut}
    */
   SnapshotRun(
       LeaderTerm leader,
       PlanningView base,
       ShardSnapshot local,
-      Map<Integer, SnapshotTaken> snapshots) {
+      Map<Integer, SnapshotTaken> snapshots,
+      boolean mayRequestCut) {
     this.view =
-        new SnapshotView(base, leader.getStore(), local.getSnapshot(), snapshots.size() > 1);
+        new SnapshotView(
+            base,
+            leader.getStore(),
+            local.getSnapshot(),
+            snapshots.size() > 1,
+            this::continueLongRead);
+    this.mayRequestCut = mayRequestCut;
     this.local = local;
     this.snapshots = snapshots;
   }
@@ -85,5 +105,14 @@ final class SnapshotRun {
   /** Returns whether the run read {@code timeUs}, and a writer may have read a later time. */
   boolean hasEarlyTime(long timeUs) {
     return view.hasReadTime() && timeUs <= findLatestTimeUs(snapshots);
+  }
+
+  private boolean continueLongRead(int unitCount) {
+    if (mayRequestCut && view.hasLocatedRemoteContext()) {
+      needsCut = true;
+      throw new CacheMissException();
+    }
+    hasExceededLimits |= unitCount + StateView.LONG_READ_STEP_UNITS > Transaction.MAX_UNITS;
+    return hasExceededLimits;
   }
 }

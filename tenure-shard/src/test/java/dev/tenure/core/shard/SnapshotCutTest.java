@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
@@ -266,6 +267,49 @@ class SnapshotCutTest extends LargeReadScenario {
     assertThat(cluster.getCount("read.cuts")).isGreaterThan(4);
     assertThat(cluster.getCount("read.fallbacks")).isZero();
     notices.deliverMessages();
+  }
+
+  @Test
+  void longFirstRunGetsGatesOnEveryContextOfEveryShard() {
+    ContextKey unread = cluster.createContext(3, 1);
+    Gate notices = commitWithoutApplying(2, run -> run.incrementField(onShard2, 0));
+    Call read = submitRead(this::readBothInLongRun);
+    cluster.clock.runFor(5);
+    Call write = submitIncrement(1, unread);
+    cluster.clock.runFor(10);
+    assertThat(write.replies).isEmpty();
+    notices.deliverMessages();
+
+    assertCommitsWithin(4, write);
+    assertThat(read.awaitResult()).isEqualTo("[0, 1]");
+    assertThat(cluster.getCount("read.cuts")).isOne();
+    assertThat(cluster.getCount("gate.closings")).isEqualTo(4);
+  }
+
+  @Test
+  void runBehindGatesOnEveryShardIsVoidIfItReadsAnUnstableContext() {
+    Gate notices = commitWithoutApplying(2, run -> run.incrementField(onShard2, 0));
+    Call read = submitRead(this::readBothInLongRun);
+    cluster.clock.runFor(150);
+    notices.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[0, 1]");
+    assertThat(cluster.getCount("read.void_gates")).isOne();
+  }
+
+  @Test
+  void longReadDoesNotNeedAnUnrelatedShard() {
+    cluster.holdMessages(0, 3, ShardMessage.class);
+    cluster.holdMessages(3, 0, ShardMessage.class);
+
+    assertThat(submitRead(this::readBothInLongRun).awaitResult()).isEqualTo("[0, 0]");
+    assertThat(cluster.getCount("read.fallbacks")).isZero();
+  }
+
+  private Object readBothInLongRun(ScriptedRun run) {
+    long firstValue = run.readField(onShard1, 0);
+    var _ = run.getView().continueLongRead(StateView.LONG_READ_STEP_UNITS);
+    return List.of(firstValue, run.readField(onShard2, 0));
   }
 
   private List<Envelope> listSteps(int fromShard, int toShard, Class<? extends ReadMessage> type) {

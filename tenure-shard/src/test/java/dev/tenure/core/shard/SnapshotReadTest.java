@@ -290,7 +290,8 @@ class SnapshotReadTest extends LargeReadScenario {
     ContextKey own = cluster.createContext(1, 2);
     cluster.submitEvent(2, readFields(first, own)).awaitResult();
     Gate prepare = cluster.holdMessages(2, 1, ShardMessage.Prepare.class);
-    Call holder = cluster.submitEvent(2, incrementFields(first, own));
+    Call holder =
+        cluster.submitEvent(2, run -> run.incrementField(first, 0) + run.readField(own, 0));
     cluster.clock.runFor(2);
     Call read = submitRead(readBoth);
     cluster.clock.runFor(1);
@@ -299,8 +300,8 @@ class SnapshotReadTest extends LargeReadScenario {
     prepare.deliverMessages();
 
     assertCommitsWithin(6, read);
-    assertThat(holder.awaitResult()).isEqualTo("[1, 1]");
-    assertThat(writer.awaitResult()).isEqualTo("[2, 1]");
+    assertThat(holder.awaitResult()).isEqualTo("1");
+    assertThat(writer.awaitResult()).isEqualTo("[1, 1]");
     assertThat(cluster.getCount("gate.yields")).isOne();
   }
 

@@ -11,6 +11,7 @@ import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,20 +24,29 @@ public final class SnapshotView implements StateView {
   private final UnitStore store;
   private final ReadSnapshot snapshot;
   private final boolean hasRemoteSnapshots;
+  private final IntPredicate onLongRead;
   private @Nullable RowCursor lastRow;
+  private boolean hasLocatedRemoteContext;
   private boolean hasAssumedValue;
   private boolean hasReadSeed;
+  private boolean isBulkRead;
 
   /**
    * Creates a view of {@code snapshot}, which belongs to {@code store}.
    *
    * @param hasRemoteSnapshots whether {@code base} is a view of a {@link SnapshotCache}
+   * @param onLongRead implements {@link #continueLongRead}
    */
   public SnapshotView(
-      PlanningView base, UnitStore store, ReadSnapshot snapshot, boolean hasRemoteSnapshots) {
+      PlanningView base,
+      UnitStore store,
+      ReadSnapshot snapshot,
+      boolean hasRemoteSnapshots,
+      IntPredicate onLongRead) {
     this.base = base;
     this.ownShard = base.getCoordinatorShard();
     this.store = store;
+    this.onLongRead = onLongRead;
     this.snapshot = snapshot;
     this.hasRemoteSnapshots = hasRemoteSnapshots;
   }
@@ -53,6 +63,25 @@ public final class SnapshotView implements StateView {
     return hasReadSeed;
   }
 
+  public boolean hasLocatedRemoteContext() {
+    return hasLocatedRemoteContext;
+  }
+
+  @Override
+  public boolean continueLongRead(int unitCount) {
+    return onLongRead.test(unitCount);
+  }
+
+  @Override
+  public boolean isBulkRead() {
+    return isBulkRead;
+  }
+
+  /** See {@link #isBulkRead}. */
+  public void markBulkRead() {
+    isBulkRead = true;
+  }
+
   /** A context may have moved or been deleted since the snapshot, so its header there decides. */
   @Override
   public int locateContext(ContextKey context) {
@@ -64,7 +93,9 @@ public final class SnapshotView implements StateView {
         return Header.findHomeShard(ownShard, header);
       }
     }
-    return base.locateContext(context);
+    int shard = base.locateContext(context);
+    hasLocatedRemoteContext |= shard != ownShard;
+    return shard;
   }
 
   @Override

@@ -18,6 +18,9 @@ public interface StateView {
   /** The size of keys and values at which a {@linkplain #scanPage page} may end. */
   int MAX_PAGE_BYTES = 1 << 20;
 
+  /** See {@link #continueLongRead}. */
+  int LONG_READ_STEP_UNITS = 1 << 15;
+
   /** Returns whether {@code page}, which was scanned with {@code limit}, ends its range. */
   static boolean isLastPage(List<Unit> page, int limit) {
     return page.size() < limit && Unit.countBytes(page) < MAX_PAGE_BYTES;
@@ -92,6 +95,23 @@ public interface StateView {
 
   /** Has the summary of {@code context} fetched too, if this run ends in a miss. Never misses. */
   void prefetchContext(ContextKey context);
+
+  /**
+   * Reports that the run has accessed {@code unitCount} units and written none, once for every
+   * {@link #LONG_READ_STEP_UNITS}. Returns whether the next ones have the higher limits of a read,
+   * which they can only if no guard of the run will be validated.
+   */
+  default boolean continueLongRead(int unitCount) {
+    return false;
+  }
+
+  /**
+   * Returns whether the run is known to read so much that a repetition costs more than a fetch of
+   * whole collections. No other event shares what it fetches.
+   */
+  default boolean isBulkRead() {
+    return false;
+  }
 
   /** Makes this run fetch a context's large fields only if it reads them. */
   default void omitLargeFields() {}

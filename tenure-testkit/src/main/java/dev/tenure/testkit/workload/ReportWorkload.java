@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * The transactions of {@link ListAppendWorkload}, of which some are so large that they run on
  * snapshots, behind gates. Few different reports are generated, so that equal calls overlap.
  */
-public final class ReportWorkload extends ListAppendWorkload {
+public sealed class ReportWorkload extends ListAppendWorkload permits HugeReportWorkload {
   /** Makes a transaction use more units than the smallest read that gets a gate. */
   private static final int PROBE_COUNT = 1_024;
 

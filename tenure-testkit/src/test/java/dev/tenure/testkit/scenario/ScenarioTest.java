@@ -9,6 +9,7 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.testkit.PlantedBug;
 import dev.tenure.testkit.history.Violation;
 import dev.tenure.testkit.workload.GraphWorkload;
+import dev.tenure.testkit.workload.HugeReportWorkload;
 import dev.tenure.testkit.workload.ListAppendWorkload;
 import dev.tenure.testkit.workload.MessageWorkload;
 import dev.tenure.testkit.workload.OrderWorkload;
@@ -107,6 +108,12 @@ class ScenarioTest {
             "read.shared_runs",
             "read.snapshot_results",
             "read.void_gates");
+  }
+
+  @Test
+  void readsBehindGatesOnEveryShardAreStrictlySerializable() {
+    assertThat(SeedReport.runSeeds(HugeReportWorkload::new, 1, 8).requireNoFailures().counters())
+        .hasEntrySatisfying("read.unbounded_cuts", count -> assertThat(count).isPositive());
   }
 
   @Test

@@ -14,7 +14,8 @@ public final class ProcessResources {
     REPLICAS,
     OUTCOMES,
     REQUESTS,
-    EVENTS
+    EVENTS,
+    READS
   }
 
   private final int loopCount;

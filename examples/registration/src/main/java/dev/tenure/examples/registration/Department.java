@@ -3,6 +3,7 @@ package dev.tenure.examples.registration;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +199,10 @@ public class Department {
 
   boolean isImporting() {
     return isImporting;
+  }
+
+  Collection<Student> getStudents() {
+    return students.values();
   }
 
   void addStudent(Student student) {

@@ -55,6 +55,10 @@ public class Student {
     return List.copyOf(listingsBySectionId.values());
   }
 
+  int countSections() {
+    return listingsBySectionId.size();
+  }
+
   boolean isMemberOf(String departmentId) {
     return departmentIds.contains(departmentId);
   }

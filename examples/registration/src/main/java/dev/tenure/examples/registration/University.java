@@ -4,8 +4,11 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Tenure;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The root of the ownership graph, and the target of every operation that changes a student.
@@ -41,6 +44,21 @@ public class University {
   public List<String> getDepartmentIds() {
     CatalogImport.requireComplete(isImporting);
     return Ids.sortIds(departments.keySet());
+  }
+
+  /** Returns how many students have each number of sections, all at one instant. */
+  public Map<Integer, Integer> countStudentsBySectionCount() {
+    CatalogImport.requireComplete(isImporting);
+    Set<Student> students = new HashSet<>();
+    Map<Integer, Integer> studentCounts = new TreeMap<>();
+    for (Department department : departments.values()) {
+      for (Student student : department.getStudents()) {
+        if (students.add(student)) {
+          studentCounts.merge(student.countSections(), 1, Integer::sum);
+        }
+      }
+    }
+    return studentCounts;
   }
 
   public int enroll(Student student, Section section) {
