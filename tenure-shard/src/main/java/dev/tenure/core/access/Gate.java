@@ -37,10 +37,6 @@ public final class Gate {
     this.onDrained = onDrained;
   }
 
-  public int getDelayedWriterCount() {
-    return delayedWriterCount;
-  }
-
   /** Returns the first claims of {@code demand} that write behind this gate, or null. */
   @Nullable ContextClaims findGatedClaims(Demand demand) {
     for (int index = 0; index < demand.contexts().size(); index++) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,11 @@ public final class Gates {
       contexts.add(writer.claims.context());
     }
     return contexts;
+  }
+
+  /** Returns how many writers have waited at {@code gate}, or are now queued for its contexts. */
+  public int countDelayedWriters(Gate gate) {
+    return gate.delayedWriterCount + (int) streamQueuedWriters(gate).count();
   }
 
   /** Returns whether {@code demand} would wait at a gate, if its attempt held nothing here. */
@@ -231,13 +237,15 @@ public final class Gates {
    * while the read waits for its other shards.
    */
   private boolean hasQueuedWriter(Gate gate) {
-    return gate.spansShards
-        && table.queuedContexts.stream()
-            .flatMap(access -> access.waiters.stream())
-            .anyMatch(request ->
-                !request.isStalled
-                    && request.demand.rank() == Demand.SHARED_RANK
-                    && gate.findGatedClaims(request.demand) != null);
+    return gate.spansShards && streamQueuedWriters(gate).anyMatch(request -> !request.isStalled);
+  }
+
+  private Stream<ContextRequest> streamQueuedWriters(Gate gate) {
+    return table.queuedContexts.stream()
+        .flatMap(access -> access.waiters.stream())
+        .filter(request ->
+            request.demand.rank() == Demand.SHARED_RANK
+                && gate.findGatedClaims(request.demand) != null);
   }
 
   private static void reportDrain(Gate gate) {

@@ -41,7 +41,7 @@ public sealed interface ReadMessage {
    *
    * @param unstableContexts those that were written since the drain, or that a writer holds
    * @param latestTimeUs the latest time that a writer of the shard has read
-   * @param delayedWriterCount how many writers have waited at the gate
+   * @param delayedWriterCount how many writers have waited at the gate, or are queued behind it
    */
   record SnapshotTaken(ContextHashes unstableContexts, long latestTimeUs, int delayedWriterCount)
       implements ReadMessage {}

@@ -69,7 +69,7 @@ final class ShardSnapshot {
     List<ContextKey> unstable = gates.listHeldContexts();
     unstable.removeIf(context -> !ReadSnapshot.coversContext(context));
     unstable.addAll(getSnapshot().getWrittenContexts());
-    int delayedWriterCount = gate == null ? 0 : gate.getDelayedWriterCount();
+    int delayedWriterCount = gate == null ? 0 : gates.countDelayedWriters(gate);
     openGate();
     return new SnapshotTaken(
         ContextHashes.of(unstable), leader.getLatestTimeUs(), delayedWriterCount);

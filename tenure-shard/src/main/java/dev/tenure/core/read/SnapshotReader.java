@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * prepares its plan.
  */
 public final class SnapshotReader {
-  /** After this many gates the event takes access, if {@link ReadSet#mayTakeAccess}. */
-  private static final int MAX_GATE_COUNT = 4;
+  /**
+   * After this many void gates in a row the event takes access, if {@link ReadSet#mayTakeAccess}.
+   */
+  private static final int MAX_VOID_GATES = 4;
 
   /**
    * A void gate at which more writers have waited does not count. A read's access would stop them
@@ -65,7 +67,7 @@ public final class SnapshotReader {
   private final Consumer<RunResult> onResult;
   private @Nullable ShardSnapshot snapshot;
   private @Nullable SnapshotRun run;
-  private int gateCount;
+  private int voidGateCount;
   private int shardCount = 1;
   private boolean isDisabled;
   private boolean hasRequestedCut;
@@ -199,21 +201,23 @@ public final class SnapshotReader {
     onResult.accept(SnapshotRun.removeFootprint(result));
   }
 
-  /** Waits for a gate on {@code readSet}, unless the event has had too many. */
+  /** Waits for a gate on {@code readSet}, unless that is small. */
   void awaitGate(ReadSet readSet, boolean isShareable) {
-    if (!readSet.isLarge() || (++gateCount > MAX_GATE_COUNT && readSet.mayTakeAccess())) {
-      takeAccess();
-    } else {
+    if (readSet.isLarge()) {
       reads.addCaller(this, readSet, isShareable);
+    } else {
+      takeAccess();
     }
   }
 
-  /** Continues after a void gate, at which {@code delayedWriterCount} writers have waited. */
+  /** Continues after a void gate, whose shards had {@code delayedWriterCount} waiting writers. */
   void repeatGate(ReadSet readSet, boolean isShareable, int delayedWriterCount) {
-    if (delayedWriterCount > MAX_DELAYED_WRITERS) {
-      gateCount = 0;
+    voidGateCount = delayedWriterCount > MAX_DELAYED_WRITERS ? 0 : voidGateCount + 1;
+    if (voidGateCount >= MAX_VOID_GATES && readSet.mayTakeAccess()) {
+      takeAccess();
+    } else {
+      awaitGate(readSet, isShareable);
     }
-    awaitGate(readSet, isShareable);
   }
 
   void repeatFirstRun() {

@@ -174,6 +174,24 @@ class SnapshotCutTest extends LargeReadScenario {
   }
 
   @Test
+  void lostSnapshotsAreNoReasonToTakeAccess() {
+    Gate taking = cluster.holdSteps(0, 1, ReadMessage.TakeSnapshot.class);
+    Call read = submitRead(readBoth);
+    for (int index = 0; index < 10; index++) {
+      cluster.clock.runFor(30);
+      cluster.replaceLeader(1, false);
+      taking.deliverMessages();
+      taking = cluster.holdSteps(0, 1, ReadMessage.TakeSnapshot.class);
+    }
+    cluster.clock.runFor(30);
+    taking.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[0, 0]");
+    assertThat(cluster.getCount("read.lost_snapshots")).isGreaterThan(4);
+    assertThat(cluster.getCount("read.fallbacks")).isZero();
+  }
+
+  @Test
   void lateDuplicateClosesAGateOnlyForARoundTrip() {
     submitRead(readBoth).awaitResult();
     resendFirstStep(1, ReadMessage.CloseGate.class, cluster.getLeader(1));

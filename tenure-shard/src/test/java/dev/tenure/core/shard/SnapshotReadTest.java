@@ -323,6 +323,21 @@ class SnapshotReadTest extends LargeReadScenario {
     notices.deliverMessages();
   }
 
+  /** No writer arrives at the gates, as when the windows of their shards are full. */
+  @Test
+  void readTakesNoAccessWhileManyWritersAreQueued() {
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    List<Call> writes = IntStream.range(0, 20).mapToObj(_ -> submitIncrement(0, first)).toList();
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(2_000);
+    notices.deliverMessages();
+
+    writes.forEach(Call::awaitResult);
+    assertThat(read.awaitResult()).isEqualTo("[21, 0]");
+    assertThat(cluster.getCount("gate.closings")).isGreaterThan(4);
+    assertThat(cluster.getCount("read.fallbacks")).isZero();
+  }
+
   @Test
   void gateHastensTheCommitNoticeOfItsHolder() {
     cluster.submitEvent(3, run -> run.addBelowLimit(first, 0, 9)).awaitResult();
