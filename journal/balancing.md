@@ -1,5 +1,7 @@
 # Balancing by a potential function
 
+[Leaders by load](leaders-by-load.md) supersedes the weights of leaders: the controller now evens out only their counts.
+
 ## Problem
 
 Leaders, replicas and data must even out by themselves. Each handover delays a shard's events and each

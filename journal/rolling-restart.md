@@ -1,5 +1,7 @@
 # Rolling restarts under load
 
+[Leaders by load](leaders-by-load.md) supersedes the request to retain a hot shard.
+
 ## Problem
 Growing from 20 to 40 nodes, restarting each and draining to 30 at 20,000 requests/s refused 3,231 requests, with
 a p99 of 146 ms. TLS handshakes explained [most of the slow seconds](separate-machines.md). The refusals came within 3 s,

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
  */
 final class WorkerPool implements Workers, AutoCloseable {
   private static final long SLOW_TASK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long CPU_TEST_NS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final int MAX_SLOW_TASKS = 256;
   private static final long IDLE_TIMEOUT_SECONDS = 30;
 
@@ -101,6 +102,20 @@ final class WorkerPool implements Workers, AutoCloseable {
     long threadId = Thread.currentThread().threadId();
     long startNs = threads.getThreadCpuTime(threadId);
     return () -> threads.getThreadCpuTime(threadId) - startNs;
+  }
+
+  @Override
+  public void measureCpuShare(Consumer<Double> callback) {
+    submitUrgent(
+        () -> {
+          LongSupplier cpuTimer = startCpuTimer();
+          long startNs = System.nanoTime();
+          while (System.nanoTime() - startNs < CPU_TEST_NS) {
+            Thread.onSpinWait();
+          }
+          return Math.min(1, (double) cpuTimer.getAsLong() / (System.nanoTime() - startNs));
+        },
+        callback);
   }
 
   @Override

@@ -33,8 +33,7 @@ sealed interface ClusterMessage extends Message {
               reader.readList(ReplicaReport::readFrom),
               StorageUsage.readFrom(reader));
       case Split.TAG -> new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
-      case RetainLeadership.TAG -> new RetainLeadership(reader.readVarInt(), reader.readVarLong());
-      case DominantShard.TAG -> new DominantShard(reader.readVarInt(), reader.readVarLong());
+      case Load.TAG -> new Load(LoopLoad.readFrom(reader), reader.readBoolean());
       case ForeignCluster.TAG -> new ForeignCluster();
       case Unreachable.TAG -> new Unreachable(reader.readBoolean());
       case Ping.TAG -> new Ping();
@@ -168,23 +167,14 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
-  /** Asks the controller to make the sender, which leads {@code shard}, its preferred leader. */
-  record RetainLeadership(int shard, long assignmentVersion) implements ClusterMessage {
-    static final int TAG = 8;
+  /** The sender's load, which {@code needsAnswer} if the sender may want to hand over a shard. */
+  record Load(LoopLoad load, boolean needsAnswer) implements ClusterMessage {
+    static final int TAG = 16;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(shard).writeVarLong(assignmentVersion);
-    }
-  }
-
-  /** Asks the controller to take the other shards off the sender, which leads {@code shard}. */
-  record DominantShard(int shard, long eventsPerSecond) implements ClusterMessage {
-    static final int TAG = 15;
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(shard).writeVarLong(eventsPerSecond);
+      load.writeTo(writer.writeByte(TAG));
+      writer.writeBoolean(needsAnswer);
     }
   }
 

@@ -55,10 +55,6 @@ final class ClusterMonitor {
     }
   }
 
-  void recordSurge(int shard, double eventsPerSecond) {
-    rateEstimators.computeIfAbsent(shard, _ -> new RateEstimator()).recordSurge(eventsPerSecond);
-  }
-
   ClusterView createView(ClusterMap map, long nowNs, Duration failureTimeout) {
     histories
         .keySet()

@@ -2,7 +2,6 @@ package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
@@ -10,7 +9,6 @@ import dev.tenure.core.placement.ClusterMessage.MapUpdate;
 import dev.tenure.core.placement.ClusterMessage.MapVersion;
 import dev.tenure.core.placement.ClusterMessage.Poll;
 import dev.tenure.core.placement.ClusterMessage.Report;
-import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -101,33 +99,6 @@ public final class Controller {
         && map.members().size() + loopCount <= FoundingPlan.MAX_NODE_COUNT) {
       environment.counters().increment("placement.members_admitted");
       commitMap(MapEdits.setLoopCount(map.withMember(member), member.address(), loopCount));
-    }
-  }
-
-  /** Ignores a request that predates the assignment, so that it never reverts a planned change. */
-  void retainLeader(Address leader, RetainLeadership request) {
-    if (!options.isBalancerEnabled() || !map.hasShard(request.shard())) {
-      return;
-    }
-    Assignment assignment = map.getAssignment(request.shard());
-    if (assignment.version() == request.assignmentVersion()
-        && !assignment.isFounding()
-        && assignment.replicas().indexOf(leader) > 0) {
-      environment.counters().increment("placement.leaders_retained");
-      commitMap(map.withAssignment(request.shard(), assignment.withPreferredLeader(leader)));
-    }
-  }
-
-  /** Balances the shards of {@code leader} at once, by the rate that it has measured itself. */
-  void relieveLeader(Address leader, ClusterMessage.DominantShard notice) {
-    if (!options.isBalancerEnabled() || !map.hasShard(notice.shard())) {
-      return;
-    }
-    monitor.recordSurge(notice.shard(), (double) notice.eventsPerSecond());
-    MapDraft draft = createDraft();
-    if (draft.isHealthy() && !draft.hasMoves()) {
-      LeaderBalancer.planTransfersFrom(leader, draft);
-      commitMap(draft.getMap());
     }
   }
 

@@ -53,7 +53,7 @@ final class HealthService {
   private final Address self;
   private final MapService maps;
   private final ReplicationHost replication;
-  private final HotShardDetector hotShards;
+  private final LoadMonitor loads;
   private final StallMeter stalls;
   private final LinkMonitor links;
   private final ListenerMonitor listeners;
@@ -71,15 +71,12 @@ final class HealthService {
   private boolean wasAvoided;
 
   HealthService(
-      Environment environment,
-      MapService maps,
-      ReplicationHost replication,
-      HotShardDetector hotShards) {
+      Environment environment, MapService maps, ReplicationHost replication, LoadMonitor loads) {
     this.environment = environment;
     this.self = environment.network().getLocalAddress();
     this.maps = maps;
     this.replication = replication;
-    this.hotShards = hotShards;
+    this.loads = loads;
     this.stalls = new StallMeter(environment.scheduler());
     this.links = new LinkMonitor(environment, maps);
     this.listeners = new ListenerMonitor(environment, maps);
@@ -184,7 +181,7 @@ final class HealthService {
     onMetadataGroupChanged();
     List<PeerStatus> peers = replication.getPeers();
     listeners.probePeers(peers);
-    if (hotShards.hasEvents()) {
+    if (loads.hasEvents()) {
       peers.forEach(peer -> links.monitorLink(peer.address()));
     }
     links.retainMembers(getMap());
@@ -199,7 +196,7 @@ final class HealthService {
             stalls.summarizeCoreWait(),
             links.listFaults(),
             listeners.isUnreachable(),
-            hotShards.hasHotShard());
+            loads.hasHotShard());
     boolean isDue =
         report.hasUrgentSymptoms()
             || (lastReport != null && lastReport.hasUrgentSymptoms())

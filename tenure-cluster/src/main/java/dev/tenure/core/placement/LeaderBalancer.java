@@ -8,19 +8,21 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
 /**
- * Changes preferred leaders in a healthy cluster, to even out the number and the event rate of the
- * shards that each node leads. The node that leads a very hot shard ends up leading no other.
+ * Changes preferred leaders in a healthy cluster, to even out the number of shards that prefer each
+ * loop. The loops even out their load themselves, with {@link Handovers}.
  *
  * <p>A shard can be led only by its replicas, so a busy node may have no idle peer. The balancer
  * therefore searches breadth first for a <em>chain</em>, in which each node hands one shard to the
  * next.
  */
 final class LeaderBalancer {
-  private static final double MIN_MEAN_EVENTS_PER_SECOND = 100;
+  /** A hot shard with this many times the mean rate keeps its leader, whose JVM is warm. */
+  private static final int MIN_PINNED_RATE_RATIO = 3;
 
   /** Each handover delays a shard's events briefly, so few shards hand over at the same time. */
   private static final int SHARDS_PER_CONCURRENT_CHAIN = 20;
@@ -32,11 +34,12 @@ final class LeaderBalancer {
   static void planTransfers(MapDraft draft) {
     int shardCount = draft.getMap().getShardCount();
     if (draft.getView().eventRates().size() < shardCount) {
-      // A new controller would otherwise take a hot shard for idle, and undo its predecessor's
-      // work.
+      // A new controller would otherwise take a hot shard for idle, and move it.
       return;
     }
-    LoadTable table = createTable(draft);
+    LoadTable table =
+        new LoadTable(
+            draft.getMap(), _ -> 0, 1, assignment -> List.of(assignment.getPreferredLeader()));
     for (int count = 0; count < Math.ceilDiv(shardCount, SHARDS_PER_CONCURRENT_CHAIN); count++) {
       List<Shift> chain = findChain(draft, table);
       if (chain.isEmpty()) {
@@ -44,24 +47,6 @@ final class LeaderBalancer {
       }
       applyChain(chain, draft, table);
     }
-  }
-
-  /** Plans every worthwhile chain that starts at {@code source}. An unknown rate counts as 0. */
-  static void planTransfersFrom(Address source, MapDraft draft) {
-    LoadTable table = createTable(draft);
-    for (List<Shift> chain = findChainFrom(source, draft, table);
-        !chain.isEmpty();
-        chain = findChainFrom(source, draft, table)) {
-      applyChain(chain, draft, table);
-    }
-  }
-
-  private static LoadTable createTable(MapDraft draft) {
-    return new LoadTable(
-        draft.getMap(),
-        shard -> draft.getView().eventRates().getOrDefault(shard, 0.0),
-        MIN_MEAN_EVENTS_PER_SECOND,
-        assignment -> List.of(assignment.getPreferredLeader()));
   }
 
   private static void applyChain(List<Shift> chain, MapDraft draft, LoadTable table) {
@@ -93,7 +78,7 @@ final class LeaderBalancer {
     while (!chains.isEmpty()) {
       List<Shift> prefix = chains.remove();
       for (Shift shift :
-          getHandovers(prefix.isEmpty() ? source : prefix.getLast().destination(), draft, table)) {
+          getHandovers(prefix.isEmpty() ? source : prefix.getLast().destination(), draft)) {
         List<Shift> chain = new ArrayList<>(prefix);
         chain.add(shift);
         if (table.isWorthwhile(chain)) {
@@ -108,17 +93,20 @@ final class LeaderBalancer {
   }
 
   /** Starts with the lightest shard, whose handover delays the fewest events. */
-  private static List<Shift> getHandovers(Address leader, MapDraft draft, LoadTable table) {
+  private static List<Shift> getHandovers(Address leader, MapDraft draft) {
+    Map<Integer, Double> rates = draft.getView().eventRates();
+    double meanRate = rates.values().stream().mapToDouble(rate -> rate).average().orElse(0);
+    double minPinnedRate = Math.max(LoadRules.MIN_HOT_RATE, MIN_PINNED_RATE_RATIO * meanRate);
     List<Shift> handovers = new ArrayList<>();
     for (int shard : draft.getAssignedShards(leader)) {
       List<Address> replicas = draft.getMap().getAssignment(shard).replicas();
-      if (replicas.getFirst().equals(leader)) {
+      if (replicas.getFirst().equals(leader) && rates.getOrDefault(shard, 0.0) < minPinnedRate) {
         replicas.stream()
             .skip(1)
             .forEach(follower -> handovers.add(new Shift(shard, leader, follower)));
       }
     }
-    handovers.sort(Comparator.comparingDouble(shift -> table.getWeight(shift.shard())));
+    handovers.sort(Comparator.comparingDouble(shift -> rates.getOrDefault(shift.shard(), 0.0)));
     return handovers;
   }
 }

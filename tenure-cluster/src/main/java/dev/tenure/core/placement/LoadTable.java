@@ -80,10 +80,6 @@ final class LoadTable {
     return gain > maxWeight * meanWeight;
   }
 
-  double getWeight(int shard) {
-    return weights[shard];
-  }
-
   void applyShift(Shift shift) {
     addShift(shift, loads);
   }

@@ -6,7 +6,6 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.ClusterMessage.Admit;
 import dev.tenure.core.placement.ClusterMessage.Poll;
 import dev.tenure.core.placement.ClusterMessage.Report;
-import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.placement.ClusterMessage.Split;
 import dev.tenure.core.replication.ReplicationHost;
 import dev.tenure.core.replication.StateMachine;
@@ -23,6 +22,8 @@ public final class PlacementService {
   private final ReplicationHost replication;
   private final LocalShards shards;
   private final HealthService health;
+  private final LoadMonitor loads;
+  private final Handovers handovers;
   private final Reconciler reconciler;
   private final MetadataStateMachine metadata;
 
@@ -35,9 +36,11 @@ public final class PlacementService {
     this.maps = maps;
     this.replication = replication;
     this.shards = shards;
-    HotShardDetector hotShards = new HotShardDetector(shards);
-    this.health = new HealthService(environment, maps, replication, hotShards);
-    this.reconciler = new Reconciler(environment, replication, shards, maps, hotShards, health);
+    this.loads = new LoadMonitor(environment, maps, shards);
+    this.health = new HealthService(environment, maps, replication, loads);
+    this.handovers =
+        new Handovers(environment, replication, loads, health, options.isBalancerEnabled());
+    this.reconciler = new Reconciler(environment, replication, shards, maps, loads, handovers);
     this.metadata =
         new MetadataStateMachine(
             maps.getStore(), replica -> new Controller(environment, maps, replica, options));
@@ -47,7 +50,7 @@ public final class PlacementService {
   public void start() {
     maps.setPlacementHandler(this::handleMessage);
     reconciler.start();
-    health.start(reconciler::evacuateShards);
+    health.start(handovers::evacuateShards);
   }
 
   public void updateMap(ClusterMap map) {
@@ -109,7 +112,7 @@ public final class PlacementService {
     replication.announceStop();
     int handoverCount = 0;
     for (int shard : replication.getGroups()) {
-      if (reconciler.handOverShard(shard, attemptCount == 0 ? handoverCount : attemptCount)) {
+      if (handovers.handOverShard(shard, attemptCount == 0 ? handoverCount : attemptCount)) {
         handoverCount++;
       }
     }
@@ -129,10 +132,8 @@ public final class PlacementService {
       controller.handleReport(report);
     } else if (message instanceof Admit admit && controller != null) {
       controller.admitMember(admit.member(), admit.loopCount());
-    } else if (message instanceof RetainLeadership request && controller != null) {
-      controller.retainLeader(sender, request);
-    } else if (message instanceof ClusterMessage.DominantShard notice && controller != null) {
-      controller.relieveLeader(sender, notice);
+    } else if (message instanceof ClusterMessage.Load load) {
+      loads.recordPeerLoad(sender, load);
     }
   }
 }

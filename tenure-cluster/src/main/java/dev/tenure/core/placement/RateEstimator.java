@@ -10,8 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Estimates the sustained event rate of one shard as the median over its last few windows. A burst
- * or a dip that is shorter than half of them does not change the estimate, however large it is,
- * unless it is recorded as a surge.
+ * or a dip that is shorter than half of them does not change the estimate, however large it is.
  */
 final class RateEstimator {
   private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(5);
@@ -22,8 +21,6 @@ final class RateEstimator {
   private long windowTerm;
   private long windowStartCount;
   private long windowStartNs;
-  private double surgeRate;
-  private int remainingSurgeWindowCount;
 
   /**
    * Records the {@code eventCount} of the leader of {@code term}. Each leader has its own count.
@@ -35,7 +32,6 @@ final class RateEstimator {
         return;
       }
       windowRates.addLast(Math.max(0, eventCount - windowStartCount) * 1e9 / elapsedNs);
-      remainingSurgeWindowCount = Math.max(0, remainingSurgeWindowCount - 1);
       if (windowRates.size() > MAX_WINDOW_COUNT) {
         windowRates.removeFirst();
       }
@@ -45,20 +41,13 @@ final class RateEstimator {
     windowStartNs = nowNs;
   }
 
-  /** Raises the estimate to {@code rate}, until the median can show whether that has lasted. */
-  void recordSurge(double rate) {
-    surgeRate = rate;
-    remainingSurgeWindowCount = MIN_WINDOW_COUNT + 1;
-  }
-
-  /** Returns events per second, or nothing without a surge or enough windows. */
+  /** Returns events per second, or nothing without enough windows. */
   OptionalDouble getRate() {
-    boolean hasSurge = remainingSurgeWindowCount > 0;
     if (windowRates.size() < MIN_WINDOW_COUNT) {
-      return hasSurge ? OptionalDouble.of(surgeRate) : OptionalDouble.empty();
+      return OptionalDouble.empty();
     }
     List<Double> rates = new ArrayList<>(windowRates);
     Collections.sort(rates);
-    return OptionalDouble.of(Math.max(rates.get((rates.size() - 1) / 2), hasSurge ? surgeRate : 0));
+    return OptionalDouble.of(rates.get((rates.size() - 1) / 2));
   }
 }

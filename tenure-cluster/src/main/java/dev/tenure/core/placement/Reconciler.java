@@ -6,20 +6,12 @@ import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
-import dev.tenure.core.placement.ClusterMessage.RetainLeadership;
 import dev.tenure.core.placement.ReplicaReport.Role;
 import dev.tenure.core.replication.GroupStatus;
-import dev.tenure.core.replication.PeerStatus;
 import dev.tenure.core.replication.ReplicationHost;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -33,32 +25,13 @@ import java.util.concurrent.TimeUnit;
 final class Reconciler {
   private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * How long a preferred leader must stay healthy to get a shard back, so a flapping one never
-   * does.
-   */
-  private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
-
-  private static final long TRANSFER_RETRY_NS = TimeUnit.SECONDS.toNanos(3);
-
-  /** How long before a hot shard's return its leader starts asking to retain it. */
-  private static final long RETENTION_LEAD_NS = TimeUnit.SECONDS.toNanos(2);
-
   private final Environment environment;
   private final Address self;
   private final ReplicationHost replication;
   private final LocalShards shards;
   private final MapService maps;
-  private final HotShardDetector hotShards;
-  private final HealthService health;
-
-  /** For each shard that is led here while its preferred leader is healthy, when to hand over. */
-  private final Map<Integer, Long> transferTimesNs = new HashMap<>();
-
-  /** Shards whose handover was planned while this node led them. They need no return delay. */
-  private final Set<Integer> plannedTransfers = new HashSet<>();
-
-  private final Map<Integer, Integer> evacuationAttemptCounts = new HashMap<>();
+  private final LoadMonitor loads;
+  private final Handovers handovers;
 
   private ClusterMap map;
 
@@ -67,15 +40,15 @@ final class Reconciler {
       ReplicationHost replication,
       LocalShards shards,
       MapService maps,
-      HotShardDetector hotShards,
-      HealthService health) {
+      LoadMonitor loads,
+      Handovers handovers) {
     this.environment = environment;
     this.self = environment.network().getLocalAddress();
     this.replication = replication;
     this.shards = shards;
     this.maps = maps;
-    this.hotShards = hotShards;
-    this.health = health;
+    this.loads = loads;
+    this.handovers = handovers;
     this.map = Objects.requireNonNull(maps.getMap());
   }
 
@@ -102,8 +75,7 @@ final class Reconciler {
         replication.joinGroup(shard, assignment.getHosts());
       }
       if (assignment.handoverVersion() != previousMap.getAssignment(shard).handoverVersion()) {
-        plannedTransfers.add(shard);
-        transferTimesNs.remove(shard);
+        handovers.planTransfer(shard);
       }
       reconcileShard(shard);
     }
@@ -114,9 +86,7 @@ final class Reconciler {
     replication.requireGeneration(shard, assignment.generation(), assignment.getHosts());
     GroupStatus status = replication.getStatus(shard);
     if (status == null || !status.isLeader()) {
-      plannedTransfers.remove(shard);
-      transferTimesNs.remove(shard);
-      evacuationAttemptCounts.remove(shard);
+      handovers.forgetShard(shard);
       return;
     }
     if (Generations.getGeneration(status.term()) > assignment.generation()) {
@@ -124,47 +94,7 @@ final class Reconciler {
       maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
     }
     replication.changeMembers(shard, assignment.replicas(), assignment.version());
-    Address preferredLeader = assignment.getPreferredLeader();
-    if (!isStale(assignment, status)
-        && findSuccessors(status).stream().anyMatch(peer -> peer.address().equals(preferredLeader))
-        && health.isEligibleLeader(preferredLeader)) {
-      transferWhenDue(shard, assignment);
-    } else if (transferTimesNs.remove(shard) != null) {
-      plannedTransfers.remove(shard);
-    }
-  }
-
-  /**
-   * Asks another replica to take over {@code shard}, and returns false if this node does not lead
-   * it or no replica can. A hot shard goes to the replica with the longest uptime. For other
-   * shards, consecutive values of {@code rotation} choose different replicas.
-   */
-  boolean handOverShard(int shard, int rotation) {
-    GroupStatus status = replication.getStatus(shard);
-    if (status == null || !self.equals(status.leader())) {
-      return false;
-    }
-    // A degraded node is a better successor than none.
-    List<PeerStatus> successors = findEligibleSuccessors(status);
-    return transferShard(
-        shard, successors.isEmpty() ? findSuccessors(status) : successors, rotation);
-  }
-
-  /** Hands over the shards that this node leads, because it is avoided. Call it repeatedly. */
-  void evacuateShards() {
-    int handoverCount = 0;
-    for (int shard : replication.getGroups()) {
-      GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
-      if (status.isLeader()) {
-        // A successor that lags is refused, so repeated attempts alternate between them.
-        int attemptCount = evacuationAttemptCounts.merge(shard, 1, Integer::sum);
-        List<PeerStatus> successors = findEligibleSuccessors(status);
-        if (attemptCount > 1 && !successors.isEmpty()) {
-          successors = List.of(successors.get(attemptCount % successors.size()));
-        }
-        handoverCount += transferShard(shard, successors, handoverCount) ? 1 : 0;
-      }
-    }
+    handovers.returnShardWhenDue(shard, status, map);
   }
 
   ClusterMessage.Report createNodeReport() {
@@ -217,47 +147,24 @@ final class Reconciler {
     return reports;
   }
 
-  private boolean transferShard(int shard, List<PeerStatus> successors, int rotation) {
-    if (successors.isEmpty()) {
-      return false;
-    }
-    PeerStatus successor =
-        hotShards.isHot(shard)
-            ? Collections.max(successors, Comparator.comparingLong(PeerStatus::uptimeNs))
-            : successors.get(rotation % successors.size());
-    replication.transferLeadership(shard, successor.address());
-    return true;
-  }
-
   private void reconcilePeriodically() {
-    hotShards.sampleRates(replication.getGroups(), environment.scheduler().getNowNs());
+    List<Integer> hostedShards =
+        replication.getGroups().stream()
+            .filter(shard -> shard != ClusterMap.METADATA_SHARD)
+            .toList();
+    loads.sampleLoad(
+        map,
+        hostedShards,
+        hostedShards.stream()
+            .filter(shard -> Objects.requireNonNull(replication.getStatus(shard)).isLeader())
+            .toList());
     replication.getGroups().forEach(this::reconcileShard);
-    reportDominantShard();
+    handovers.shedLoad(map);
     if (map.findMember(self) == null && !replication.getGroups().isEmpty()) {
       // A recovered map can lack this node, which the controller then does not poll.
       maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
     }
     environment.scheduler().schedule(INTERVAL_NS, this::reconcilePeriodically);
-  }
-
-  /** The controller's own rates follow a new load too slowly for a loop that it saturates. */
-  private void reportDominantShard() {
-    List<Integer> preferredShards =
-        replication.getGroups().stream()
-            .filter(shard ->
-                shard != ClusterMap.METADATA_SHARD
-                    && map.getAssignment(shard).getPreferredLeader().equals(self))
-            .toList();
-    if (preferredShards.size() > 1) {
-      for (int shard : preferredShards) {
-        hotShards
-            .findDominantRate(shard)
-            .ifPresent(rate ->
-                maps.sendToAll(
-                    map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(),
-                    new ClusterMessage.DominantShard(shard, (long) rate)));
-      }
-    }
   }
 
   /**
@@ -281,42 +188,6 @@ final class Reconciler {
     if (shard != ClusterMap.METADATA_SHARD) {
       shards.removeShard(shard);
     }
-  }
-
-  /**
-   * A hot shard returns only if the controller does not make this node its preferred leader in
-   * time. The balancer then moves lighter shards instead.
-   */
-  private void transferWhenDue(int shard, Assignment assignment) {
-    long nowNs = environment.scheduler().getNowNs();
-    boolean isPlanned = plannedTransfers.contains(shard);
-    long remainingNs =
-        transferTimesNs.computeIfAbsent(shard, _ -> nowNs + (isPlanned ? 0 : RETURN_DELAY_NS))
-            - nowNs;
-    if (remainingNs <= 0) {
-      transferTimesNs.put(shard, nowNs + TRANSFER_RETRY_NS);
-      environment.counters().increment("placement.leadership_transfers");
-      replication.transferLeadership(shard, assignment.getPreferredLeader());
-    } else if (remainingNs <= RETENTION_LEAD_NS && !isPlanned && hotShards.isHot(shard)) {
-      maps.sendToAll(
-          map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(),
-          new RetainLeadership(shard, assignment.version()));
-    }
-  }
-
-  /** Returns the other voters that are alive and have a working disk, sorted by address. */
-  private List<PeerStatus> findSuccessors(GroupStatus status) {
-    return replication.getPeers().stream()
-        .filter(peer ->
-            status.voters().contains(peer.address()) && peer.isAlive() && peer.isDiskHealthy())
-        .sorted(Comparator.comparing(PeerStatus::address))
-        .toList();
-  }
-
-  private List<PeerStatus> findEligibleSuccessors(GroupStatus status) {
-    return findSuccessors(status).stream()
-        .filter(peer -> health.isEligibleLeader(peer.address()))
-        .toList();
   }
 
   private Role getRole(GroupStatus status) {

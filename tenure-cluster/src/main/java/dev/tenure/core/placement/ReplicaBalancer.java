@@ -120,9 +120,7 @@ final class ReplicaBalancer {
         }
         Optional<Shift> found =
             draft.getAssignedShards(source).stream()
-                .filter(shard ->
-                    canMoveLeader
-                        || !draft.getMap().getAssignment(shard).getPreferredLeader().equals(source))
+                .filter(shard -> canMoveLeader || !isLeader(draft, shard, source))
                 .map(shard -> new Shift(shard, source, destination))
                 .filter(shift ->
                     getOverlapChange(draft, shift) <= 0
@@ -179,5 +177,11 @@ final class ReplicaBalancer {
         shift.shard(),
         assignment.withReplacement(shift.source(), shift.destination()),
         counterName);
+  }
+
+  private static boolean isLeader(MapDraft draft, int shard, Address node) {
+    ReplicaReport leader = draft.getView().findLeader(shard);
+    return draft.getMap().getAssignment(shard).getPreferredLeader().equals(node)
+        || (leader != null && leader.node().equals(node));
   }
 }

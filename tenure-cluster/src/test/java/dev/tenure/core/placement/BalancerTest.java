@@ -3,7 +3,6 @@ package dev.tenure.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.ClusterMessage.Split;
 import java.util.List;
@@ -98,37 +97,6 @@ class BalancerTest {
       assertThat(model.getReplicas(shard)).extracting(Member::zone).doesNotHaveDuplicates();
     }
     assertThat(model.countPerNode(model::getHostedShards)).containsOnly(3);
-  }
-
-  @Test
-  void givesAVeryHotShardANodeOfItsOwnUntilItCools() {
-    ClusterModel model = ClusterModel.createSettled(40);
-    Address leader = model.map.getAssignment(5).getPreferredLeader();
-    model.eventRates.replaceAll((shard, _) -> shard == 5 ? 6000.0 : 180.0);
-    model.sweepUntilStable();
-
-    assertThat(model.getLedShards(leader)).containsExactly(5);
-    assertThat(model.getCount("leaders_balanced")).isEqualTo(1);
-
-    model.eventRates.put(5, 180.0);
-    model.sweepUntilStable();
-
-    assertThat(model.countPerNode(model::getLedShards)).containsOnly(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void movesTheOtherShardsOfAnOverloadedLeaderAndNotTheHotShard(int hotShard) {
-    ClusterModel model = ClusterModel.createSettled(3);
-    model.eventRates.replaceAll((shard, _) -> shard == hotShard ? 6000.0 : 180.0);
-    model.sweepUntilStable();
-    Assignment assignment = model.map.getAssignment(hotShard);
-    Address successor = assignment.replicas().getLast();
-    model.editMap(map -> map.withAssignment(hotShard, assignment.withPreferredLeader(successor)));
-
-    model.sweepUntilStable();
-
-    assertThat(model.getLedShards(successor)).containsExactly(hotShard);
   }
 
   @ParameterizedTest

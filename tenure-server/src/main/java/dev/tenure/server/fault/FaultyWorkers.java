@@ -55,6 +55,11 @@ final class FaultyWorkers implements Workers {
     return delegate.startCpuTimer();
   }
 
+  @Override
+  public void measureCpuShare(Consumer<Double> callback) {
+    delegate.measureCpuShare(callback);
+  }
+
   void unblockThreads() {
     if (!faults.isActive(NodeFault.BLOCK_WORKERS)) {
       faultRemoval.complete(true);

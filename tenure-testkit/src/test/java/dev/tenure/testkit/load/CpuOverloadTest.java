@@ -65,8 +65,17 @@ class CpuOverloadTest {
   @Nested
   @TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
   class WithBalancer {
-    /** The node that leads only the counter's shard handles a prepare and a commit per event. */
-    private static final int RELIEVED_CAPACITY = 5_000;
+    private static final int MESSAGES_PER_SECOND =
+        (int) Duration.ofSeconds(1).dividedBy(MESSAGE_COST);
+
+    /** The other counter of one event in 16 is on the same shard, so that event is one message. */
+    private static final int LOCAL_EVENT_RATE = 3 * CAPACITY / 16;
+
+    /**
+     * The node that leads only the counter's shard handles a prepare and a commit per other event.
+     */
+    private static final int RELIEVED_CAPACITY =
+        LOCAL_EVENT_RATE + (MESSAGES_PER_SECOND - LOCAL_EVENT_RATE) / 2;
 
     @Test
     void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
@@ -76,7 +85,7 @@ class CpuOverloadTest {
 
   private void assertThreefoldLoadKeepsGoodput(int maxGoodput, int expectedHandoverCount) {
     List<Long> initialFailureCounts = countLeaderFailures();
-    long initialHandoverCount = getCount("placement.leaders_balanced");
+    long initialHandoverCount = getCount("placement.leaders_shed");
     Phase onset = load.runPhase(3 * CAPACITY, 2_000, 5);
     Phase overload = load.runPhase(3 * CAPACITY, 4_000, 5);
     Phase recovery = load.runPhase(NORMAL_RATE, 2_000);
@@ -89,7 +98,7 @@ class CpuOverloadTest {
         .allMatch(reason -> reason.toString().startsWith("overloaded"));
     assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
 
-    assertThat(getCount("placement.leaders_balanced") - initialHandoverCount)
+    assertThat(getCount("placement.leaders_shed") - initialHandoverCount)
         .isEqualTo(expectedHandoverCount);
     assertThat(onset.commitCount / 2).isGreaterThan(NORMAL_RATE);
     assertThat(overload.commitCount / 4).isBetween(NORMAL_RATE, maxGoodput);
@@ -158,7 +167,7 @@ class CpuOverloadTest {
   /** Returns the counts of unplanned elections, of leader timeouts and of lost majorities. */
   private List<Long> countLeaderFailures() {
     return List.of(
-        getCount("replication.elections_started") - getCount("placement.leaders_balanced"),
+        getCount("replication.elections_started") - getCount("placement.leaders_shed"),
         getCount("replication.leader_timeouts"),
         getCount("replication.majorities_lost"));
   }

@@ -108,19 +108,14 @@ class ElasticityTest {
   void takesOtherShardsOffTheLeaderOfAHotShard() {
     SimulatedCluster cluster = Clusters.startCluster(3);
     SimulatedNode leader = cluster.awaitLeader(0);
-    Ref<TreeNode> root = Clusters.createOnShard(cluster, 0);
-    cluster.getClient().call(root, TreeNode::addChildren, 3);
-    List<IncrementLoad> loads =
-        getChildren(root, 3).stream()
-            .map(child -> new IncrementLoad(cluster, List.of(child)))
-            .toList();
+    List<IncrementLoad> loads = startHotShard(cluster);
 
     cluster.runFor(Duration.ofSeconds(40));
 
+    assertThat(Clusters.getLedShards(leader)).containsExactly(0);
+    assertThat(cluster.getCounters()).containsEntry("replication.leadership_transfers", 1L);
     loads.forEach(IncrementLoad::stop);
     loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
-    assertThat(Clusters.getLedShards(leader)).containsExactly(0);
-    assertThat(cluster.getCounters()).containsEntry("placement.leaders_balanced", 1L);
   }
 
   @Test
@@ -139,12 +134,10 @@ class ElasticityTest {
         "the node that was not restarted leads only the hot shard",
         () -> {
           assertThat(cluster.findLeader(0)).contains(followers.getLast());
-          return Clusters.getLedShards(followers.getLast()).size() == 1
-              && Clusters.getMap(cluster)
-                  .getAssignment(0)
-                  .getPreferredLeader()
-                  .equals(followers.getLast().getAddress());
+          return Clusters.getLedShards(followers.getLast()).size() == 1;
         });
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(Clusters.getLedShards(followers.getLast())).containsExactly(0);
 
     loads.forEach(IncrementLoad::stop);
     loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
@@ -170,7 +163,6 @@ class ElasticityTest {
     assertThat(cluster.findLeader(0)).contains(leader);
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader(0)).contains(leader);
-    assertThat(cluster.getCounters()).doesNotContainKey("placement.leaders_retained");
     loads.forEach(IncrementLoad::stop);
     loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));
   }

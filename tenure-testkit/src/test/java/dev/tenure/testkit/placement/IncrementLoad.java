@@ -16,16 +16,20 @@ import java.util.stream.IntStream;
 
 /** Increments counters at a steady rate in the background, and checks them against the outcomes. */
 final class IncrementLoad {
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
   private final SimulatedCluster cluster;
   private final TenureClient client;
   private final List<Ref<TreeNode>> targets;
   private final List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
+  private final long intervalNs;
   private long maxLatencyNs;
   private boolean isStopped;
 
   IncrementLoad(SimulatedCluster cluster, List<Ref<TreeNode>> targets) {
+    this(cluster, targets, 100);
+  }
+
+  IncrementLoad(SimulatedCluster cluster, List<Ref<TreeNode>> targets, int eventsPerSecond) {
+    this.intervalNs = TimeUnit.SECONDS.toNanos(1) / eventsPerSecond;
     this.cluster = cluster;
     this.client = cluster.getClient();
     this.targets = targets;
@@ -87,6 +91,6 @@ final class IncrementLoad {
             .submit(target, TreeNode::incrementCount)
             .whenComplete(
                 (_, _) -> maxLatencyNs = Math.max(maxLatencyNs, simulation.getNowNs() - startNs)));
-    simulation.schedule(INTERVAL_NS, this::submitIncrement);
+    simulation.schedule(intervalNs, this::submitIncrement);
   }
 }

@@ -252,7 +252,7 @@ class LoopsTest {
     loads.forEach(IncrementLoad::stop);
 
     assertThat(cluster.findLeaderLoop(4)).contains(hotLoop);
-    assertThat(cluster.getCounters()).containsEntry("placement.leaders_balanced", 1L);
+    assertThat(cluster.getCounters()).containsEntry("replication.leadership_transfers", 1L);
     Clusters.waitUntil(
         cluster, "the loop leads two shards", () -> hotLoop.getNode().getLeaders().size() == 2);
     loads.forEach(load -> load.verifyAllCommitted(Clusters.HANDOVER_LATENCY));

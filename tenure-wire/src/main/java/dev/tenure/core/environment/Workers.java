@@ -33,6 +33,14 @@ public interface Workers {
   }
 
   /**
+   * Keeps a thread runnable for a few time slices, and then passes {@code callback}, on the loop,
+   * the share of that time for which it ran. The share is 1 if it cannot be measured.
+   */
+  default void measureCpuShare(Consumer<Double> callback) {
+    callback.accept(1.0);
+  }
+
+  /**
    * Reports that {@code task} has been told to abort. A real task polls for that itself, but a
    * simulated one has already run, and only its remaining duration can end.
    */

@@ -1,0 +1,66 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * The load of one loop in its last second.
+ *
+ * @param shards those that it leads, without the metadata group
+ * @param busyPercent its CPU time, in percent of one core
+ * @param messageCostNs the CPU time that each further message of a shard would cost it as the
+ *     leader
+ * @param cpuPercent how much of a core it can get, or 100 if it has not tested that
+ */
+record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int cpuPercent) {
+  /** The requests and messages per second of one shard's leader. */
+  record ShardLoad(int shard, int messageRate) {
+    /** An idle shard weighs as much as this rate, so idle loops compare their shard counts. */
+    private static final int IDLE_WEIGHT = 100;
+
+    long getWeight() {
+      return (long) IDLE_WEIGHT + messageRate;
+    }
+  }
+
+  static final LoopLoad IDLE = new LoopLoad(List.of(), 0, 0, 100);
+
+  static LoopLoad readFrom(ByteReader reader) {
+    return new LoopLoad(
+        reader.readList(_ -> new ShardLoad(reader.readVarInt(), reader.readVarInt())),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeList(
+            shards, (load, _) -> writer.writeVarInt(load.shard()).writeVarInt(load.messageRate()))
+        .writeVarInt(busyPercent)
+        .writeVarInt(messageCostNs)
+        .writeVarInt(cpuPercent);
+  }
+
+  long sumMessageRates() {
+    return shards.stream().mapToLong(ShardLoad::messageRate).sum();
+  }
+
+  long sumWeights() {
+    return shards.stream().mapToLong(ShardLoad::getWeight).sum();
+  }
+
+  /** Returns the load of {@code shard}, which is 0 unless this loop has led it. */
+  ShardLoad getShardLoad(int shard) {
+    return shards.stream()
+        .filter(load -> load.shard() == shard)
+        .findFirst()
+        .orElse(new ShardLoad(shard, 0));
+  }
+
+  /** Returns the {@link #busyPercent} that this loop would have if it also led {@code added}. */
+  long predictBusyPercent(ShardLoad added) {
+    return busyPercent + (long) added.messageRate() * messageCostNs / 10_000_000;
+  }
+}
