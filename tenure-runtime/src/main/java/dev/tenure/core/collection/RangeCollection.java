@@ -1,5 +1,7 @@
 package dev.tenure.core.collection;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.AbstractCollection;
 import java.util.Iterator;
 import java.util.Spliterator;
@@ -73,7 +75,11 @@ class RangeCollection<E extends @Nullable Object> extends AbstractCollection<E>
   /** Omits the size, which takes a second scan if the range is bounded. */
   @Override
   public @Nullable Object[] toArray() {
-    return stream().toArray();
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (E element : this) {
+      elements.add(element);
+    }
+    return elements.toArray();
   }
 
   @Override

@@ -72,6 +72,10 @@ final class ContextClass {
     this.memberRanges = computeMemberRanges(fields);
   }
 
+  boolean isAddedCollection(FieldModel field) {
+    return !addedCollectionIds.isEmpty() && addedCollectionIds.contains(field.getId());
+  }
+
   /** Returns an object that is backed by {@code state}, without running application code. */
   ContextObject createObject(ContextState state) {
     return getPrototype().tenure$createObject(state);

@@ -1,5 +1,6 @@
 package dev.tenure.core.execution;
 
+import dev.tenure.core.value.ValueCodec;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.collection.SiblingFields;
@@ -35,6 +36,9 @@ final class ContextFields implements SiblingFields {
    * By field index: the value, {@link Counter} or {@link CollectionField}, unless unread or null.
    */
   private final @Nullable Object[] slots;
+
+  /** A bit for each of the first 64 fields that has held only the empty container of its unit. */
+  private long emptyContainerBits;
 
   /**
    * Creates the fields with none loaded.
@@ -76,6 +80,9 @@ final class ContextFields implements SiblingFields {
               ? units.decodeConstant(field.getUnitKey(), field.getCodec(), host)
               : units.decodeUnit(field.getUnitKey(), field.getCodec(), host);
       slots[field.getIndex()] = value;
+      if (field.getKind() == FieldKind.MUTABLE_VALUE && field.getCodec().isEmptyContainer(value)) {
+        emptyContainerBits |= getFieldBit(field);
+      }
     }
     return value;
   }
@@ -116,12 +123,25 @@ final class ContextFields implements SiblingFields {
       if (field.getKind() == FieldKind.COLLECTION) {
         getCollection(field).flush(aliases);
       } else if (slot != null && field.getKind() == FieldKind.MUTABLE_VALUE) {
-        byte[] value = field.getCodec().encodeUnaliased(slot, host, aliases, field.toString());
-        if (!field.getCodec().isUnchanged(units.readUnit(field.getUnitKey()), value, host)) {
-          storeValue(field, value);
-        }
+        flushValue(field, slot, aliases);
       }
     }
+  }
+
+  private void flushValue(FieldModel field, Object value, AliasDetector aliases) {
+    ValueCodec codec = field.getCodec();
+    if ((emptyContainerBits & getFieldBit(field)) != 0 && codec.isEmptyContainer(value)) {
+      aliases.registerDecodedContainer(value, field.toString());
+      return;
+    }
+    byte[] encoded = codec.encodeUnaliased(value, host, aliases, field.toString());
+    if (!codec.isUnchanged(units.readUnit(field.getUnitKey()), encoded, host)) {
+      storeValue(field, encoded);
+    }
+  }
+
+  private static long getFieldBit(FieldModel field) {
+    return field.getIndex() < Long.SIZE ? 1L << field.getIndex() : 0;
   }
 
   private CollectionField getCollection(FieldModel field) {
@@ -129,13 +149,13 @@ final class ContextFields implements SiblingFields {
       return collection;
     }
     CollectionField collection =
-        new CollectionField(
-            field, host, this, contextClass.addedCollectionIds.contains(field.getId()));
+        new CollectionField(field, host, this, contextClass.isAddedCollection(field));
     slots[field.getIndex()] = collection;
     return collection;
   }
 
   private void storeValue(FieldModel field, byte[] value) {
+    emptyContainerBits &= ~getFieldBit(field);
     if (field.mayHoldContexts()) {
       byte[] previous = units.readUnit(field.getUnitKey());
       if (!Arrays.equals(previous, value)) {

@@ -39,9 +39,10 @@ final class EventServices implements EventRuntime {
 
   @Override
   public <T> Optional<T> findContext(Ref<T> ref) {
-    return Optional.ofNullable(table.findContext(StoredNames.getContextKey(ref)))
-        .filter(ref.getType()::isInstance)
-        .map(ref.getType()::cast);
+    Object context = table.findContext(StoredNames.getContextKey(ref));
+    return ref.getType().isInstance(context)
+        ? Optional.of(ref.getType().cast(context))
+        : Optional.empty();
   }
 
   @Override

@@ -32,7 +32,11 @@ public final class AliasDetector {
   /** A holder and the earlier ones of the same object, with which it does not conflict. */
   private record Holders(Holder last, @Nullable Holders earlier) {}
 
+  /** A container that is not yet registered, and the earlier ones. */
+  private record Deferred(Object container, String fieldName, @Nullable Deferred earlier) {}
+
   private final boolean isFinalState;
+  private @Nullable Deferred deferred;
   private @Nullable IdentityHashMap<Object, Holders> holdersByObject;
 
   public AliasDetector() {
@@ -65,6 +69,18 @@ public final class AliasDetector {
     registerContainer(container, fieldName, false);
   }
 
+  /**
+   * Like {@link #registerContainer}, for the container that the run decoded from {@code fieldName}.
+   * No two of those are the same, so they are registered only if anything else is.
+   */
+  public void registerDecodedContainer(Object container, String fieldName) {
+    if (holdersByObject == null) {
+      deferred = new Deferred(container, fieldName, deferred);
+    } else {
+      registerContainer(container, fieldName);
+    }
+  }
+
   /** Registers a container that is part of a key if {@code isKey}, and then cannot change. */
   void registerContainer(Object container, String fieldName, boolean isKey) {
     ContainerOrigin origin = ContainerOrigin.traceContainer(container);
@@ -88,6 +104,9 @@ public final class AliasDetector {
     }
     if (holdersByObject == null) {
       holdersByObject = new IdentityHashMap<>(4);
+      for (Deferred link = deferred; link != null; link = link.earlier()) {
+        registerContainer(link.container(), link.fieldName());
+      }
     }
     Holders holders = holdersByObject.get(object);
     for (Holders link = holders; link != null; link = link.earlier()) {

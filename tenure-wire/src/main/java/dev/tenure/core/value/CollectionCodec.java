@@ -50,7 +50,7 @@ final class CollectionCodec extends ContainerCodec {
   }
 
   @Override
-  ContainerShape getImpliedShape(int tag) {
+  ContainerShape computeImpliedShape(int tag) {
     boolean isSet = tag == Tag.UNORDERED_SET || tag == Tag.LINKED_SET || tag == Tag.SORTED_SET;
     if (tag == Tag.LIST && !isDeclaredAs(Set.class)) {
       return getImpliedSequence().getShape();

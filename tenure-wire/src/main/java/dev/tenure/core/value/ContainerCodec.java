@@ -26,10 +26,15 @@ import org.jspecify.annotations.Nullable;
  * order and with any comparator of the JDK, and a key keeps only what {@code equals} compares.
  */
 abstract class ContainerCodec extends ValueCodec {
+  private record ImpliedShape(int tag, ContainerShape shape) {}
+
   /** The codec of the keys of a map or the elements of a collection. */
   final ValueCodec keyCodec;
 
   private final ValueCodecs codecs;
+
+  /** Nearly all values of one declared type have one tag. Races are benign. */
+  private @Nullable ImpliedShape lastImpliedShape;
 
   ContainerCodec(ValueType type, ValueCodec keyCodec, ValueCodecs codecs) {
     super(type);
@@ -38,7 +43,23 @@ abstract class ContainerCodec extends ValueCodec {
   }
 
   /** Returns the shape that {@code tag} implies, or throws if the declared type has none. */
-  abstract ContainerShape getImpliedShape(int tag);
+  final ContainerShape getImpliedShape(int tag) {
+    ImpliedShape last = lastImpliedShape;
+    if (last == null || last.tag() != tag) {
+      last = new ImpliedShape(tag, computeImpliedShape(tag));
+      lastImpliedShape = last;
+    }
+    return last.shape();
+  }
+
+  abstract ContainerShape computeImpliedShape(int tag);
+
+  @Override
+  public final boolean isEmptyContainer(@Nullable Object value) {
+    return value instanceof Map<?, ?> map
+        ? map.isEmpty()
+        : value instanceof Collection<?> collection && collection.isEmpty();
+  }
 
   /** Writes the count and the elements, in the order of their encodings if {@code isCanonical}. */
   abstract void writeContent(Object container, boolean isCanonical, ValueWriter writer);

@@ -30,6 +30,7 @@ abstract class LibraryCodec extends ValueCodec {
             && codecs.isComparedByIdentity(rawClass);
     this.supportsConstants = alwaysSupportsConstants || hasIdentity;
     this.internsStrings = hasIdentity && rawClass == String.class;
+    this.plainScalar = supportsConstants ? null : PlainScalar.findByClass(getBoxedClass());
   }
 
   /** Returns whether the application could tell {@code value} from a copy that has no id. */

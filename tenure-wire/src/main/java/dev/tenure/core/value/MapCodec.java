@@ -37,7 +37,7 @@ final class MapCodec extends ContainerCodec {
   }
 
   @Override
-  ContainerShape getImpliedShape(int tag) {
+  ContainerShape computeImpliedShape(int tag) {
     if (tag != Tag.UNORDERED_MAP && tag != Tag.LINKED_MAP && tag != Tag.SORTED_MAP) {
       throw createTagException(tag);
     } else if (isDeclaredAs(EnumMap.class)) {

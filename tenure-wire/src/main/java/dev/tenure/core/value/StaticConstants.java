@@ -93,7 +93,10 @@ final class StaticConstants {
   }
 
   long getId(Object object) {
-    return idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
+    // An object's first identity hash is a call into the JVM.
+    return constants.isEmpty()
+        ? ObjectIdentities.NO_ID
+        : idsByConstant.getOrDefault(object, ObjectIdentities.NO_ID);
   }
 
   /**

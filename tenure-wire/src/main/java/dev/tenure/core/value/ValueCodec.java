@@ -37,6 +37,9 @@ public abstract class ValueCodec {
    */
   private int expectedBytes;
 
+  /** Set by the constructor of a scalar's codec, if its values have no identity. */
+  @Nullable PlainScalar plainScalar;
+
   private final ValueType type;
   private final Class<?> boxedClass;
   private final @Nullable Object defaultValue;
@@ -90,6 +93,11 @@ public abstract class ValueCodec {
         return (int) number;
       }
     }
+    if (plainScalar == PlainScalar.BOOLEAN
+        && length == 1
+        && (data[offset] == Tag.TRUE || data[offset] == Tag.FALSE)) {
+      return data[offset] == Tag.TRUE;
+    }
     return new ValueReader(data, offset, length, resolver).readLastValue(this);
   }
 
@@ -126,6 +134,14 @@ public abstract class ValueCodec {
     return Arrays.equals(encode(decode(stored, resolver), resolver), encoded);
   }
 
+  /**
+   * Returns whether {@code value} is a collection or map without elements. One that was decoded
+   * empty has no other state that could change.
+   */
+  public boolean isEmptyContainer(@Nullable Object value) {
+    return false;
+  }
+
   /** Writes the tag and the content of {@code value}, an instance of this codec's type. */
   abstract void writeValue(Object value, ValueWriter writer);
 
@@ -150,6 +166,10 @@ public abstract class ValueCodec {
 
   boolean isInstance(Object value) {
     return boxedClass.isInstance(value);
+  }
+
+  final Class<?> getBoxedClass() {
+    return boxedClass;
   }
 
   final boolean isPrimitive() {

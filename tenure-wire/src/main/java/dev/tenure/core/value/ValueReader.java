@@ -44,6 +44,11 @@ final class ValueReader {
 
   @Nullable Object readValue(ValueCodec codec) {
     int tag = input.readByte();
+    Object scalar = codec.plainScalar == null ? null : codec.plainScalar.readContent(tag, input);
+    return scalar != null ? scalar : readTaggedValue(codec, tag);
+  }
+
+  private @Nullable Object readTaggedValue(ValueCodec codec, int tag) {
     if (tag == Tag.NULL && !codec.isPrimitive()) {
       return null;
     }

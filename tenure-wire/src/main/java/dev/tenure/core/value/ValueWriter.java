@@ -83,6 +83,16 @@ final class ValueWriter {
   }
 
   ValueWriter writeValue(ValueCodec codec, @Nullable Object value) {
+    if (codec.plainScalar == null
+        || depth > ValueCodec.MAX_DEPTH
+        || !codec.plainScalar.tryWriteValue(value, output)) {
+      return writeWithCodec(codec, value);
+    }
+    checkSize(output.getSize());
+    return this;
+  }
+
+  private ValueWriter writeWithCodec(ValueCodec codec, @Nullable Object value) {
     if (value == null && !codec.isPrimitive()) {
       output.writeByte(Tag.NULL);
       return this;
