@@ -1,9 +1,9 @@
 package dev.tenure.core.collection;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.AbstractCollection;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.tenure.core.execution;
 
-import dev.tenure.core.value.ValueCodec;
 import dev.tenure.core.collection.CollectionField;
 import dev.tenure.core.collection.CollectionHost;
 import dev.tenure.core.collection.SiblingFields;
@@ -12,6 +11,7 @@ import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.AliasDetector;
 import dev.tenure.core.value.Members;
+import dev.tenure.core.value.ValueCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

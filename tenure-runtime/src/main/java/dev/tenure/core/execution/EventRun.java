@@ -278,7 +278,7 @@ final class EventRun implements RunHandler {
           transaction.buildFootprint(false), cause.createRefusal(scope.getAbortMessage()));
     }
     return new RunResult.Planned(
-        transaction.buildFootprint(!isRejected),
+        transaction.buildResultFootprint(!isRejected),
         isRejected,
         result,
         createReport(/* isDeadLetter= */ false));

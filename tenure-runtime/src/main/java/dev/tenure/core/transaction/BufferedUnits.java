@@ -7,7 +7,9 @@ import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.Unit;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ final class BufferedUnits {
   private static final int COUNTER = 5;
 
   private static final int INITIAL_REFERENCE_COUNT = 64;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record DeferredRange(byte[] end, List<Unit> units) {}
 
   final UnitRecords records = new UnitRecords();
   private @Nullable Object[] references = new Object[INITIAL_REFERENCE_COUNT];
@@ -175,11 +180,16 @@ final class BufferedUnits {
     }
   }
 
-  /**
-   * Gives {@code range} the encoded guard that extends from {@code offset} in the records' bytes.
-   */
-  void setRangeGuard(int range, int offset, int length) {
-    setStoredSlice(range, offset, length);
+  /** Gives {@code range} the guard of a read that saw {@code units} before the key {@code end}. */
+  void encodeRangeGuard(int range, byte[] end, List<Unit> units) {
+    int offset = records.bytes.getSize();
+    ClaimCodec.writeRangeGuard(records.bytes, end, units);
+    setStoredSlice(range, offset, records.bytes.getSize() - offset);
+  }
+
+  /** Like {@link #encodeRangeGuard}, but keeps {@code units} until the claim is written. */
+  void deferRangeGuard(int range, byte[] end, List<Unit> units) {
+    setReference(range, STORED_VALUE, new DeferredRange(end, units));
   }
 
   /**
@@ -190,12 +200,7 @@ final class BufferedUnits {
   void writeClaim(int unit, byte[] page, boolean isNewContext, FootprintWriter footprint) {
     ByteWriter output = footprint.output;
     if (records.isRange(unit)) {
-      if (!isLoaded(unit)) {
-        return;
-      }
-      writeKey(unit, output)
-          .writeRaw(records.bytes.getBuffer(), getStoredOffset(unit), getStoredLength(unit))
-          .writeEnum(EffectTag.NONE);
+      writeRangeClaim(unit, output);
       return;
     }
     Counter counter = findCounter(unit);
@@ -226,6 +231,17 @@ final class BufferedUnits {
       CounterCodec.writeWithLength(counter.peekValue(), output);
     } else if (effect == EffectTag.PUT) {
       output.writeBytes(Objects.requireNonNull(getWrittenValue(unit)));
+    }
+  }
+
+  private void writeRangeClaim(int range, ByteWriter output) {
+    if (getReference(range, STORED_VALUE) instanceof DeferredRange deferred) {
+      ClaimCodec.writeRangeGuard(writeKey(range, output), deferred.end(), deferred.units());
+      output.writeEnum(EffectTag.NONE);
+    } else if (isLoaded(range)) {
+      writeKey(range, output)
+          .writeRaw(records.bytes.getBuffer(), getStoredOffset(range), getStoredLength(range))
+          .writeEnum(EffectTag.NONE);
     }
   }
 

@@ -322,7 +322,7 @@ public final class ContextUnits extends ContextRow {
     if (!isNew) {
       getTransaction().countUnit(from.length);
       boolean isComplete = isPage ? StateView.isLastPage(result, limit) : result.size() < limit;
-      scan.addClaims(isComplete ? null : result.getLast().key());
+      scan.addClaims(isComplete ? null : result.getLast().key(), getTransaction().isViewAtomic());
     }
     return result;
   }
@@ -467,14 +467,22 @@ public final class ContextUnits extends ContextRow {
     }
     footprint.keepsEqualAssignments = getTransaction().getView().hasReadTime();
     if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
-      // Without a page, the header is an assumption, as at the destination of a move.
-      boolean isReadInPlace =
-          hasPage() && shard == getTransaction().getView().getCoordinatorShard();
+
       footprint.finishContext(
-          shard, context, isStoredResident() ? storedHeader.getLevel() : 0, isReadInPlace);
+          shard, context, isStoredResident() ? storedHeader.getLevel() : 0, isReadInPlace());
     } else {
       footprint.discardContext();
     }
+  }
+
+  /** Returns whether everything that the run has seen here is from the coordinator's store. */
+  boolean isReadInPlace() {
+    // Without a page, the header is an assumption, as at the destination of a move.
+    return hasPage() && shard == getTransaction().getView().getCoordinatorShard();
+  }
+
+  boolean isHeaderWritten() {
+    return isHeaderWritten;
   }
 
   private int openUnit(byte[] unitKey) {

@@ -1,8 +1,6 @@
 package dev.tenure.core.transaction;
 
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.run.StateView;
-import dev.tenure.core.unit.ClaimCodec;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -84,8 +82,11 @@ final class RangeScan {
   /**
    * Adds adjacent claims on the range through {@code lastKey}, or on the whole range if that is
    * null. Each is small enough to be validated in one task.
+   *
+   * @param isDeferred whether the run is short, so that it may keep the units until its footprint
+   *     is built, which a local read and a run that misses never do
    */
-  void addClaims(byte @Nullable [] lastKey) {
+  void addClaims(byte @Nullable [] lastKey, boolean isDeferred) {
     List<Unit> consumed =
         consumedCount == storedUnits.size() ? storedUnits : storedUnits.subList(0, consumedCount);
     List<Unit> ascending = isDescending ? consumed.reversed() : consumed;
@@ -95,7 +96,7 @@ final class RangeScan {
     for (int index = 0; index < consumedCount; index++) {
       Unit unit = ascending.get(index);
       if (cost >= MAX_CLAIM_COST) {
-        addClaim(start, unit.key(), ascending.subList(startIndex, index));
+        addClaim(start, unit.key(), ascending.subList(startIndex, index), isDeferred);
         start = unit.key();
         startIndex = index;
         cost = 0;
@@ -103,16 +104,17 @@ final class RangeScan {
       cost += Guard.Range.computeCost(unit);
     }
     byte[] end = isDescending || lastKey == null ? to : UnitKeys.getSuccessor(lastKey);
-    addClaim(
-        start, end, startIndex == 0 ? ascending : ascending.subList(startIndex, consumedCount));
+    List<Unit> last = startIndex == 0 ? ascending : ascending.subList(startIndex, consumedCount);
+    addClaim(start, end, last, isDeferred);
   }
 
-  private void addClaim(byte[] start, byte[] end, List<Unit> units) {
+  private void addClaim(byte[] start, byte[] end, List<Unit> units, boolean isDeferred) {
     int range = context.openRecord(start, 0, start.length, /* isRange= */ true);
-    ByteWriter bytes = buffer.records.bytes;
-    int offset = bytes.getSize();
-    ClaimCodec.writeRangeGuard(bytes, end, units);
-    buffer.setRangeGuard(range, offset, bytes.getSize() - offset);
+    if (isDeferred) {
+      buffer.deferRangeGuard(range, end, units);
+    } else {
+      buffer.encodeRangeGuard(range, end, units);
+    }
   }
 
   private @Nullable Unit peekStoredUnit(int limit) {

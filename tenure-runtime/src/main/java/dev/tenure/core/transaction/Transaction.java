@@ -265,8 +265,32 @@ public final class Transaction implements AutoCloseable {
         isViewAtomic ? view.getWriteSequence() : ContextClaims.NO_SEQUENCE);
   }
 
+  /** Like {@link #buildFootprint}, but omits the guards if {@link StateView#mayOmitGuards}. */
+  public Footprint buildResultFootprint(boolean hasEffects) {
+    return mayOmitGuards(hasEffects)
+        ? new Footprint(new ArrayList<>(), /* hasGuards= */ false)
+        : buildFootprint(hasEffects);
+  }
+
+  private boolean mayOmitGuards(boolean hasEffects) {
+    for (ContextUnits units = firstOpened; units != null; units = units.next) {
+      if (!units.isReadInPlace() || (hasEffects && units.isHeaderWritten())) {
+        return false;
+      }
+    }
+    boolean mayOmit = isViewAtomic && firstOpened != null && !(hasEffects && hasWrites());
+    for (ContextUnits units = firstOpened; mayOmit && units != null; units = units.next) {
+      mayOmit = view.mayOmitGuards(units.getKey());
+    }
+    return mayOmit;
+  }
+
   Counter createCounter(long base, CounterProfile profile) {
     return getMemory().takeCounter(base, profile);
+  }
+
+  boolean isViewAtomic() {
+    return isViewAtomic;
   }
 
   /** Returns the transaction's only reader, at a slice of {@code data}. */

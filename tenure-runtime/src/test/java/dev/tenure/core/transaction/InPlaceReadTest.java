@@ -8,7 +8,9 @@ import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,6 +74,32 @@ class InPlaceReadTest {
     assertThat(isMarkedValid(claims)).isFalse();
   }
 
+  @Test
+  void readOfFreeContextsOmitsItsGuards() {
+    assertThat(hasGuards(HOME_SHARD, true, InPlaceReadTest::readField)).isFalse();
+    assertThat(hasGuards(HOME_SHARD, false, InPlaceReadTest::readField)).isTrue();
+    assertThat(hasGuards(OTHER_SHARD, true, InPlaceReadTest::readField)).isTrue();
+  }
+
+  @Test
+  void writeOrReadOfASystemContextKeepsItsGuards() {
+    List<Consumer<Transaction>> runs =
+        List.of(
+            transaction -> transaction.openContext(CONTEXT).writeUnit(FIELD, new byte[1]),
+            transaction -> transaction.openContext(CONTEXT).openCounter(FIELD).add(1),
+            transaction -> transaction.openContext(CONTEXT).writeHeader(null),
+            transaction ->
+                transaction.openSystemContext(HOME_SHARD, SystemContexts.OUTBOX).readUnit(FIELD));
+
+    assertThat(runs).allMatch(run -> hasGuards(HOME_SHARD, true, run));
+  }
+
+  private boolean hasGuards(int coordinatorShard, boolean isFree, Consumer<Transaction> run) {
+    PlanningView view = new PlanningView(node, coordinatorShard);
+    view.allowUnguardedReads(_ -> isFree);
+    return buildFootprint(view, true, run).hasGuards();
+  }
+
   private static void readField(Transaction transaction) {
     transaction.openContext(CONTEXT).readUnit(FIELD);
   }
@@ -81,11 +109,17 @@ class InPlaceReadTest {
   }
 
   private ContextClaims planRun(int coordinatorShard, boolean isOnLoop, Consumer<Transaction> run) {
-    PlanningView view = new PlanningView(node, coordinatorShard);
+    return buildFootprint(new PlanningView(node, coordinatorShard), isOnLoop, run)
+        .contexts()
+        .getFirst();
+  }
+
+  private static Footprint buildFootprint(
+      PlanningView view, boolean isOnLoop, Consumer<Transaction> run) {
     try (RunScope scope = RunScope.openWithoutEvent(Long.MAX_VALUE);
         Transaction transaction = new Transaction(view, isOnLoop, scope, new CounterProfiles())) {
       run.accept(transaction);
-      return transaction.buildFootprint(true).contexts().getFirst();
+      return transaction.buildResultFootprint(true);
     }
   }
 }

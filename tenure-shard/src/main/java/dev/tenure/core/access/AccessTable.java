@@ -71,6 +71,15 @@ public final class AccessTable {
     return findContext(context, UnitKeys.MIN) == null;
   }
 
+  /**
+   * Returns whether a read of {@code context} in the current task needs no claims: no holder can
+   * change any of its units, and no observer counts claims.
+   */
+  public boolean isReadableWithoutClaims(ContextKey context) {
+    ContextAccess access = findContext(context, UnitKeys.MIN);
+    return (access == null || !access.mayHaveWriter()) && observers.isEmpty();
+  }
+
   public boolean isHeld(ContextKey context, byte[] key) {
     ContextAccess access = findContext(context, key);
     return access != null && access.isHeld(key);

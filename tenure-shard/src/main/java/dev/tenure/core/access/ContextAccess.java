@@ -68,6 +68,10 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     return firstHolder == null && waiters.isEmpty();
   }
 
+  boolean mayHaveWriter() {
+    return updateBits != 0;
+  }
+
   boolean isHeld(byte[] key) {
     indexReads();
     int index = units.findCeilingIndex(key, 0, key.length);

@@ -24,7 +24,7 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect, long timeUs)
   private static final int MIN_LARGE_CONTEXTS = 32;
   private static final int OUTCOME_CLAIM_FRAMING_BYTES = 4;
 
-  static final Plan EMPTY = new Plan(List.of(), false, Demand.NO_TIME);
+  public static final Plan EMPTY = new Plan(List.of(), false, Demand.NO_TIME);
 
   /** Creates a plan from {@code contexts}, which it sorts and keeps. */
   public static Plan of(List<ContextClaims> contexts) {

@@ -8,6 +8,7 @@ import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.flow.Stall;
@@ -80,7 +81,7 @@ final class Event implements AttemptListener, RunningEvent {
   }
 
   int countShards() {
-    return planner.countShards(attempts.getCurrent());
+    return attempts.hasStarted() ? planner.countShards(attempts.getCurrent()) : 1;
   }
 
   boolean hasEnded() {
@@ -105,7 +106,7 @@ final class Event implements AttemptListener, RunningEvent {
 
   @Override
   public @Nullable Stall findStall() {
-    if (hasEnded()) {
+    if (hasEnded() || !attempts.hasStarted()) {
       return null;
     }
     int silentShard =
@@ -117,7 +118,18 @@ final class Event implements AttemptListener, RunningEvent {
 
   @Override
   public @Nullable ContextKey findAwaitedContext() {
-    return hasEnded() ? null : attempts.getCurrent().findAwaitedContext();
+    return hasEnded() || !attempts.hasStarted() ? null : attempts.getCurrent().findAwaitedContext();
+  }
+
+  @Override
+  public boolean awaitsOnlyConfirmation() {
+    return state == EventState.CONFIRMING
+        && proposals.getCurrent().getResultBytes() <= TermMemory.SMALL_RESULT_BYTES;
+  }
+
+  /** Returns whether the next run is the first, which may become one of the {@link LocalReads}. */
+  boolean isFirstSharedRun() {
+    return !attempts.hasStarted();
   }
 
   boolean hasRank() {
@@ -292,8 +304,8 @@ final class Event implements AttemptListener, RunningEvent {
   private void enterState(EventState next) {
     if (!state.canChangeTo(next)) {
       throw new IllegalStateException(
-          "the event of attempt "
-              + attempts.getCurrent().getId()
+          "an event of shard "
+              + leader.getShard()
               + " cannot change from "
               + state
               + " to "
@@ -354,12 +366,20 @@ final class Event implements AttemptListener, RunningEvent {
     }
     enterState(EventState.PLANNING);
     planner.planEvent(this::proposeRun);
-    if (planner.isFetching()) {
-      attempts.getCurrent().releaseOwnUnits();
+    if (state == EventState.PLANNING) {
+      attempts.startFirstAttempt();
+      if (planner.isFetching()) {
+        attempts.getCurrent().releaseOwnUnits();
+      }
     }
   }
 
   private void proposeRun(RunResult result) {
+    if (result instanceof RunResult.Planned run && !run.footprint().hasGuards()) {
+      confirmLocalRead(run);
+      return;
+    }
+    attempts.startFirstAttempt();
     Refusal refusal = proposals.proposeRun(result, /* mayUseCopies= */ !attempts.isExclusive());
     if (refusal != null) {
       refusePlan(refusal);
@@ -367,6 +387,16 @@ final class Event implements AttemptListener, RunningEvent {
       scheduleStep(this::submitPlan);
     } else {
       submitPlan();
+    }
+  }
+
+  private void confirmLocalRead(RunResult.Planned run) {
+    Refusal refusal = proposals.proposeLocalRead(run);
+    if (refusal != null) {
+      refuseEvent(refusal);
+    } else {
+      enterState(EventState.CONFIRMING);
+      events.localReads.addRead(this);
     }
   }
 
@@ -452,14 +482,14 @@ final class Event implements AttemptListener, RunningEvent {
     proposals.cacheEffects();
   }
 
-  private void endEvent(EventEnd end) {
+  void endEvent(EventEnd end) {
     if (hasEnded()) {
       return;
     }
     enterState(EventState.ENDED);
     releaseResources();
     proposals.releaseMemory();
-    attempts.getCurrent().abortAttempt();
+    attempts.abortAttempt();
     if (!mayBeStaged) {
       reportEnd(end);
     } else if (end != EventEnd.Aborted.LEADERSHIP_LOST) {
@@ -472,7 +502,7 @@ final class Event implements AttemptListener, RunningEvent {
     onEnd.accept(end);
   }
 
-  private void endConfirmedEvent() {
+  void endConfirmedEvent() {
     // The confirmation has waited for every earlier write, and so for the withdrawal of any stage.
     mayBeStaged = false;
     endEvent(new EventEnd.Completed(proposals.getOutcome(), false, planner.getRoutingShard()));

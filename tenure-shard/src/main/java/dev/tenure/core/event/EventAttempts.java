@@ -7,6 +7,7 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The current attempt of one event, and the priority and deadline with which the next starts. */
@@ -34,7 +35,10 @@ final class EventAttempts {
   private final long startedNs;
   private Priority priority;
   private long deadlineNs;
-  private Attempt attempt;
+
+  /** Null until the first run of a shared event has shown that it needs one. */
+  private @Nullable Attempt attempt;
+
   private int stalePlanCount;
   private int yieldCount;
   private int rerouteCount;
@@ -51,11 +55,32 @@ final class EventAttempts {
         spec.isExclusive() || !leader.isEnabled(Feature.SHARED_ADMISSION)
             ? Priority.EXCLUSIVE
             : Priority.SHARED;
-    this.attempt = adopted == null ? startAttempt() : continueAttempt(adopted);
+    if (adopted != null) {
+      attempt = continueAttempt(adopted);
+    } else if (hasRank()) {
+      attempt = startAttempt();
+    }
+  }
+
+  boolean hasStarted() {
+    return attempt != null;
+  }
+
+  /** Starts an attempt, which also enforces the deadline, unless the event has had one. */
+  void startFirstAttempt() {
+    if (attempt == null) {
+      attempt = startAttempt();
+    }
   }
 
   Attempt getCurrent() {
-    return attempt;
+    return Objects.requireNonNull(attempt);
+  }
+
+  void abortAttempt() {
+    if (attempt != null) {
+      attempt.abortAttempt();
+    }
   }
 
   long getDeadlineNs() {
@@ -115,7 +140,7 @@ final class EventAttempts {
 
   /** Gives up all access. */
   void replaceAttempt() {
-    attempt.abortAttempt();
+    abortAttempt();
     attempt = startAttempt();
   }
 
@@ -130,7 +155,7 @@ final class EventAttempts {
 
   /** Continues with an attempt that has a deadline of its own, for the reads of an aborted run. */
   void startOverrunAttempt(Plan plan) {
-    attempt.abortAttempt();
+    abortAttempt();
     attempt =
         events.coordinator.startAttempt(
             plan.isLarge() ? event.getPlanner().computeRank(false) : Demand.SHARED_RANK,

@@ -36,6 +36,7 @@ public final class EventCoordinator {
   final ContendedUnits contendedUnits;
   final LargeRunQueue largeRuns;
   final SnapshotReads snapshotReads;
+  final LocalReads localReads;
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final RelocationController relocation;
@@ -60,6 +61,7 @@ public final class EventCoordinator {
     this.runner = runner;
     this.contendedUnits = contendedUnits;
     this.largeRuns = largeRuns;
+    this.localReads = new LocalReads(leader);
     this.snapshotReads = new SnapshotReads(leader, nodeState);
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
@@ -74,6 +76,10 @@ public final class EventCoordinator {
 
   public RelocationController getRelocation() {
     return relocation;
+  }
+
+  public LocalReads getLocalReads() {
+    return localReads;
   }
 
   public Coordinator getCoordinator() {

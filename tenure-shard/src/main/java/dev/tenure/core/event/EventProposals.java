@@ -61,6 +61,14 @@ final class EventProposals {
     return memory.reserveMemory(spec, proposal);
   }
 
+  /**
+   * Proposes the result of {@code run}, which needs no plan. Returns null, or why it is refused.
+   */
+  @Nullable Refusal proposeLocalRead(RunResult.Planned run) {
+    proposal = Proposal.ofRun(Plan.EMPTY, run);
+    return memory.reserveMemory(spec, proposal);
+  }
+
   /** Proposes the reads of {@code result}, a run that was aborted at its time limit. */
   void proposeOverrun(RunResult result) {
     proposal = createRefusalProposal(getFootprint(result).contexts(), EventRefusals.OVERRUN);

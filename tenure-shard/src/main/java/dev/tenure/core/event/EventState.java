@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *                 |____________|______ stale plan ________|
  * </pre>
  *
- * An event can end in every state but {@link #COMMITTING}.
+ * One of the {@link LocalReads} changes from {@link #PLANNING} to {@link #CONFIRMING}. An event can
+ * end in every state but {@link #COMMITTING}.
  */
 enum EventState {
   CREATED(null),
@@ -58,7 +59,8 @@ enum EventState {
       case DEFERRED -> this == PLANNING || this == DEFERRED;
       // From PREPARING to validate the reads of a plan that was refused for its size.
       case PREPARING -> this == PLANNING || this == DEFERRED || this == PREPARING;
-      case CONFIRMING, COMMITTING -> this == PREPARING;
+      case CONFIRMING -> this == PREPARING || this == PLANNING;
+      case COMMITTING -> this == PREPARING;
       case ENDED -> !isFinal();
     };
   }

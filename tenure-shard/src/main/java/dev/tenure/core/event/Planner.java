@@ -113,6 +113,9 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     events.runCounter.increment();
     if (input.isOnEventLoop()) {
       runView.missLargeValues();
+      if (spec.origin() == EventInput.Origin.CLIENT && listener.isFirstSharedRun()) {
+        runView.allowUnguardedReads(events.localReads.freeContexts);
+      }
       handleResult(runEvent(input, runView), runView, onResult);
     } else if (input.isShort()) {
       events.leader.incrementCounter("event.large_value_runs");

@@ -39,7 +39,7 @@ public final class AdmissionQueue {
     }
 
     public void setEvent(AdmittedEvent started) {
-      Objects.requireNonNull(slot).setEvent(started);
+      window.setEvent(Objects.requireNonNull(slot), started);
     }
 
     /**

@@ -15,6 +15,11 @@ public interface AdmittedEvent {
    */
   @Nullable ContextKey findAwaitedContext();
 
+  /**
+   * Returns whether the event has a small result, and only waits for a confirmation of the term.
+   */
+  boolean awaitsOnlyConfirmation();
+
   /** Refuses the event, unless it is decided or has ended. */
   void refuseEvent(Refusal refusal);
 }

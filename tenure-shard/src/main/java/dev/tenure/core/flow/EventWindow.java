@@ -32,8 +32,16 @@ final class EventWindow {
       this.startedNs = startedNs;
     }
 
-    void setEvent(AdmittedEvent started) {
-      event = isRunning ? started : null;
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+      return this == other;
+    }
+
+    /** An object's first identity hash is a call into the JVM. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(sequence);
     }
   }
 
@@ -77,6 +85,21 @@ final class EventWindow {
     slots.add(slot);
     runningCount++;
     return slot;
+  }
+
+  /**
+   * A read that has finished its work when it has just started leaves the window at once. It would
+   * otherwise limit a shard's reads to one window for each replication round.
+   */
+  void setEvent(Slot slot, AdmittedEvent started) {
+    if (!slot.isRunning) {
+      return;
+    }
+    slot.event = started;
+    if (started.awaitsOnlyConfirmation()
+        && runningCount - slots.size() < LIMITS.maxEvictedEvents() / 2) {
+      slots.remove(slot);
+    }
   }
 
   void recordHandDown(Slot slot, int shard, ContextKey context) {

@@ -152,6 +152,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     lastTimeoutCheckNs = nowNs;
     isPending |= participant.checkTimeouts(nowNs);
     isPending |= coordinator.checkTimeouts(nowNs);
+    isPending |= events.getLocalReads().checkTimeouts(nowNs);
     isPending |= fetcher.checkTimeouts(nowNs);
     isPending |= admission.checkTimeouts(nowNs);
     isPending |= followUps != null && followUps.checkTimeouts(nowNs);
@@ -264,6 +265,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       followUps.close();
     }
     coordinator.close();
+    events.getLocalReads().close();
     participant.close();
     admission.close();
     // These events are decided, and only the next leader knows whether the decision survives.

@@ -160,7 +160,15 @@ final class ScriptedRun {
                     .map(claim ->
                         hasEffects ? claim : new Claim(claim.key(), claim.guard(), Effect.NONE))
                     .toList())));
-    return new Footprint(claims);
+    boolean omitsGuards =
+        !claims.isEmpty()
+            && claims.stream()
+                .allMatch(each ->
+                    !each.hasEffect()
+                        && !each.context().isSystem()
+                        && each.shard() == view.getCoordinatorShard()
+                        && view.mayOmitGuards(each.context()));
+    return omitsGuards ? new Footprint(new ArrayList<>(), false) : new Footprint(claims);
   }
 
   private void replaceEffect(ContextKey context, byte[] key, byte[] value) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run's view of {@link NodeState}. It records what the run missed. */
@@ -48,6 +49,7 @@ public final class PlanningView implements StateView {
   private @Nullable RowCursor lastRow;
   private @Nullable Map<Integer, List<RangeRead>> missedReads;
   private @Nullable Set<ContextKey> refreshedContexts;
+  private @Nullable Predicate<ContextKey> unguardedContexts;
   private volatile boolean isAbandoned;
 
   public PlanningView(NodeState state, int coordinatorShard) {
@@ -69,6 +71,16 @@ public final class PlanningView implements StateView {
   public long getWriteSequence() {
     UnitStore store = state.getLedStore(coordinatorShard);
     return store == null ? ContextClaims.NO_SEQUENCE : store.getWriteSequence();
+  }
+
+  /** Makes {@link #mayOmitGuards} true for the contexts that {@code contexts} accepts. */
+  public void allowUnguardedReads(Predicate<ContextKey> contexts) {
+    unguardedContexts = contexts;
+  }
+
+  @Override
+  public boolean mayOmitGuards(ContextKey context) {
+    return unguardedContexts != null && !hasReadTime && unguardedContexts.test(context);
   }
 
   @Override

@@ -39,6 +39,14 @@ public interface StateView {
     return ContextClaims.NO_SEQUENCE;
   }
 
+  /**
+   * Returns whether a run that writes nothing needs no guards on {@code context}, which it has read
+   * in place on the coordinator's shard, provided that it needs no others. Event loop only.
+   */
+  default boolean mayOmitGuards(ContextKey context) {
+    return false;
+  }
+
   /** Returns whether a new context with a single owner is placed on that owner's shard. */
   boolean isPlacedByOwnership();
 
