@@ -38,7 +38,10 @@ final class ReturnChecker {
     }
     origins.forEach((context, origin) -> {
       int shard = findResidence(cluster, context);
-      if (shard != origin) {
+      // A member that has returned first follows its only owner, if that leaves the same shard.
+      if (shard != origin
+          && (shard < 0
+              || new ResidentTree(getStore(cluster, shard)).findParent(context) == null)) {
         throw new Violation(
             "placement", context + " has returned to shard " + shard + ", expected " + origin);
       }
