@@ -57,7 +57,9 @@ public final class Coordinator {
     this.watermarks = new CarryWatermarks(leader.getLinks().getShardCount());
     this.decisions = new DecisionLog(leader);
     this.partsByShard = new Part[leader.getLinks().getShardCount()];
-    for (Unit record : leader.getStore().getAllUnits(SystemContexts.DECISIONS)) {
+    List<Unit> records = leader.getStore().getAllUnits(SystemContexts.DECISIONS);
+    records.forEach(leader.publications::recoverDecision);
+    for (Unit record : records) {
       AttemptId attempt = AttemptId.readFrom(new ByteReader(record.key()));
       StagedPlan staged = StagedPlan.decode(record.value(), leader.getShard());
       if (staged == null) {

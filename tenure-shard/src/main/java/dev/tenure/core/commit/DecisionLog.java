@@ -25,7 +25,8 @@ final class DecisionLog {
   enum RecordKind {
     DECISION,
     STAGED_PLAN,
-    DECISION_WITH_LATE_EFFECTS
+    DECISION_WITH_LATE_EFFECTS,
+    DECISION_WITH_PUBLICATIONS
   }
 
   static final RecordKind[] RECORD_KINDS = RecordKind.values();
@@ -34,15 +35,21 @@ final class DecisionLog {
    * What to tell one participant.
    *
    * @param lateEffects the encoded {@link LateEffects}, or null if those of the grant apply
+   * @param publicationNumber its position in the {@link PublicationOrder}, or 0 if it has none
    */
   record Notice(
-      int shard, GrantId grant, byte @Nullable [] outcome, byte @Nullable [] lateEffects) {
+      int shard,
+      GrantId grant,
+      byte @Nullable [] outcome,
+      byte @Nullable [] lateEffects,
+      long publicationNumber) {
     static Notice readFrom(ByteReader reader, RecordKind kind) {
       return new Notice(
           reader.readVarInt(),
           GrantId.readFrom(reader),
           reader.readNullableBytes(),
-          kind == RecordKind.DECISION ? null : reader.readNullableBytes());
+          kind == RecordKind.DECISION ? null : reader.readNullableBytes(),
+          kind == RecordKind.DECISION_WITH_PUBLICATIONS ? reader.readVarLong() : 0);
     }
 
     void writeTo(ByteWriter writer, RecordKind kind) {
@@ -50,10 +57,17 @@ final class DecisionLog {
       if (kind != RecordKind.DECISION) {
         writer.writeNullableBytes(lateEffects);
       }
+      if (kind == RecordKind.DECISION_WITH_PUBLICATIONS) {
+        writer.writeVarLong(publicationNumber);
+      }
     }
 
     Notice withGrant(GrantId otherGrant) {
-      return new Notice(shard, otherGrant, outcome, lateEffects);
+      return new Notice(shard, otherGrant, outcome, lateEffects, publicationNumber);
+    }
+
+    Notice withPublicationNumber(long number) {
+      return new Notice(shard, grant, outcome, lateEffects, number);
     }
   }
 
@@ -74,7 +88,9 @@ final class DecisionLog {
     ByteWriter writeTo(ByteWriter writer) {
       RecordKind kind = RecordKind.DECISION;
       for (int index = 0; index < notices.size(); index++) {
-        if (notices.get(index).lateEffects() != null) {
+        if (notices.get(index).publicationNumber() != 0) {
+          kind = RecordKind.DECISION_WITH_PUBLICATIONS;
+        } else if (notices.get(index).lateEffects() != null && kind == RecordKind.DECISION) {
           kind = RecordKind.DECISION_WITH_LATE_EFFECTS;
         }
       }
@@ -115,7 +131,12 @@ final class DecisionLog {
 
     Commit createCommit(Notice notice) {
       return new Commit(
-          attemptId, notice.grant(), notice.outcome(), findSummary(notice), notice.lateEffects());
+          attemptId,
+          notice.grant(),
+          notice.outcome(),
+          findSummary(notice),
+          notice.lateEffects(),
+          leader.publications.findPredecessor(notice));
     }
   }
 
@@ -203,7 +224,7 @@ final class DecisionLog {
     }
     for (int index = decision.unapplied.size() - 1; index >= 0; index--) {
       if (decision.unapplied.get(index).shard() == shard) {
-        decision.unapplied.remove(index);
+        leader.publications.removeNotice(decision.unapplied.remove(index));
       }
     }
     if (decision.unapplied.isEmpty()) {
@@ -266,6 +287,7 @@ final class DecisionLog {
       AttemptId attempt, List<Notice> notices, byte @Nullable [] summary, Urgency urgency) {
     Decision decision = new Decision(attempt, notices, summary, urgency);
     decisions.addEntry(decision);
+    leader.publications.addDecision(attempt, notices);
     new StoredDecision(notices, summary).writeTo(leader.records.startRecord(attempt));
     leader.records.putRecord(SystemContexts.DECISIONS);
     for (int index = 0; index < notices.size(); index++) {

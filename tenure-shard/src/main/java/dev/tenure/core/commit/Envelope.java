@@ -115,7 +115,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               GrantId.readFrom(reader),
               reader.readNullableBytes(),
               reader.readNullableBytes(),
-              reader.readNullableBytes());
+              reader.readNullableBytes(),
+              reader.readBoolean() ? AttemptId.readFrom(reader) : null);
       case APPLIED -> new Applied(reader.readBytes());
       case AWAITED -> new Awaited(AttemptId.readFrom(reader));
       case CONFIRM -> new Confirm(AttemptId.readFrom(reader), GrantId.readFrom(reader));
@@ -187,13 +188,18 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeBoolean(granted.isFenced())
               .writeBoolean(granted.acceptsLateEffects());
       case Pin pin -> writeHead(writer, Type.PIN, pin.attempt()).writeVarInt(pin.sequence());
-      case Commit commit ->
-          commit
-              .grant()
-              .writeTo(writeHead(writer, Type.COMMIT, commit.attempt()))
-              .writeNullableBytes(commit.outcome())
-              .writeNullableBytes(commit.summary())
-              .writeNullableBytes(commit.lateEffects());
+      case Commit commit -> {
+        commit
+            .grant()
+            .writeTo(writeHead(writer, Type.COMMIT, commit.attempt()))
+            .writeNullableBytes(commit.outcome())
+            .writeNullableBytes(commit.summary())
+            .writeNullableBytes(commit.lateEffects())
+            .writeBoolean(commit.predecessor() != null);
+        if (commit.predecessor() != null) {
+          commit.predecessor().writeTo(writer);
+        }
+      }
       case Applied applied -> writer.writeEnum(Type.APPLIED).writeBytes(applied.attempts());
       case Awaited awaited -> writeHead(writer, Type.AWAITED, awaited.attempt());
       case Waiting waiting ->

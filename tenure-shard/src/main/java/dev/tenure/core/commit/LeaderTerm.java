@@ -50,6 +50,7 @@ public final class LeaderTerm implements FlowHost {
   final AttemptRecords records;
   final CommitHistory history;
   final PartitionLog partitions;
+  final PublicationOrder publications = new PublicationOrder();
 
   private final int shard;
   private final long term;

@@ -24,7 +24,9 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +39,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Participant {
 
+  /** A commit that waits for its predecessor in the {@link PublicationOrder}. */
+  private record BlockedCommit(Address sender, Commit commit) {}
+
   private final LeaderTerm leader;
   private final TermFences fences;
 
   private final Acknowledgments acknowledgments;
   private final AttemptTable<Grant> grants = new AttemptTable<>();
+  private final Queue<BlockedCommit> unblockedCommits = new ArrayDeque<>();
 
   /** By shard, the term of its current leader if a prepare has shown it, else 0. */
   private final long[] coordinatorTerms;
@@ -72,7 +78,7 @@ public final class Participant {
       known.resendAnswer();
       return;
     }
-    Demand demand = prepare.demand();
+    Demand demand = PublicationOrder.shareWithCoordinator(prepare.demand(), prepare.attempt());
     leader.units.prefetchContexts(demand.contexts());
     leader.getHooks().onPrepare(demand.contexts());
     Grant grant = known == null ? addGrant(prepare.attempt(), demand) : known;
@@ -138,17 +144,37 @@ public final class Participant {
     }
     if (release.sequence() > grant.sequence) {
       removeGrant(grant);
+      applyUnblockedCommits();
     } else {
       leader.incrementCounter("participant.late_releases");
     }
   }
 
   public void handleCommit(Address sender, Commit commit) {
+    applyCommit(sender, commit);
+    applyUnblockedCommits();
+  }
+
+  private void applyUnblockedCommits() {
+    while (!unblockedCommits.isEmpty()) {
+      BlockedCommit next = unblockedCommits.remove();
+      applyCommit(next.sender(), next.commit());
+    }
+  }
+
+  private void applyCommit(Address sender, Commit commit) {
     if (commit.grant().term() > leader.getTerm()) {
       // This leader is deposed and has never seen the grant, so it cannot say that it is applied.
       return;
     }
     Grant grant = grants.findEntry(commit.attempt());
+    AttemptId predecessorId = grant == null ? null : commit.predecessor();
+    Grant predecessor = predecessorId == null ? null : grants.findEntry(predecessorId);
+    if (predecessor != null) {
+      leader.incrementCounter("participant.blocked_commits");
+      predecessor.successor = new BlockedCommit(sender, commit);
+      return;
+    }
     if (grant != null) {
       if (commit.grant().equals(grant.id)) {
         leader.units.applyEffects(
@@ -260,6 +286,9 @@ public final class Participant {
   private void forgetGrant(Grant grant) {
     grant.withdrawAnswer();
     grants.removeEntry(grant);
+    if (grant.successor != null) {
+      unblockedCommits.add(grant.successor);
+    }
   }
 
   private final class Grant extends AttemptTable.Entry<Grant> implements AttemptAccess {
@@ -283,6 +312,7 @@ public final class Participant {
     @Nullable Answer answer;
     @Nullable SlicedValidation validation;
     @Nullable RetryTimer inquiryTimer;
+    @Nullable BlockedCommit successor;
 
     Grant(AttemptId attemptId, Demand demand) {
       super(attemptId);

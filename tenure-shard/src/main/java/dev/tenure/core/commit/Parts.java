@@ -241,7 +241,8 @@ final class Parts {
                 part.shard,
                 part.getGrant(),
                 part.shard == outcomeShard ? outcome : null,
-                lateEffects));
+                lateEffects,
+                leader.publications.numberNotice(part.planned)));
       }
     }
     return notices;

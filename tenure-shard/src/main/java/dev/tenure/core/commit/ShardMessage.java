@@ -69,13 +69,15 @@ public sealed interface ShardMessage {
    * and only the shards in the event's {@link WriteSummary} are sent {@code summary}.
    *
    * @param lateEffects the encoded {@link LateEffects}, or null if those of the grant apply
+   * @param predecessor the attempt whose commit precedes this one in the {@link PublicationOrder}
    */
   record Commit(
       AttemptId attempt,
       GrantId grant,
       byte @Nullable [] outcome,
       byte @Nullable [] summary,
-      byte @Nullable [] lateEffects)
+      byte @Nullable [] lateEffects,
+      @Nullable AttemptId predecessor)
       implements ShardMessage {}
 
   /**

@@ -33,7 +33,10 @@ public final class Stage {
       LeaderTerm leader, AttemptId attempt, Parts parts, Supplier<byte[]> outcome) {
     if (!parts.isWorthStaging()
         || leader.getLog().isBackupOpen()
-        || !parts.local.tryHoldAccess(parts.getPlannedDemand(parts.local))) {
+        || !leader.publications.tryReserveStagedKeys(attempt, parts)) {
+      return null;
+    } else if (!parts.local.tryHoldAccess(parts.getPlannedDemand(parts.local))) {
+      leader.publications.releaseStagedKeys(attempt);
       return null;
     }
     if (parts.hasLateEffects()) {
@@ -45,6 +48,7 @@ public final class Stage {
         leader.records.startRecord(attempt), parts, outcome.get(), leader.borrowCursor());
     if (leader.records.getValueLength() > MAX_RECORD_BYTES) {
       leader.records.discardRecord();
+      leader.publications.releaseStagedKeys(attempt);
       parts.local.releaseAccess();
       return null;
     }
@@ -78,6 +82,7 @@ public final class Stage {
       leader.incrementCounter("coordinator.withdrawn_stages");
       leader.records.deleteRecord(SystemContexts.DECISIONS, attempt);
     }
+    leader.publications.releaseStagedKeys(attempt);
     local.releaseAccess();
   }
 

@@ -50,7 +50,7 @@ final class StageRecovery implements AttemptAccess {
       abortPlan();
       return true;
     }
-    notices.add(new DecisionLog.Notice(shard, granted.grant(), null, null));
+    notices.add(new DecisionLog.Notice(shard, granted.grant(), null, null, 0));
     if (unanswered.isEmpty()) {
       commitPlan();
     }
@@ -99,6 +99,8 @@ final class StageRecovery implements AttemptAccess {
   private void commitPlan() {
     leader.incrementCounter("coordinator.recovered_stage_commits");
     leader.units.applyEffects(plan.ownDemand(), plan.outcome(), true, this::releaseAccess);
+    notices.replaceAll(
+        notice -> notice.withPublicationNumber(leader.publications.numberRecoveredNotice()));
     decisions.logDecision(attempt, notices, plan.summary(), Urgency.IMMEDIATE, () -> {});
   }
 

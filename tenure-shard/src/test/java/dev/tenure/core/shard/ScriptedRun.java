@@ -1,6 +1,9 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.topic.TopicMessage;
+import dev.tenure.core.topic.Topics;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -47,6 +50,18 @@ final class ScriptedRun {
   long readSystemCounter(int shard, ContextKey systemContext) {
     contexts.putIfAbsent(systemContext, new Touched(shard, 0, new TreeMap<>(UnitKeys.ORDER)));
     return readField(systemContext, 0);
+  }
+
+  /** Publishes a message whose nonce is {@code number} to the partition on {@code shard}. */
+  long publishNumber(int shard, String topic, long number) {
+    ByteWriter message = new ByteWriter();
+    new TopicMessage(timeUs, number, "key", new byte[0]).writeTo(message);
+    TreeMap<byte[], Claim> claims = new TreeMap<>(UnitKeys.ORDER);
+    claims.put(
+        UnitKeys.ENTRIES,
+        new Claim(UnitKeys.ENTRIES, Guard.ANY, new Effect.Put(message.toByteArray())));
+    contexts.put(Topics.createPublicationContext(topic, "key"), new Touched(shard, 0, claims));
+    return number;
   }
 
   /** Writes the application's context at {@code shard}, as a deployment does. */

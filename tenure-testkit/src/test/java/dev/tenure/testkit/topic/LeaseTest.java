@@ -26,8 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Sends one partition the requests of several subscribers. It has two messages. */
-@TenureTest(Publisher.class)
+/**
+ * Sends one partition the requests of several subscribers. It has two messages. The balancer is
+ * off, because each new leader restarts a lease.
+ */
+@TenureTest(value = Publisher.class, isBalancerEnabled = false)
 class LeaseTest {
   private static final SubscriptionName NAME = new SubscriptionName(TOPIC, "s");
   private static final int LEASE_MS = 10_000;

@@ -93,6 +93,7 @@ class PublishingTest {
   @Test
   void onlyTheFirstSubscriptionGetsEarlierMessages() {
     publishText(TOPIC, "k", "early");
+    cluster.runUntilSettled();
     subscriptions.createSubscription(TOPIC, "first");
     subscriptions.createSubscription(TOPIC, "second");
     publishText(TOPIC, "k", "late");
@@ -112,6 +113,7 @@ class PublishingTest {
       publishPadding("k", 1, 1_000_000);
     }
     publishText(TOPIC, "k", "newest");
+    cluster.runUntilSettled();
 
     Backlog backlog = subscriptions.listBacklogs().getFirst();
     assertThat(backlog.subscription()).isNull();
@@ -177,6 +179,7 @@ class PublishingTest {
   void fullBacklogRefusesPublishersAndLosesNothing() {
     subscriptions.createSubscription(TOPIC, "slow", 1);
     publishPadding("k", 2, 600_000);
+    cluster.runUntilSettled();
 
     Outcome<?> outcome =
         cluster.await(client.submit(publisher, Publisher::publishNextNumber, List.of("k")));
