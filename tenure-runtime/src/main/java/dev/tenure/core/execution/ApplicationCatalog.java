@@ -196,10 +196,26 @@ final class ApplicationCatalog implements ContextCatalog {
       if (Arrays.equals(unitKey, field.getUnitKey())) {
         return field.getName() + (field.getKind() == FieldKind.COLLECTION ? ".size()" : "");
       } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.createEntryPrefix(field.getId()))) {
-        return field.getName() + "[" + escapeBytes(unitKey, UnitKeys.ENTRY_PREFIX_LENGTH) + "]";
+        return field.getName() + "[" + describeKey(field, unitKey) + "]";
+      } else if (UnitKeys.hasPrefix(unitKey, field.getUnitKey())) {
+        return field.getName() + " (first or last position)";
       }
     }
     return HexFormat.of().formatHex(unitKey);
+  }
+
+  private String describeKey(FieldModel field, byte[] unitKey) {
+    if (unitKey.length == UnitKeys.ENTRY_PREFIX_LENGTH) {
+      return "*";
+    }
+    try {
+      String key = getFieldTrees().formatKey(field.getCollection().keyCodec(), unitKey);
+      // A range that continues a scan starts at the successor of the last key.
+      return key.endsWith("\0\"") ? "after " + key.replaceFirst("\0\"$", "\"") : key;
+    } catch (RuntimeException _) {
+      // The bound of a range need not be a key, and a deployment may have changed the type.
+      return escapeBytes(unitKey, UnitKeys.ENTRY_PREFIX_LENGTH);
+    }
   }
 
   private static String escapeBytes(byte[] bytes, int offset) {

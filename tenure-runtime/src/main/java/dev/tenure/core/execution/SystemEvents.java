@@ -42,6 +42,9 @@ public final class SystemEvents {
   private static final int LIST_MEMBERS = 14;
   private static final int RELOCATE = 15;
 
+  /** The shard's leader runs this event around a client's call. It is never stored. */
+  public static final int DRY_RUN = 32;
+
   private SystemEvents() {}
 
   /**

@@ -7,6 +7,7 @@ import dev.tenure.server.monitor.HotReport;
 import dev.tenure.server.monitor.HotReport.Claimant;
 import dev.tenure.server.monitor.HotReport.ClaimantGroup;
 import dev.tenure.server.monitor.HotReport.HotContext;
+import dev.tenure.server.monitor.HotReport.HotGate;
 import dev.tenure.server.monitor.HotReport.HotUnit;
 import dev.tenure.server.monitor.ProfileRequest;
 import dev.tenure.server.topology.AdminSession;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "hot",
     description =
-        "Shows the hottest contexts and units, their holders and waiters, and exact reads.")
+        "Shows the hottest contexts and units, their holders and waiters, exact reads, and the large reads that pause writers.")
 final class HotCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
 
@@ -57,22 +58,27 @@ final class HotCommand implements Callable<Integer> {
   }
 
   private String formatReport(HotReport report) {
-    if (report.contexts().isEmpty()) {
+    if (report.contexts().isEmpty() && report.gates().isEmpty()) {
       return "No event claimed a context during " + report.durationMs() + " ms.";
     }
     String details =
         report.units().stream().map(HotCommand::formatDetails).collect(Collectors.joining());
-    return (formatContexts(report.contexts()) + "\n" + formatUnits(report.units()) + details)
+    return (formatContexts(report.contexts())
+            + "\n"
+            + formatUnits(report.units())
+            + details
+            + formatGates(report.gates()))
         .stripTrailing();
   }
 
   private String formatContexts(List<HotContext> contexts) {
-    TextTable table = new TextTable("CONTEXT", "SHARD", "CLAIMS/S", "MEAN WAITERS");
+    TextTable table = new TextTable("CONTEXT", "SHARD", "CLAIMS/S", "ANCHORED/S", "MEAN WAITERS");
     for (HotContext context : contexts) {
       table.addRow(
           context.name(),
           context.shard(),
           computeRate(context.claimCount()),
+          computeRate(context.anchoredCount()),
           formatMeanWaiters(context.waitNs()));
     }
     return table.toString();
@@ -94,24 +100,42 @@ final class HotCommand implements Callable<Integer> {
   private static String formatDetails(HotUnit unit) {
     List<String> lines = new ArrayList<>();
     unit.exactReadSites().forEach(site -> lines.add("exact read at " + site));
-    lines.addAll(formatClaimants("holder", unit.holders()));
-    lines.addAll(formatClaimants("waiter", unit.waiters()));
-    return lines.isEmpty()
-        ? ""
-        : "\n" + formatUnitName(unit) + "\n" + String.join("\n", lines).indent(2);
+    lines.addAll(formatClaimants("holder", unit.holders(), true));
+    lines.addAll(formatClaimants("waiter", unit.waiters(), true));
+    return formatSection(formatUnitName(unit), lines);
   }
 
-  private static List<String> formatClaimants(String role, ClaimantGroup group) {
+  private String formatGates(List<HotGate> gates) {
+    TextTable table = new TextTable("GATES OF", "SHARDS", "CLOSED", "MEAN WAITERS");
+    StringBuilder details = new StringBuilder();
+    for (HotGate gate : gates) {
+      table.addRow(
+          gate.reader(),
+          gate.shardCount(),
+          String.format(Locale.ROOT, "%.1f%%", gate.closedNs() / 1e7 / durationSeconds),
+          formatMeanWaiters(gate.waitNs()));
+      List<String> lines = new ArrayList<>(formatClaimants("holder", gate.holders(), false));
+      lines.addAll(formatClaimants("waiter", gate.waiters(), false));
+      details.append(formatSection("Gate of " + replaceControlCharacters(gate.reader()), lines));
+    }
+    return gates.isEmpty() ? "" : "\n" + table + details;
+  }
+
+  private static String formatSection(String heading, List<String> lines) {
+    return lines.isEmpty() ? "" : "\n" + heading + "\n" + String.join("\n", lines).indent(2);
+  }
+
+  private static List<String> formatClaimants(String role, ClaimantGroup group, boolean showsMode) {
     List<String> lines = new ArrayList<>();
     for (Claimant claimant : group.first()) {
       lines.add(
           String.format(
               Locale.ROOT,
-              "%s %d of %d: %s, %.1f ms, %s (attempt %d of shard %d)",
+              "%s %d of %d: %s%.1f ms, %s (attempt %d of shard %d)",
               role,
               lines.size() + 1,
               group.count(),
-              claimant.mode().name().toLowerCase(Locale.ROOT),
+              showsMode ? claimant.mode().name().toLowerCase(Locale.ROOT) + ", " : "",
               claimant.durationNs() / 1e6,
               replaceControlCharacters(
                   Objects.requireNonNullElse(claimant.event(), "unknown event")),

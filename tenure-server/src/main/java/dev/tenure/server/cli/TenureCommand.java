@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       SubscriptionsCommand.class,
       StatusCommand.class,
       HotCommand.class,
+      ExplainCommand.class,
       DrainCommand.class,
       MoveCommand.class,
       RecoverCommand.class,

@@ -8,6 +8,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.TreeEncoder;
 import dev.tenure.core.value.ValueType;
 import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns the names in a path and the JSON in a body into an {@link Invocation}. */
-final class JsonInvocations {
+public final class JsonInvocations {
   private record EncodedCall(
       MethodModel method, List<ValueType> types, byte[] arguments, boolean hasOmittedMembers) {}
 
@@ -26,6 +27,28 @@ final class JsonInvocations {
 
   JsonInvocations(Schema schema) {
     this.schema = schema;
+  }
+
+  /**
+   * Returns the call of {@code methodName} on {@code target}, which has the form {@code Class/id}.
+   *
+   * @throws IllegalArgumentException if a name or {@code argumentsJson} does not fit {@code schema}
+   */
+  public static Invocation parseCall(
+      Schema schema, String target, String methodName, String argumentsJson) {
+    String[] names = target.split("/", 2);
+    if (names.length < 2) {
+      throw new IllegalArgumentException(
+          "'" + target + "' does not name a context; expected Class/id");
+    }
+    try {
+      return JsonArguments.convertBody(
+          argumentsJson.getBytes(StandardCharsets.UTF_8),
+          arguments ->
+              new JsonInvocations(schema).createCall(names[0], names[1], methodName, arguments));
+    } catch (HttpException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   Invocation createCall(String className, String id, String methodName, JsonArguments arguments) {

@@ -3,6 +3,7 @@ package dev.tenure.server.monitor;
 import dev.tenure.core.access.AccessInspector;
 import dev.tenure.core.access.AccessInspector.UnitUse;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.access.Gate;
 import dev.tenure.core.commit.AttemptAccess;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
@@ -57,6 +58,7 @@ final class AccessProfile {
     final Location location;
     final long[] countsByMode = new long[AccessMode.values().length];
     long claimCount;
+    long anchoredCount;
     long waitNs;
     ClaimantGroup holders = ClaimantGroup.EMPTY;
     ClaimantGroup waiters = ClaimantGroup.EMPTY;
@@ -70,10 +72,15 @@ final class AccessProfile {
   private final SequencedMap<Location, Statistics> contexts = new LinkedHashMap<>(16, 0.75f, true);
   private final SequencedMap<Location, Statistics> units = new LinkedHashMap<>(16, 0.75f, true);
   private final Function<AttemptId, @Nullable String> eventNameResolver;
+  private final GateProfile gates;
 
   /** Starts to observe {@code leaders}, until {@link #stopObserving}. */
-  AccessProfile(List<LeaderTerm> leaders, Function<AttemptId, @Nullable String> eventNameResolver) {
+  AccessProfile(
+      List<LeaderTerm> leaders,
+      Function<AttemptId, @Nullable String> eventNameResolver,
+      Function<Gate.Reader, String> readerNameResolver) {
     this.eventNameResolver = eventNameResolver;
+    this.gates = new GateProfile(readerNameResolver, this::describeClaimants);
     for (LeaderTerm leader : leaders) {
       Consumer<ContextClaims> observer = claims -> countClaims(leader, claims);
       observers.put(leader, observer);
@@ -88,6 +95,7 @@ final class AccessProfile {
   /** Attributes {@code intervalNs}, the time since the previous sample, to every current waiter. */
   void sampleQueues(long intervalNs) {
     for (LeaderTerm leader : observers.keySet()) {
+      gates.sampleGates(leader, intervalNs);
       AccessInspector.listWaiters(leader.getAccessTable()).stream()
           .collect(
               Collectors.groupingBy(waiter -> new Location(leader, waiter.context(), waiter.key())))
@@ -100,7 +108,14 @@ final class AccessProfile {
         durationMs,
         selectHottest(contexts, limit).map(context -> createContextRow(runner, context)).toList(),
         selectHottest(units, limit).map(unit -> createUnitRow(runner, unit)).toList(),
+        gates.listGates(limit),
         List.of());
+  }
+
+  void countAnchoredAttempt(LeaderTerm leader, ContextKey anchor) {
+    if (!anchor.isSystem()) {
+      getStatistics(contexts, new Location(leader, anchor, UnitKeys.MIN)).anchoredCount++;
+    }
   }
 
   private void countClaims(LeaderTerm leader, ContextClaims claims) {
@@ -160,6 +175,7 @@ final class AccessProfile {
         runner.describeContext(context.location.context),
         context.location.leader.getShard(),
         context.claimCount,
+        context.anchoredCount,
         context.waitNs);
   }
 

@@ -2,9 +2,11 @@ package dev.tenure.server.monitor;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.Member;
+import dev.tenure.core.schema.Invocation;
 import dev.tenure.server.monitor.HotReport.Claimant;
 import dev.tenure.server.monitor.HotReport.ClaimantGroup;
 import dev.tenure.server.monitor.HotReport.HotContext;
+import dev.tenure.server.monitor.HotReport.HotGate;
 import dev.tenure.server.monitor.HotReport.HotUnit;
 import dev.tenure.server.monitor.InspectionCommands.NameQuery;
 import dev.tenure.server.monitor.InspectionCommands.Names;
@@ -56,8 +58,11 @@ public final class ClusterInspector {
             .sorted(HotReport.UNIT_ORDER)
             .limit(request.limit())
             .toList();
+    List<HotGate> gates =
+        HotGate.mergeShards(
+            reports.values().stream().flatMap(report -> report.gates().stream()), request.limit());
 
-    NameQuery query = createNameQuery(units);
+    NameQuery query = createNameQuery(units, gates);
     Collection<Names> names =
         queryNodes(
                 reports.keySet(),
@@ -71,7 +76,29 @@ public final class ClusterInspector {
         request.durationMs(),
         contexts,
         units.stream().map(unit -> addNames(unit, query, names)).toList(),
+        gates.stream().map(gate -> addNames(gate, query, names)).toList(),
         problems);
+  }
+
+  /** Has the shard to which a client would send {@code call} explain it. Changes nothing. */
+  public ExplainReport explainCall(Invocation call) throws IOException {
+    int hashShard = call.findRoutingContext().getHashShard(session.awaitMap().getShardCount());
+    ExplainReport report = explainCall(call, hashShard);
+    int homeShard = report.routingContext().shard();
+    return homeShard == hashShard ? report : explainCall(call, homeShard);
+  }
+
+  private ExplainReport explainCall(Invocation call, int shard) throws IOException {
+    byte[] json =
+        session
+            .sendToLeader(
+                shard,
+                InspectionCommands.EXPLAIN,
+                writer -> writer.writeVarInt(shard).writeBytes(call.encode()),
+                TIMEOUT)
+            .join()
+            .getBodyOrThrow();
+    return JsonCodec.MAPPER.readValue(json, ExplainReport.class);
   }
 
   /** Returns the nodes' answers, and adds each node's first failure to {@code problems}. */
@@ -97,11 +124,12 @@ public final class ClusterInspector {
     return results;
   }
 
-  private static NameQuery createNameQuery(List<HotUnit> units) {
+  private static NameQuery createNameQuery(List<HotUnit> units, List<HotGate> gates) {
     return new NameQuery(
         units.stream().map(HotUnit::id).toList(),
-        units.stream()
-            .flatMap(unit -> Stream.of(unit.holders(), unit.waiters()))
+        Stream.concat(
+                units.stream().flatMap(unit -> Stream.of(unit.holders(), unit.waiters())),
+                gates.stream().flatMap(gate -> Stream.of(gate.holders(), gate.waiters())))
             .flatMap(group -> group.first().stream())
             .map(Claimant::attempt)
             .distinct()
@@ -122,6 +150,16 @@ public final class ClusterInspector {
         addEventNames(unit.holders(), query, names),
         addEventNames(unit.waiters(), query, names),
         sites);
+  }
+
+  private static HotGate addNames(HotGate gate, NameQuery query, Collection<Names> names) {
+    return new HotGate(
+        gate.reader(),
+        gate.shardCount(),
+        gate.closedNs(),
+        gate.waitNs(),
+        addEventNames(gate.holders(), query, names),
+        addEventNames(gate.waiters(), query, names));
   }
 
   private static ClaimantGroup addEventNames(

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.deployment.Application;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.unit.ContextKey;
 
 /**
  * What an event invokes, for operators. It includes no arguments.
@@ -19,15 +20,21 @@ record EventName(String method, String target) {
     }
     try {
       Invocation invocation = Invocation.decode(payload);
-      String target = application.runner().describeContext(invocation.target());
       if (invocation.kind() == Invocation.Kind.SYSTEM_EVENT) {
-        return new EventName("system event", target);
+        return new EventName(
+            "system event", application.runner().describeContext(invocation.target()));
       }
-      MethodModel method = application.code().getSchema().findMethod(invocation.methodId());
-      return new EventName(method == null ? "unknown method" : method.toString(), target);
+      return of(application, invocation.methodId(), invocation.target());
     } catch (MalformedDataException _) {
       return new EventName("malformed request", "");
     }
+  }
+
+  static EventName of(Application application, int methodId, ContextKey target) {
+    MethodModel method = application.code().getSchema().findMethod(methodId);
+    return new EventName(
+        method == null ? "unknown method" : method.toString(),
+        application.runner().describeContext(target));
   }
 
   @Override

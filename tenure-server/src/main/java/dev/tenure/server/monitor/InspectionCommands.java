@@ -4,17 +4,25 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.deployment.VersionedRunner;
+import dev.tenure.core.event.DryRun;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventDescription;
+import dev.tenure.core.event.Explanation;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.request.Reply;
+import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.shard.ShardLeader;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.server.monitor.HotReport.UnitId;
 import dev.tenure.transport.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +43,9 @@ public final class InspectionCommands {
 
   /** Takes a {@link NameQuery} and returns {@link Names}. */
   static final String RESOLVE_NAMES = "resolve-names";
+
+  /** Takes a shard and an encoded invocation, and returns the JSON of an {@link ExplainReport}. */
+  static final String EXPLAIN = "explain-call";
 
   /** Takes a context key and some members' keys, and returns their neighborhood. */
   static final String DESCRIBE_CONTEXT = "describe-context";
@@ -60,16 +71,13 @@ public final class InspectionCommands {
   private final EventLoop loop;
   private final Node node;
   private final VersionedRunner runner;
-  private final RecentEvents recentEvents;
-  private final BiConsumer<AttemptId, byte[]> attemptObserver;
+  private final RecentEvents recentEvents = new RecentEvents();
   private final Semaphore commandPermits = new Semaphore(MAX_CONCURRENT_COMMANDS);
 
   private InspectionCommands(EventLoop loop, Node node, VersionedRunner runner) {
     this.loop = loop;
     this.node = node;
     this.runner = runner;
-    this.recentEvents = new RecentEvents(runner);
-    this.attemptObserver = recentEvents::recordAttempt;
   }
 
   /** Registers the commands. Event loop only. */
@@ -85,6 +93,7 @@ public final class InspectionCommands {
         LIST_MEMBERS,
         (context, arguments) -> SystemEvents.encodeListMembers(context, arguments.readBytes()));
     node.getAdminRegistry().registerCommand(CREATE_FILTER, commands::createFilter);
+    node.getAdminRegistry().registerCommand(EXPLAIN, commands::explainCall);
   }
 
   private <T> void registerJsonCommand(
@@ -120,8 +129,8 @@ public final class InspectionCommands {
   }
 
   private HotReport profileAccess(ProfileRequest request) {
-    List<ShardLeader> leaders = loop.callAndWait(node::getLeaders);
-    AccessProfile profile = loop.callAndWait(() -> startProfile(leaders));
+    Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers = new HashMap<>();
+    AccessProfile profile = loop.callAndWait(() -> startProfile(observers));
     try {
       long sampleNs = System.nanoTime();
       long endNs = sampleNs + TimeUnit.MILLISECONDS.toNanos(request.durationMs());
@@ -139,20 +148,43 @@ public final class InspectionCommands {
           profile.createReport(
               runner.getApplication().runner(), request.durationMs(), request.limit()));
     } finally {
-      loop.execute(() -> stopProfile(profile, leaders));
+      loop.execute(() -> stopProfile(profile, observers));
     }
   }
 
-  private AccessProfile startProfile(List<ShardLeader> leaders) {
+  /** Adds the observer that it registers with each coordinator to {@code observers}. */
+  private AccessProfile startProfile(
+      Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers) {
     recentEvents.retainNames();
-    leaders.forEach(leader -> leader.getEventCoordinator().addObserver(attemptObserver));
-    return new AccessProfile(
-        leaders.stream().map(ShardLeader::getLeaderTerm).toList(), this::findEventName);
+    AccessProfile profile =
+        new AccessProfile(
+            node.getLeaders().stream().map(ShardLeader::getLeaderTerm).toList(),
+            this::findEventName,
+            reader ->
+                EventName.of(runner.getApplication(), reader.methodId(), reader.target())
+                    .toString());
+    for (ShardLeader leader : node.getLeaders()) {
+      observers.put(
+          leader.getEventCoordinator(), (attempt, _) -> recordAttempt(profile, leader, attempt));
+    }
+    observers.forEach(EventCoordinator::addObserver);
+    return profile;
   }
 
-  private void stopProfile(AccessProfile profile, List<ShardLeader> leaders) {
+  private void recordAttempt(AccessProfile profile, ShardLeader leader, AttemptId attempt) {
+    EventDescription event = EventDescription.find(leader.getEventCoordinator(), attempt);
+    if (event != null) {
+      recentEvents.recordAttempt(attempt, formatEvent(event));
+      if (event.anchor() != null) {
+        profile.countAnchoredAttempt(leader.getLeaderTerm(), event.anchor());
+      }
+    }
+  }
+
+  private void stopProfile(
+      AccessProfile profile, Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers) {
     profile.stopObserving();
-    leaders.forEach(leader -> leader.getEventCoordinator().removeObserver(attemptObserver));
+    observers.forEach(EventCoordinator::removeObserver);
     loop.schedule(NAME_RETENTION.toNanos(), recentEvents::releaseNames);
   }
 
@@ -193,6 +225,37 @@ public final class InspectionCommands {
         reply -> callback.accept(AdminResult.ofReply(reply)));
   }
 
+  private void explainCall(ByteReader arguments, Consumer<AdminResult> callback) {
+    int shard = arguments.readVarInt();
+    byte[] invocation = arguments.readBytes();
+    byte[] payload = DryRun.encodePayload(Invocation.decode(invocation));
+    ShardHost shards = node.getShardHost();
+    ShardLeader leader = shards == null ? null : shards.getLeader(shard);
+    if (shards == null || leader == null) {
+      callback.accept(AdminResult.ofNotLeader());
+      return;
+    }
+    shards.submitSystemEvent(
+        shard,
+        payload,
+        reply ->
+            callback.accept(
+                reply.status() == Reply.Status.COMMITTED
+                    ? nameExplanation(leader, invocation, Explanation.decode(reply.body()))
+                    : AdminResult.ofReply(reply)));
+  }
+
+  private AdminResult nameExplanation(
+      ShardLeader leader, byte[] invocation, Explanation explanation) {
+    return AdminResult.ofSuccess(
+        JsonCodec.MAPPER.writeValueAsBytes(
+            ExplainReport.of(
+                runner.getApplication().runner(),
+                EventName.decode(runner.getApplication(), invocation).toString(),
+                explanation,
+                DryRun.findAnchor(leader.getEventCoordinator(), explanation))));
+  }
+
   private void createFilter(ByteReader arguments, Consumer<AdminResult> callback) {
     Class<?> type =
         runner.getApplication().code().getSchema().getClassModel(arguments.readString()).getType();
@@ -209,11 +272,16 @@ public final class InspectionCommands {
 
   private @Nullable String findEventName(AttemptId attempt) {
     for (ShardLeader leader : node.getLeaders()) {
-      byte[] invocation = leader.getEventCoordinator().findInvocation(attempt);
-      if (invocation != null) {
-        return EventName.decode(runner.getApplication(), invocation).toString();
+      EventDescription event = EventDescription.find(leader.getEventCoordinator(), attempt);
+      if (event != null) {
+        return formatEvent(event);
       }
     }
     return recentEvents.findName(attempt);
+  }
+
+  private String formatEvent(EventDescription event) {
+    return EventName.decode(runner.getApplication(), event.invocation())
+        + (event.anchor() == null ? "" : ", anchored at " + runner.describeContext(event.anchor()));
   }
 }

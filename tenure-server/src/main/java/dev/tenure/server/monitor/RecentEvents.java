@@ -1,7 +1,6 @@
 package dev.tenure.server.monitor;
 
 import dev.tenure.core.commit.AttemptId;
-import dev.tenure.core.deployment.VersionedRunner;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentEvents {
   private static final int MAX_ATTEMPTS = 32_768;
-  private static final int MAX_NAME_LENGTH = 200;
+  private static final int MAX_NAME_LENGTH = 300;
 
   private final SequencedMap<AttemptId, String> names = new LinkedHashMap<>();
-  private final VersionedRunner runner;
   private int profileCount;
-
-  RecentEvents(VersionedRunner runner) {
-    this.runner = runner;
-  }
 
   void retainNames() {
     profileCount++;
@@ -34,8 +28,7 @@ final class RecentEvents {
     }
   }
 
-  void recordAttempt(AttemptId attempt, byte[] invocation) {
-    String name = EventName.decode(runner.getApplication(), invocation).toString();
+  void recordAttempt(AttemptId attempt, String name) {
     names.put(attempt, name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)));
     if (names.size() > MAX_ATTEMPTS) {
       names.pollFirstEntry();

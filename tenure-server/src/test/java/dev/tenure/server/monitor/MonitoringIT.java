@@ -120,6 +120,22 @@ class MonitoringIT {
   }
 
   @Test
+  void explainCommandShowsTheAccessOfACallAndChangesNothing() throws Exception {
+    Ref<Shelf> shelf = Ref.of(Shelf.class, "a");
+    long itemCount = client.call(shelf, Shelf::getItemCount);
+
+    assertThat(runCommand(0, "explain Warehouse/north restockShelves"))
+        .contains("Dry run of Warehouse.restockShelves on Warehouse/north. Nothing was changed.")
+        .contains("it would be committed")
+        .containsPattern("(?s)deliveryCount +exclusive .*Shelf/a .*itemCount ");
+    assertThat(client.call(shelf, Shelf::getItemCount)).isEqualTo(itemCount);
+    assertThat(runCommand(0, "explain Warehouse/north recordDeliveries [-1] --json"))
+        .contains("count must not be negative");
+    assertThat(runCommand(1, "explain Warehouse/north restock"))
+        .contains("has no public method 'restock'");
+  }
+
+  @Test
   void rejectsInvalidOptions() throws Exception {
     assertThat(runCommand(1, "hot --seconds 0")).contains("the duration must be from 100");
     assertThat(

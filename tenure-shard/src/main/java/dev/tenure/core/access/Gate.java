@@ -1,10 +1,25 @@
 package dev.tenure.core.access;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import org.jspecify.annotations.Nullable;
 
 /** One read's pause in the admission of new writers to its contexts. See {@link Gates}. */
 public final class Gate {
+  /** The method and the target of the call that has closed a gate, for operators. */
+  public record Reader(int methodId, ContextKey target) {
+    public static Reader readFrom(ByteReader reader) {
+      return new Reader(reader.readInt(), ContextKey.readFrom(reader));
+    }
+
+    public void writeTo(ByteWriter writer) {
+      target.writeTo(writer.writeInt(methodId));
+    }
+  }
+
+  final Reader reader;
   final long number;
   final long closedNs;
   final long timeoutNs;
@@ -23,12 +38,14 @@ public final class Gate {
   int delayedWriterCount;
 
   Gate(
+      Reader reader,
       long number,
       long closedNs,
       long timeoutNs,
       ContextHashes contexts,
       boolean spansShards,
       Runnable onDrained) {
+    this.reader = reader;
     this.number = number;
     this.closedNs = closedNs;
     this.timeoutNs = timeoutNs;

@@ -43,12 +43,12 @@ public final class Gates {
   private final AccessTable table;
 
   /** In the order of their numbers. */
-  private final List<Gate> closedGates = new ArrayList<>();
+  final List<Gate> closedGates = new ArrayList<>();
 
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  final Set<Waiter> waiters = new LinkedHashSet<>();
 
   /** Starts the list of the held requests that have an effect. */
-  private @Nullable ContextRequest firstWriter;
+  @Nullable ContextRequest firstWriter;
 
   private long lastGateNumber;
   private boolean isReviewScheduled;
@@ -64,9 +64,20 @@ public final class Gates {
    * after {@code timeoutNs}, so that a stuck holder or a dead reader stops nobody for long.
    */
   public Gate closeGate(
-      ContextHashes contexts, boolean spansShards, long timeoutNs, Runnable onDrained) {
+      Gate.Reader reader,
+      ContextHashes contexts,
+      boolean spansShards,
+      long timeoutNs,
+      Runnable onDrained) {
     Gate gate =
-        new Gate(++lastGateNumber, table.getNowNs(), timeoutNs, contexts, spansShards, onDrained);
+        new Gate(
+            reader,
+            ++lastGateNumber,
+            table.getNowNs(),
+            timeoutNs,
+            contexts,
+            spansShards,
+            onDrained);
     closedGates.add(gate);
     for (ContextRequest writer = firstWriter; writer != null; writer = writer.nextWriter) {
       countWriter(gate, writer);
@@ -197,7 +208,7 @@ public final class Gates {
     }
   }
 
-  private @Nullable Gate findGate(Demand demand, long maxNumber) {
+  @Nullable Gate findGate(Demand demand, long maxNumber) {
     for (int index = 0;
         index < closedGates.size() && demand.rank() == Demand.SHARED_RANK;
         index++) {

@@ -1,6 +1,7 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.access.ContextHashes;
+import dev.tenure.core.access.Gate;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
@@ -28,7 +29,7 @@ public sealed interface ReadMessage {
   sealed interface Request extends ReadMessage {}
 
   /** Asks a shard to close a gate on {@code contexts}. */
-  record CloseGate(ContextHashes contexts) implements Request {}
+  record CloseGate(Gate.Reader reader, ContextHashes contexts) implements Request {}
 
   /** The shard has recorded its writes since {@code drain}. */
   record Drained(GrantId drain) implements ReadMessage {}
@@ -63,7 +64,8 @@ public sealed interface ReadMessage {
 
   static ReadMessage readFrom(ByteReader reader) {
     return switch (reader.readEnum(Type.values())) {
-      case CLOSE_GATE -> new CloseGate(ContextHashes.readFrom(reader));
+      case CLOSE_GATE ->
+          new CloseGate(Gate.Reader.readFrom(reader), ContextHashes.readFrom(reader));
       case DRAINED -> new Drained(GrantId.readFrom(reader));
       case TAKE_SNAPSHOT -> new TakeSnapshot(GrantId.readFrom(reader));
       case SNAPSHOT_TAKEN ->
@@ -83,7 +85,10 @@ public sealed interface ReadMessage {
 
   default void writeTo(ByteWriter writer) {
     switch (this) {
-      case CloseGate close -> close.contexts().writeTo(writer.writeEnum(Type.CLOSE_GATE));
+      case CloseGate close -> {
+        close.reader().writeTo(writer.writeEnum(Type.CLOSE_GATE));
+        close.contexts().writeTo(writer);
+      }
       case Drained drained -> drained.drain().writeTo(writer.writeEnum(Type.DRAINED));
       case TakeSnapshot take -> take.drain().writeTo(writer.writeEnum(Type.TAKE_SNAPSHOT));
       case SnapshotTaken taken -> {

@@ -1,5 +1,6 @@
 package dev.tenure.core.read;
 
+import dev.tenure.core.access.Gate;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage;
@@ -78,15 +79,15 @@ final class Cut {
   }
 
   /** Closes a gate on each shard of {@code readSet}. */
-  void closeGates(ReadSet readSet) {
+  void closeGates(Gate.Reader reader, ReadSet readSet) {
     pendingCount = readSet.contexts().size();
     readSet
         .contexts()
         .forEach((shard, contexts) -> {
           if (shard == leader.getShard()) {
-            local.closeGate(contexts, readSet.spansShards(), this::countShard);
+            local.closeGate(reader, contexts, readSet.spansShards(), this::countShard);
           } else {
-            openRemote(shard).sendRequest(new CloseGate(contexts));
+            openRemote(shard).sendRequest(new CloseGate(reader, contexts));
           }
         });
     if (readSet.spansShards()) {

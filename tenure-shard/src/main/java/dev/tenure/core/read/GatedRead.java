@@ -69,7 +69,7 @@ final class GatedRead implements Cut.Listener {
   void closeGates(AttemptId id) {
     leader.incrementCounter(expectedReads.spansShards() ? "read.cuts" : "read.local_gates");
     cut = new Cut(leader, id, this);
-    cut.closeGates(expectedReads);
+    cut.closeGates(key.describeReader(), expectedReads);
   }
 
   int findSilentShard() {

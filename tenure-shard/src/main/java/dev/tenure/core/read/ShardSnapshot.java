@@ -46,10 +46,12 @@ final class ShardSnapshot {
   }
 
   /** Closes a gate. When it has drained, opens the snapshot and runs {@code onDrained}. */
-  void closeGate(ContextHashes contexts, boolean spansShards, Runnable onDrained) {
+  void closeGate(
+      Gate.Reader reader, ContextHashes contexts, boolean spansShards, Runnable onDrained) {
     leader.incrementCounter("gate.closings");
     gate =
         gates.closeGate(
+            reader,
             contexts,
             spansShards,
             computeGateTimeoutNs(leader),

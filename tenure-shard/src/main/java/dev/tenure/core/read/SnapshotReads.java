@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.run.RunResult;
+import dev.tenure.core.unit.Footprint;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -65,6 +66,12 @@ public final class SnapshotReads {
   public SnapshotReader createReader(
       long deadlineNs, SnapshotReader.Listener listener, Consumer<RunResult> onResult) {
     return new SnapshotReader(this, deadlineNs, listener, onResult);
+  }
+
+  /** Returns whether a run on a worker with {@code footprint} normally ends without access. */
+  public static boolean needsNoAccess(Footprint footprint, int coordinatorShard) {
+    ReadSet readSet = ReadSet.of(footprint, coordinatorShard);
+    return readSet != null && (readSet.isLarge() || !readSet.spansShards());
   }
 
   public void handleStep(Address sender, int fromShard, SnapshotStep step) {

@@ -79,6 +79,7 @@ final class SnapshotServer {
               leader.scheduleTask(SESSION_TIMEOUT_NS, () -> endSession(read)));
       sessions.put(read, session);
       session.snapshot.closeGate(
+          close.reader(),
           close.contexts(),
           /* spansShards= */ true,
           () -> {

@@ -155,6 +155,30 @@ class SnapshotCutTest extends LargeReadScenario {
   }
 
   @Test
+  void duplicateDoesNotRenewTheDrainOfAGateThatHasTimedOut() {
+    Gate taking = cluster.holdSteps(0, 1, ReadMessage.TakeSnapshot.class);
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(110);
+    submitIncrement(2, onShard2).awaitResult();
+    submitIncrement(1, onShard1).awaitResult();
+    resendFirstStep(1, ReadMessage.CloseGate.class, cluster.getLeader(1));
+    cluster.clock.runFor(2);
+    taking.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[1, 1]");
+    assertThat(cluster.getCount("read.void_gates")).isOne();
+  }
+
+  @Test
+  void standingCopyDoesNotMakeARemoteContextLocal() {
+    IntStream.range(0, 40).forEach(_ -> cluster.submitEvent(0, readFields(onShard1)).awaitResult());
+    assertThat(cluster.getCount("standing.reads")).isPositive();
+
+    assertThat(submitRead(readFields(onShard1)).awaitReply().shardCount()).isEqualTo(2);
+    assertThat(cluster.getCount("read.cuts")).isOne();
+  }
+
+  @Test
   void shardThatIsDeposedAfterItsDrainReportsNoSnapshot() {
     Gate closing = cluster.holdSteps(0, 2, ReadMessage.CloseGate.class);
     Gate taking = cluster.holdSteps(0, 1, ReadMessage.TakeSnapshot.class);

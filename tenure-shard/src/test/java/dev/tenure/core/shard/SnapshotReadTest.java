@@ -2,6 +2,9 @@ package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.access.AccessInspector;
+import dev.tenure.core.access.AccessInspector.UnitUse;
+import dev.tenure.core.access.AccessTable;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -91,6 +94,42 @@ class SnapshotReadTest extends LargeReadScenario {
 
     assertThat(cluster.getCount("read.snapshot_results")).isOne();
     assertThat(read.replies).isEmpty();
+  }
+
+  @Test
+  void readDoesNotRevealAWriteThatIsNotCommitted() {
+    ScriptedLeader deposed = cluster.replaceLeader(0, false);
+    cluster
+        .createCall(0, run -> run.incrementField(first, 0))
+        .sendCopy(Request.Kind.ONLY_COPY, deposed.address);
+    cluster.clock.runFor(1);
+    List<Long> seenValues = new ArrayList<>();
+    Call read =
+        createRead(LARGE_FIELD_COUNT, run -> seenValues.add(run.readField(first, 0)))
+            .sendCopy(Request.Kind.ONLY_COPY, deposed.address);
+    cluster.clock.runFor(500);
+
+    assertThat(seenValues).containsExactly(1L);
+    assertThat(read.replies).isEmpty();
+  }
+
+  @Test
+  void gateShowsItsHoldersAndWaitersToOperators() {
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(1);
+    Call write = submitIncrement(1, second);
+    cluster.clock.runFor(5);
+    AccessTable table = cluster.getLeaderNode(0).host.getLeader(0).getLeaderTerm().getAccessTable();
+    List<AccessInspector.GateUse> gates = AccessInspector.listGates(table);
+
+    assertThat(gates).hasSize(1);
+    assertThat(gates.getFirst().holders()).map(UnitUse::context).containsExactly(first);
+    assertThat(gates.getFirst().waiters()).map(UnitUse::context).containsExactly(second);
+    notices.deliverMessages();
+    read.awaitResult();
+    write.awaitResult();
+    assertThat(AccessInspector.listGates(table)).isEmpty();
   }
 
   @Test

@@ -60,7 +60,14 @@ public final class FieldTrees {
     return entries.hasNext();
   }
 
-  private void writeEncodedValue(ValueCodec codec, byte[] bytes, TreeWriter output) {
+  /** Returns the key of the entry {@code unitKey} as text, such as {@code {row: 3, seat: "B"}}. */
+  public String formatKey(KeyCodec codec, byte[] unitKey) {
+    TreeText text = new TreeText();
+    codec.writeTree(unitKey, this, text);
+    return text.toString();
+  }
+
+  void writeEncodedValue(ValueCodec codec, byte[] bytes, TreeWriter output) {
     TreeDecoder.decodeResult(
         codecs,
         type -> membersByClass.computeIfAbsent(type, this::listAllMembers),

@@ -3,6 +3,7 @@ package dev.tenure.core.value;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.UnitKeys;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -194,6 +195,28 @@ public final class KeyCodec {
     return resolveConstant(
         codecs.getExactCodec(ValueType.of(keyClass)),
         Objects.requireNonNull(findOrderedScalar(keyClass)).readKey(input));
+  }
+
+  /**
+   * Writes the key of {@code unitKey} as a tree. Unlike {@link #decode}, it runs no application
+   * code, and so does not initialize an enum.
+   */
+  void writeTree(byte[] unitKey, FieldTrees trees, TreeWriter output) {
+    Class<?> keyClass = codec.getType().rawClass();
+    if (unitKey[prefix.length] != Tag.ORDERED_KEY) {
+      trees.writeEncodedValue(
+          codec, Arrays.copyOfRange(unitKey, prefix.length, unitKey.length), output);
+    } else if (keyClass.isEnum()) {
+      int ordinal = new ByteReader(unitKey, prefix.length + 1, Integer.BYTES).readInt();
+      output.writeScalar(
+          Arrays.stream(keyClass.getDeclaredFields())
+              .filter(Field::isEnumConstant)
+              .toList()
+              .get(ordinal)
+              .getName());
+    } else {
+      output.writeScalar(decode(unitKey, Trees.NO_CONTEXTS));
+    }
   }
 
   private static Object resolveConstant(ValueCodec scalarCodec, Object key) {
