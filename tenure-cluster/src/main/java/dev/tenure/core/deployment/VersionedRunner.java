@@ -1,6 +1,5 @@
 package dev.tenure.core.deployment;
 
-import dev.tenure.core.event.DryRun;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
@@ -81,9 +80,6 @@ public final class VersionedRunner implements EventRunner {
   @Override
   public RunResult runEvent(EventInput input, StateView view) {
     try {
-      if (DryRun.isDryRun(input)) {
-        return DryRun.runEvent(this, input, view);
-      }
       return DeploymentEvents.isDeploymentEvent(input)
           ? deploymentEvents.runEvent(input, view)
           : runApplicationEvent(input, view);

@@ -198,7 +198,7 @@ final class ApplicationCatalog implements ContextCatalog {
       } else if (UnitKeys.hasPrefix(unitKey, UnitKeys.createEntryPrefix(field.getId()))) {
         return field.getName() + "[" + describeKey(field, unitKey) + "]";
       } else if (UnitKeys.hasPrefix(unitKey, field.getUnitKey())) {
-        return field.getName() + " (first or last position)";
+        return field.getName() + " (layout)";
       }
     }
     return HexFormat.of().formatHex(unitKey);

@@ -27,7 +27,6 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -129,7 +128,7 @@ public final class InspectionCommands {
   }
 
   private HotReport profileAccess(ProfileRequest request) {
-    Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers = new HashMap<>();
+    Map<EventCoordinator, Consumer<AttemptId>> observers = new HashMap<>();
     AccessProfile profile = loop.callAndWait(() -> startProfile(observers));
     try {
       long sampleNs = System.nanoTime();
@@ -153,8 +152,7 @@ public final class InspectionCommands {
   }
 
   /** Adds the observer that it registers with each coordinator to {@code observers}. */
-  private AccessProfile startProfile(
-      Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers) {
+  private AccessProfile startProfile(Map<EventCoordinator, Consumer<AttemptId>> observers) {
     recentEvents.retainNames();
     AccessProfile profile =
         new AccessProfile(
@@ -165,7 +163,7 @@ public final class InspectionCommands {
                     .toString());
     for (ShardLeader leader : node.getLeaders()) {
       observers.put(
-          leader.getEventCoordinator(), (attempt, _) -> recordAttempt(profile, leader, attempt));
+          leader.getEventCoordinator(), attempt -> recordAttempt(profile, leader, attempt));
     }
     observers.forEach(EventCoordinator::addObserver);
     return profile;
@@ -182,7 +180,7 @@ public final class InspectionCommands {
   }
 
   private void stopProfile(
-      AccessProfile profile, Map<EventCoordinator, BiConsumer<AttemptId, byte[]>> observers) {
+      AccessProfile profile, Map<EventCoordinator, Consumer<AttemptId>> observers) {
     profile.stopObserving();
     observers.forEach(EventCoordinator::removeObserver);
     loop.schedule(NAME_RETENTION.toNanos(), recentEvents::releaseNames);

@@ -40,17 +40,13 @@ public final class DryRun {
     return UnitKeys.concatenate(PAYLOAD_PREFIX, call.encode());
   }
 
-  public static boolean isDryRun(EventInput input) {
+  static boolean isDryRun(EventInput input) {
     return input.origin() == EventInput.Origin.SYSTEM
         && UnitKeys.hasPrefix(input.payload(), PAYLOAD_PREFIX);
   }
 
-  /**
-   * Runs the call of {@code input} with {@code runner}. Thread-safe.
-   *
-   * @throws CacheMissException if {@code view} does
-   */
-  public static RunResult runEvent(EventRunner runner, EventInput input, StateView view) {
+  /** Runs the call of {@code input} with {@code runner}. Thread-safe. */
+  static RunResult runEvent(EventRunner runner, EventInput input, StateView view) {
     EventInput call =
         new EventInput(
             EventInput.Origin.CLIENT,
@@ -60,7 +56,15 @@ public final class DryRun {
             input.stepBudget(),
             input.isShort(),
             input.isOnEventLoop());
-    RunResult result = runner.runEvent(call, view);
+    try {
+      return explainResult(runner, call, view, runner.runEvent(call, view));
+    } catch (CacheMissException _) {
+      return RunResult.Incomplete.CACHE_MISS;
+    }
+  }
+
+  private static RunResult explainResult(
+      EventRunner runner, EventInput call, StateView view, RunResult result) {
     return switch (result) {
       case RunResult.Incomplete _ -> result;
       case RunResult.LimitExceeded exceeded ->

@@ -191,7 +191,7 @@ final class EventAttempts {
   private Attempt startAttempt() {
     long rank = hasRank() ? event.getPlanner().computeRank(isExclusive()) : Demand.SHARED_RANK;
     Attempt started = events.coordinator.startAttempt(rank, deadlineNs, event);
-    events.reportAttempt(started, spec);
+    events.reportAttempt(started);
     return started;
   }
 
@@ -201,7 +201,7 @@ final class EventAttempts {
       return startAttempt();
     }
     event.getPlanner().advanceTime(adopted.getCarriedTimeUs());
-    events.reportAttempt(adopted, spec);
+    events.reportAttempt(adopted);
     return adopted;
   }
 }

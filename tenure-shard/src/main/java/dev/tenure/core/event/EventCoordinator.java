@@ -22,7 +22,6 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class EventCoordinator {
   final Counters.Counter runCounter;
   final EventDiagnostics diagnostics;
 
-  private final List<BiConsumer<AttemptId, byte[]>> observers = new ArrayList<>();
+  private final List<Consumer<AttemptId>> observers = new ArrayList<>();
 
   public EventCoordinator(
       LeaderTerm leader,
@@ -174,19 +173,12 @@ public final class EventCoordinator {
     nodeState.getCache().forgetRange(shard, SystemContexts.OUTBOX, key, UnitKeys.getSuccessor(key));
   }
 
-  /** Returns what {@code attempt} invokes: empty for a follow-up, and null if it is not running. */
-  public byte @Nullable [] findInvocation(AttemptId attempt) {
-    return coordinator.findListener(attempt) instanceof Event event
-        ? event.getSpec().getInvocation()
-        : null;
-  }
-
-  /** Passes the id and the invocation of every later attempt to {@code observer}. */
-  public void addObserver(BiConsumer<AttemptId, byte[]> observer) {
+  /** Passes the id of every later attempt to {@code observer}. */
+  public void addObserver(Consumer<AttemptId> observer) {
     observers.add(observer);
   }
 
-  public void removeObserver(BiConsumer<AttemptId, byte[]> observer) {
+  public void removeObserver(Consumer<AttemptId> observer) {
     observers.remove(observer);
   }
 
@@ -202,9 +194,9 @@ public final class EventCoordinator {
                     : null));
   }
 
-  void reportAttempt(Attempt attempt, EventSpec spec) {
+  void reportAttempt(Attempt attempt) {
     if (!observers.isEmpty()) {
-      observers.forEach(observer -> observer.accept(attempt.getId(), spec.getInvocation()));
+      observers.forEach(observer -> observer.accept(attempt.getId()));
     }
   }
 }

@@ -320,6 +320,9 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   @Override
   public RunResult runEvent(EventInput input, StateView runView) {
     try {
+      if (DryRun.isDryRun(input)) {
+        return DryRun.runEvent(events.runner, input, runView);
+      }
       return DirectoryScan.isScan(input)
           ? DirectoryScan.runScan(events.leader, input, runView.getShardCount())
           : events.runner.runEvent(input, runView);

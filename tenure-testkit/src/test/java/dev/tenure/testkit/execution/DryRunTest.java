@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,7 @@ class DryRunTest {
     final List<Show> shows = new ArrayList<>();
     final Map<String, Integer> byName = new HashMap<>();
     final Map<LocalDate, Integer> byDate = new TreeMap<>();
-    final Map<Tier, Integer> byTier = new TreeMap<>();
+    final NavigableMap<Tier, Integer> byTier = new TreeMap<>();
     final Map<Seat, Integer> bySeat = new HashMap<>();
     final Set<Show> featured = new HashSet<>();
 
@@ -184,7 +185,7 @@ class DryRunTest {
             "Theater/main byName[\"x116\"]",
             "Theater/main byDate[2030-01-02]",
             "Theater/main byTier[\"BALCONY\"]",
-            "Theater/main bySeat[{letter: \"B\", row: 3}]",
+            "Theater/main bySeat[{row: 3, letter: \"B\"}]",
             "Theater/main featured[\"" + show.getId() + "\"]");
   }
 

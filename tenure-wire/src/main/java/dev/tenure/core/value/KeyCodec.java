@@ -3,7 +3,6 @@ package dev.tenure.core.value;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.UnitKeys;
-import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -197,25 +196,14 @@ public final class KeyCodec {
         Objects.requireNonNull(findOrderedScalar(keyClass)).readKey(input));
   }
 
-  /**
-   * Writes the key of {@code unitKey} as a tree. Unlike {@link #decode}, it runs no application
-   * code, and so does not initialize an enum.
-   */
+  /** Writes the key of {@code unitKey} as a tree, without constructing an application's value. */
   void writeTree(byte[] unitKey, FieldTrees trees, TreeWriter output) {
-    Class<?> keyClass = codec.getType().rawClass();
-    if (unitKey[prefix.length] != Tag.ORDERED_KEY) {
+    if (unitKey[prefix.length] == Tag.ORDERED_KEY) {
+      Object key = decode(unitKey, Trees.NO_CONTEXTS);
+      output.writeScalar(key instanceof Enum<?> constant ? constant.name() : key);
+    } else {
       trees.writeEncodedValue(
           codec, Arrays.copyOfRange(unitKey, prefix.length, unitKey.length), output);
-    } else if (keyClass.isEnum()) {
-      int ordinal = new ByteReader(unitKey, prefix.length + 1, Integer.BYTES).readInt();
-      output.writeScalar(
-          Arrays.stream(keyClass.getDeclaredFields())
-              .filter(Field::isEnumConstant)
-              .toList()
-              .get(ordinal)
-              .getName());
-    } else {
-      output.writeScalar(decode(unitKey, Trees.NO_CONTEXTS));
     }
   }
 
