@@ -47,6 +47,16 @@ Chosen (`PublicationOrder`): one coordinator already decides its events in a tot
 
 What remains: shards that publish one key take turns. The manual says so.
 
+**Tried and dropped: handing down to the key's shard.** A wait on a key marked it like a contended unit, and it became the anchor if nothing else was marked.
+
+| marks come from | one key from 500 contexts | the contended context |
+| --- | --- | --- |
+| waits of the key's own shard | 0 refused, p99 186 ms | 0 refused, p99 21 ms |
+| every wait | 0 refused, p99 14 ms | 7,132 refused |
+
+The second passed 500 seeds, but trades one collapse for a more likely one. The probable cause: the key is marked first, so its events are handed to its shard, and their senders never learn that the context is contended too.
+The next step is for that shard to tell the senders when such an event waits for another context. The first row is a smaller step, with no refusal in either load.
+
 ## Delivery
 - **Leases on batches, not assigned partitions.** Any subscriber polls any partition, waiters are served in order of arrival, and the position alone decides what is sent. There is no membership and no rebalancing. The lease is stored, in the entry that the batch waits for anyway, so a failover does not give a batch to two subscribers.
 - **Requests bypass admission.** A long poll as an event would occupy a window's slot and look like a late acknowledgment to the client's limiter. Each request can be repeated, so it needs no outcome.
