@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * and the next iteration shares its writes among all the input that accumulated. The first task
  * from another thread, usually a completed sync, interrupts the sleep but does not end it: its
  * output leaves at once, and input still waits. See journal/transport-cost.md.
+ *
+ * <p>A loop that is known to share its core has a fixed minimum too, and sleeps through tasks. See
+ * journal/speculation-and-minimum-tick.md.
  */
-final class IterationPacer {
+public final class IterationPacer {
+  /** The system property with that minimum, in microseconds. {@code cluster start} sets it. */
+  public static final String MIN_DURATION_PROPERTY = "tenure.minIterationUs";
+
   /** The paced loop. */
   interface Loop {
     boolean hasQueuedTasks();
@@ -30,14 +36,23 @@ final class IterationPacer {
   /** A mean wait up to this occurs beside idle cores too, so it shows no scarcity. */
   private static final long NORMAL_CORE_WAIT_NS = 80_000;
 
-  private static final int DURATION_PER_EXCESS_WAIT = 16;
+  private static final int DURATION_PER_EXCESS_WAIT = 6;
   private static final long MAX_DURATION_NS = 6_000_000;
   private static final int MEAN_SAMPLE_COUNT = 32;
 
+  private final long minDurationNs;
   private long iterationStartNs = System.nanoTime();
   private int writeCount;
   private long meanCoreWaitNs;
   private volatile @Nullable Thread sleeper;
+
+  IterationPacer() {
+    this(1_000 * Long.getLong(MIN_DURATION_PROPERTY, 0));
+  }
+
+  IterationPacer(long minDurationNs) {
+    this.minDurationNs = minDurationNs;
+  }
 
   void countWrite() {
     writeCount++;
@@ -52,7 +67,9 @@ final class IterationPacer {
     if (getRemainingNs() > 0 && loop.hasQueuedTasks()) {
       loop.runQueuedTasks();
     }
-    if (getRemainingNs() > 0) {
+    if (minDurationNs > 0) {
+      sleepWhileIdle(null);
+    } else if (getRemainingNs() > 0) {
       sleeper = Thread.currentThread();
       sleepWhileIdle(loop);
       sleeper = null;
@@ -73,7 +90,7 @@ final class IterationPacer {
   long getMinimumDurationNs() {
     long excessWaitNs = meanCoreWaitNs - NORMAL_CORE_WAIT_NS;
     long durationNs = Math.max(writeCount * NS_PER_WRITE, DURATION_PER_EXCESS_WAIT * excessWaitNs);
-    return writeCount == 0 ? 0 : Math.min(durationNs, MAX_DURATION_NS);
+    return writeCount == 0 ? 0 : Math.min(Math.max(durationNs, minDurationNs), MAX_DURATION_NS);
   }
 
   /** Records how late a sleep ended. One that was ended early says nothing about the cores. */

@@ -20,12 +20,22 @@ class IterationPacerTest {
   @Test
   void durationFollowsTheWaitsForACoreAndReturns() {
     recordOversleeps(255_000);
-    assertThat(getDurationNs(1)).isBetween(1_900_000L, 2_000_000L);
+    assertThat(getDurationNs(1)).isBetween(712_500L, 750_000L);
     assertThat(getDurationNs(0)).isZero();
     recordOversleeps(-100_000);
-    assertThat(getDurationNs(1)).isGreaterThan(1_900_000);
+    assertThat(getDurationNs(1)).isGreaterThan(712_500);
     recordOversleeps(120_000);
     assertThat(getDurationNs(1)).isEqualTo(75_000);
+  }
+
+  @Test
+  void loopThatSharesItsCoreHasAMinimumOnlyIfItWrites() {
+    IterationPacer sharingPacer = new IterationPacer(1_000_000);
+    assertThat(sharingPacer.getMinimumDurationNs()).isZero();
+    sharingPacer.countWrite();
+    assertThat(sharingPacer.getMinimumDurationNs()).isEqualTo(1_000_000);
+    IntStream.range(0, 19).forEach(_ -> sharingPacer.countWrite());
+    assertThat(sharingPacer.getMinimumDurationNs()).isEqualTo(1_500_000);
   }
 
   @Test

@@ -6,8 +6,10 @@ import java.lang.management.ManagementFactory;
 /**
  * The JVM profile of {@code bin/tenure}, the heap limit and the cores of each node with which a
  * number of nodes fit on one machine. A heap grows to that limit only with its data.
+ *
+ * @param minIterationUs how long a loop collects messages at least, if many nodes share the cores
  */
-record JvmSizing(String profile, long maxHeapMib, int coreCount) {
+record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIterationUs) {
   private static final double MEMORY_SHARE_OF_NODES = 0.75;
 
   /** The rest is for code, threads and network buffers. */
@@ -24,6 +26,14 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount) {
   private static final long COMPACT_NON_HEAP_MIB = 80;
   private static final long MIN_COMPACT_HEAP_MIB = 160;
 
+  /** Fewer nodes have few peers, so that waiting would share few writes. */
+  private static final int MIN_BATCHING_NODE_COUNT = 16;
+
+  private static final int ITERATION_US_PER_NODE_OF_A_CORE = 800;
+
+  /** Above this, a loop's own measure of its wait for a core decides. */
+  private static final int MAX_ITERATION_US = 1_500;
+
   static JvmSizing chooseForThisMachine(int nodeCount) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -35,12 +45,17 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount) {
     long budgetMib = (long) (MEMORY_SHARE_OF_NODES * memoryMib / nodeCount);
     int coresPerNode = Math.max(1, coreCount / nodeCount);
     long heapMib = Math.min((long) (HEAP_SHARE_OF_NODE * budgetMib), MAX_HEAP_MIB);
+    int minIterationUs =
+        nodeCount < MIN_BATCHING_NODE_COUNT || nodeCount <= coreCount
+            ? 0
+            : Math.min(MAX_ITERATION_US, ITERATION_US_PER_NODE_OF_A_CORE * nodeCount / coreCount);
     if (budgetMib >= LATENCY_RESIDENT_MIB && nodeCount <= MAX_LATENCY_NODES_PER_CORE * coreCount) {
-      return new JvmSizing("latency", heapMib, coresPerNode);
+      return new JvmSizing("latency", heapMib, coresPerNode, minIterationUs);
     }
     return new JvmSizing(
         "compact",
         Math.max(MIN_COMPACT_HEAP_MIB, Math.min(budgetMib - COMPACT_NON_HEAP_MIB, heapMib)),
-        coresPerNode);
+        coresPerNode,
+        minIterationUs);
   }
 }

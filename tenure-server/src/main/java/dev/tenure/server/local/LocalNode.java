@@ -6,6 +6,7 @@ import dev.tenure.server.storage.BootMarker;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor.NodeEntry;
+import dev.tenure.transport.IterationPacer;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -226,9 +227,16 @@ public final class LocalNode {
     String inheritedOptions = environment.getOrDefault("TENURE_JAVA_OPTIONS", "");
     // Nodes that end with their parent, as in a test, are too short-lived to gain from a warm-up.
     String warmUpOption = settings.isDetached() ? "" : "-D" + WarmUp.EVENT_COUNT_PROPERTY + "=0";
+    String pacingOption =
+        "-D" + IterationPacer.MIN_DURATION_PROPERTY + "=" + sizing.minIterationUs();
     environment.put(
         "TENURE_JAVA_OPTIONS",
-        String.join(" ", warmUpOption, inheritedOptions, String.join(" ", settings.jvmOptions())));
+        String.join(
+            " ",
+            warmUpOption,
+            pacingOption,
+            inheritedOptions,
+            String.join(" ", settings.jvmOptions())));
   }
 
   private static Path getLauncher() {

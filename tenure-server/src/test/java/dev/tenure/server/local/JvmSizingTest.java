@@ -25,6 +25,14 @@ class JvmSizingTest {
       long heapMib,
       int coresPerNode) {
     assertThat(JvmSizing.chooseForMachine(nodeCount, coreCount, memoryGib << 10))
-        .isEqualTo(new JvmSizing(profile, heapMib, coresPerNode));
+        .extracting(JvmSizing::profile, JvmSizing::maxHeapMib, JvmSizing::coreCount)
+        .containsExactly(profile, heapMib, coresPerNode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, 0", "32, 32, 0", "40, 32, 1000", "40, 16, 1500", "200, 32, 1500"})
+  void manyNodesThatShareCoresGetAMinimumIteration(int nodeCount, int coreCount, int expectedUs) {
+    assertThat(JvmSizing.chooseForMachine(nodeCount, coreCount, 128 << 10).minIterationUs())
+        .isEqualTo(expectedUs);
   }
 }
