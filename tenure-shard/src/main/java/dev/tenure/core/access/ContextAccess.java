@@ -28,6 +28,9 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
   /** Amortizes {@link #recomputeUpdateBits}, which visits every held unit. */
   private static final int PARSED_REQUESTS_PER_UNIT = 8;
 
+  /** Amortizes the removal of released units where few are held. */
+  private static final int MIN_RELEASED_UNITS = 16;
+
   final ContextKey context;
 
   /** Exclusively admitted events by rank, then the others in order of arrival. */
@@ -38,6 +41,10 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   /** Holders of equal ranges share an element, so a write checks each distinct range once. */
   private HeldUnits ranges = HeldUnits.NONE;
+
+  // The elements of both that have a holder, and those that have none.
+  private int heldUnitCount;
+  private int releasedUnitCount;
 
   private List<ContextRequest> rankedHolders = Collections.emptyList();
   private @Nullable ContextRequest firstHolder;
@@ -72,10 +79,17 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     return updateBits != 0;
   }
 
+  /** Returns the size of the index, which includes some released units and ranges. */
+  int getIndexSize() {
+    return units.getSize() + ranges.getSize();
+  }
+
   boolean isHeld(byte[] key) {
     indexReads();
     int index = units.findCeilingIndex(key, 0, key.length);
-    return index < units.getSize() && units.getUnit(index).compareKey(key, 0, key.length) == 0;
+    return index < units.getSize()
+        && units.getUnit(index).compareKey(key, 0, key.length) == 0
+        && units.getUnit(index).isHeld();
   }
 
   /**
@@ -89,7 +103,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
           index < held.getSize() && held.getUnit(index).compareKey(key, 0, key.length) == 0;
           index++) {
         UnitAccess unit = held.getUnit(index);
-        for (ContextRequest holder = findOldestHolder(unit);
+        for (ContextRequest holder = unit.isHeld() ? findOldestHolder(unit) : null;
             holder != null;
             holder = findNextHolder(unit, holder)) {
           visitor.accept(holder, unit.mode);
@@ -265,7 +279,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     updateBits = 0;
     for (int index = 0; index < units.getSize(); index++) {
       UnitAccess unit = units.getUnit(index);
-      updateBits |= unit.mode == AccessMode.SHARED ? 0 : unit.computeGroupBit();
+      updateBits |= unit.mode == AccessMode.SHARED || !unit.isHeld() ? 0 : unit.computeGroupBit();
     }
   }
 
@@ -280,8 +294,13 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     if (index < 0) {
       index = ~index;
       held.insertUnit(index, new UnitAccess(claim, request));
+      heldUnitCount++;
+    } else if (!held.getUnit(index).isHeld()) {
+      held.replaceUnit(index, new UnitAccess(claim, request));
+      heldUnitCount++;
+      releasedUnitCount--;
     }
-    held.getUnit(index).addHolder(claim);
+    held.getUnit(index).addHolder(claim, request);
   }
 
   private static boolean advanceClaim(ClaimCursor claim, boolean includesReads) {
@@ -289,17 +308,32 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
   }
 
   private void removeClaims(ContextRequest request) {
-    for (ClaimCursor claim = openClaims(request); advanceClaim(claim, areReadsIndexed(request)); ) {
-      HeldUnits held = claim.isRange() ? ranges : units;
-      int index = held.findIndex(claim);
-      UnitAccess unit = held.getUnit(index);
-      unit.removeHolder(claim, request);
-      if (unit.getHolderCount() == 0) {
-        held.removeUnit(index);
-      }
+    if (firstHolder == null) {
+      units = HeldUnits.NONE;
+      ranges = HeldUnits.NONE;
+      heldUnitCount = 0;
+      releasedUnitCount = 0;
+    } else {
+      releaseUnits(request);
     }
+    request.firstHold = null;
     if (request.demand.rank() != Demand.SHARED_RANK) {
       rankedHolders.remove(request);
+    }
+  }
+
+  private void releaseUnits(ContextRequest request) {
+    for (UnitAccess.Hold hold = request.firstHold; hold != null; hold = hold.next()) {
+      hold.unit().removeHolder(hold.delta(), request);
+      if (!hold.unit().isHeld()) {
+        heldUnitCount--;
+        releasedUnitCount++;
+      }
+    }
+    if (releasedUnitCount > heldUnitCount + MIN_RELEASED_UNITS) {
+      units = units.removeReleasedUnits();
+      ranges = ranges.removeReleasedUnits();
+      releasedUnitCount = 0;
     }
   }
 
@@ -326,8 +360,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
   private Verdict evaluateUnit(ContextRequest request, ClaimCursor claim, long nowNs) {
     AccessMode mode = request.demand.getMode(claim);
     Verdict verdict = Verdict.GRANT;
-    int index = units.findIndex(claim);
-    UnitAccess unit = index < 0 ? null : units.getUnit(index);
+    UnitAccess unit = units.findUnit(claim);
     if (unit != null && (mode != AccessMode.SHARED || unit.mode != AccessMode.SHARED)) {
       verdict =
           mode == AccessMode.ESCROW && unit.mode == AccessMode.ESCROW
@@ -351,7 +384,8 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       if (range.compareKey(claim.getData(), claim.getKeyOffset(), claim.getKeyLength()) > 0) {
         break;
       }
-      if (range.compareEnd(claim.getData(), claim.getKeyOffset(), claim.getKeyLength()) > 0) {
+      if (range.isHeld()
+          && range.compareEnd(claim.getData(), claim.getKeyOffset(), claim.getKeyLength()) > 0) {
         verdict = Verdict.WAIT;
         reportBlockingHolders(request, range, nowNs);
       }
@@ -369,7 +403,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       if (unit.compareKey(data, claim.getRangeEndOffset(), claim.getRangeEndLength()) >= 0) {
         break;
       }
-      if (unit.mode != AccessMode.SHARED) {
+      if (unit.isHeld() && unit.mode != AccessMode.SHARED) {
         verdict = Verdict.WAIT;
         reportBlockingHolders(request, unit, nowNs);
       }

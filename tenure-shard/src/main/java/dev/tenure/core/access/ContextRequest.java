@@ -34,6 +34,9 @@ final class ContextRequest {
   @Nullable ContextRequest previousWriter;
   @Nullable ContextRequest nextWriter;
 
+  /** Starts the list of the claims that its context has indexed. */
+  UnitAccess.@Nullable Hold firstHold;
+
   /** Ascends along the list of a context's holders. */
   long holdNumber;
 

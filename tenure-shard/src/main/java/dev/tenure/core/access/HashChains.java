@@ -25,8 +25,16 @@ public final class HashChains<E extends HashChains.Entry<E>> {
   private @Nullable E[] buckets = createBuckets(INITIAL_BUCKET_COUNT);
   private int size;
 
+  // The additions since the last review of the capacity, and the largest size since then.
+  private int additionCount;
+  private int maxSize;
+
   public int getSize() {
     return size;
+  }
+
+  int getBucketCount() {
+    return buckets.length;
   }
 
   /** Returns an entry that was added with {@code hash}, or null. */
@@ -35,10 +43,13 @@ public final class HashChains<E extends HashChains.Entry<E>> {
   }
 
   public void addEntry(E entry, int hash) {
-    if (++size > buckets.length / 2) {
-      List<E> entries = listEntries();
-      buckets = createBuckets(2 * buckets.length);
-      entries.forEach(this::linkEntry);
+    maxSize = Math.max(maxSize, ++size);
+    if (size > buckets.length / 2) {
+      resizeBuckets(2 * buckets.length);
+    } else if (++additionCount > buckets.length) {
+      // After one large event, each look-up in the sparse array would miss the processor's cache.
+      resizeBuckets(
+          Math.clamp(8L * Integer.highestOneBit(maxSize), INITIAL_BUCKET_COUNT, buckets.length));
     }
     entry.hash = hash;
     linkEntry(entry);
@@ -86,6 +97,16 @@ public final class HashChains<E extends HashChains.Entry<E>> {
   @SuppressWarnings({"unchecked", "rawtypes"})
   private static <E extends Entry<E>> @Nullable E[] createBuckets(int bucketCount) {
     return (E[]) new Entry[bucketCount];
+  }
+
+  private void resizeBuckets(int bucketCount) {
+    additionCount = 0;
+    maxSize = size;
+    if (bucketCount != buckets.length) {
+      List<E> entries = listEntries();
+      buckets = createBuckets(bucketCount);
+      entries.forEach(this::linkEntry);
+    }
   }
 
   private void linkEntry(E entry) {

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The held units, or the held ranges, of one context, in key order.
  *
- * <p>They are in a gap buffer. A request's claims ascend, so adding or removing all of them moves
- * each element at most once, and a search first tries the index after the last match.
+ * <p>They are in a gap buffer. A request's claims ascend, so adding all of them moves each element
+ * at most once, and a search first tries the index after the last match. An element that has lost
+ * its last holder stays until {@link #removeReleasedUnits}.
  */
 final class HeldUnits {
   private static final UnitAccess[] EMPTY = {};
@@ -17,8 +18,7 @@ final class HeldUnits {
   /** Shared by the contexts that have never needed an index. Searching does not change it. */
   static final HeldUnits NONE = new HeldUnits();
 
-  private static final int INITIAL_CAPACITY = 8;
-  private static final int MAX_RETAINED_CAPACITY = 64;
+  private static final int INITIAL_CAPACITY = 4;
 
   private @Nullable UnitAccess[] units = EMPTY;
   private int size;
@@ -38,7 +38,7 @@ final class HeldUnits {
   }
 
   UnitAccess getUnit(int index) {
-    return Objects.requireNonNull(units[index < gapIndex ? index : index + units.length - size]);
+    return Objects.requireNonNull(units[getSlot(index)]);
   }
 
   /** Prepares for the claims of another request. */
@@ -64,6 +64,12 @@ final class HeldUnits {
     return index < 0 ? ~index : index;
   }
 
+  /** Returns the unit or range of {@code claim}, or null if nobody holds it. */
+  @Nullable UnitAccess findUnit(ClaimCursor claim) {
+    int index = findIndex(claim);
+    return index >= 0 && getUnit(index).isHeld() ? getUnit(index) : null;
+  }
+
   void insertUnit(int index, UnitAccess unit) {
     if (size == units.length) {
       gapIndex = size;
@@ -75,13 +81,24 @@ final class HeldUnits {
     expectedIndex = index + 1;
   }
 
-  void removeUnit(int index) {
-    moveGap(index + 1);
-    units[--gapIndex] = null;
-    expectedIndex = index;
-    if (--size == 0 && units.length > MAX_RETAINED_CAPACITY) {
-      units = EMPTY;
+  void replaceUnit(int index, UnitAccess unit) {
+    units[getSlot(index)] = unit;
+  }
+
+  /** Returns the elements that have a holder. */
+  HeldUnits removeReleasedUnits() {
+    HeldUnits held = NONE;
+    for (int index = 0; index < size; index++) {
+      if (getUnit(index).isHeld()) {
+        held = held.toMutable();
+        held.insertUnit(held.size, getUnit(index));
+      }
     }
+    return held;
+  }
+
+  private int getSlot(int index) {
+    return index < gapIndex ? index : index + units.length - size;
   }
 
   private int findIndex(byte[] data, int keyOffset, int keyLength, int endOffset, int endLength) {

@@ -7,7 +7,6 @@ import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.KeyGroups;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * exactly if that interval lies within {@code [floor, ceiling]}, so the check takes constant time.
  */
 final class UnitAccess {
+  /** One claim of a request on {@code unit}, so that a release neither parses nor searches. */
+  record Hold(UnitAccess unit, long delta, @Nullable Hold next) {}
+
   final AccessMode mode;
 
   /** When the holders were last told that others wait for them. */
@@ -31,7 +33,7 @@ final class UnitAccess {
   /** Null if it has been released, and the next has not been searched for. */
   @Nullable ContextRequest oldestHolder;
 
-  /** The key, and then the end of a range. */
+  /** The key, and then the end of a range. Empty if the two words have all of that. */
   private final byte[] keys;
 
   // The first 16 bytes of the key, so that most comparisons do not load the array.
@@ -52,8 +54,12 @@ final class UnitAccess {
   UnitAccess(ClaimCursor claim, ContextRequest firstHolder) {
     keyLength = claim.getKeyLength();
     endLength = claim.getRangeEndLength();
-    keys = new byte[keyLength + endLength];
-    System.arraycopy(claim.getData(), claim.getKeyOffset(), keys, 0, keyLength);
+    if (keyLength <= 2 * Long.BYTES && endLength == 0) {
+      keys = UnitKeys.MIN;
+    } else {
+      keys = new byte[keyLength + endLength];
+      System.arraycopy(claim.getData(), claim.getKeyOffset(), keys, 0, keyLength);
+    }
     firstWord = UnitKeys.packWord(claim.getData(), claim.getKeyOffset(), keyLength);
     secondWord =
         UnitKeys.packWord(
@@ -70,12 +76,12 @@ final class UnitAccess {
     return holderCount;
   }
 
-  long computeGroupBit() {
-    return KeyGroups.computeKeyBit(firstWord);
+  boolean isHeld() {
+    return holderCount > 0;
   }
 
-  byte[] copyKey() {
-    return Arrays.copyOf(keys, keyLength);
+  long computeGroupBit() {
+    return KeyGroups.computeKeyBit(firstWord);
   }
 
   /** Compares its key with one inside {@code data}. */
@@ -105,26 +111,27 @@ final class UnitAccess {
         : compareEnd(data, otherEndOffset, otherEndLength);
   }
 
-  void addHolder(ClaimCursor claim) {
+  void addHolder(ClaimCursor claim, ContextRequest holder) {
     holderCount++;
+    long delta = 0;
     if (mode == AccessMode.ESCROW) {
-      long delta = claim.getDelta();
+      delta = claim.getDelta();
       pendingDecrease += Math.min(delta, 0);
       pendingIncrease += Math.max(delta, 0);
       narrowBounds(claim.getMin(), claim.getMax(), delta);
     }
+    holder.firstHold = new Hold(this, delta, holder.firstHold);
   }
 
-  void removeHolder(ClaimCursor claim, ContextRequest holder) {
-    holderCount--;
+  void removeHolder(long delta, ContextRequest holder) {
+    if (--holderCount < 0) {
+      throw new IllegalStateException("holderCount is " + holderCount);
+    }
     if (holder == oldestHolder) {
       oldestHolder = null;
     }
-    if (mode == AccessMode.ESCROW) {
-      long delta = claim.getDelta();
-      pendingDecrease -= Math.min(delta, 0);
-      pendingIncrease -= Math.max(delta, 0);
-    }
+    pendingDecrease -= Math.min(delta, 0);
+    pendingIncrease -= Math.max(delta, 0);
   }
 
   /** Returns the claim by which {@code holder} holds this unit or range, or null if it does not. */

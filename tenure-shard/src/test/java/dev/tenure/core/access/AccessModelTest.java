@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -97,6 +99,29 @@ class AccessModelTest {
 
     assertThat(grantCount).isBetween(STEP_COUNT / 20, STEP_COUNT - STEP_COUNT / 20);
     assertThat(table.getContextCount()).isZero();
+  }
+
+  @Test
+  void contextThatIsNeverFreeForgetsReleasedUnits() {
+    ContextKey context = new ContextKey(1000, "busy");
+    for (int index = 0; index < STEP_COUNT; index++) {
+      byte[] key = UnitKeys.createEntryPrefix(index);
+      List<Claim> claims =
+          List.of(
+              new Claim(UnitKeys.HEADER, Guard.ABSENT, Effect.NONE),
+              new Claim(key, Guard.ANY, new Effect.Put(new byte[1])));
+      Holder next = new Holder(new ContextClaims(0, context, 0, claims));
+      next.acquisition.requestAccess(new Demand(List.of(next.claims), Demand.SHARED_RANK, true));
+      holders.add(next);
+      if (holders.size() > 10) {
+        holders.removeFirst().acquisition.releaseAccess();
+      }
+
+      assertThat(table.isHeld(context, key)).isTrue();
+      assertThat(table.isHeld(context, UnitKeys.createEntryPrefix(index - 10))).isFalse();
+      assertThat(Objects.requireNonNull(table.findContext(next.claims)).getIndexSize())
+          .isLessThan(50);
+    }
   }
 
   /** Returns whether {@code write} excludes {@code other}. No interval is near its bounds. */
