@@ -1,5 +1,7 @@
 package dev.tenure.core.store;
 
+import java.util.List;
+
 /**
  * Loads part of an array into the processor's cache. A search misses one line after another,
  * whereas these loads are independent and miss together. The compiler removes a load whose result
@@ -19,6 +21,19 @@ final class CacheLines {
     for (int index = Math.min(length, MAX_BYTES) - 1; index > 0; index -= LINE_BYTES) {
       sum += array[offset + index];
     }
+    consumeSum(sum);
+  }
+
+  /** Loads the header of each of the {@code objects}. */
+  static void prefetchObjects(List<?> objects) {
+    int sum = 0;
+    for (int index = 0; index < objects.size(); index++) {
+      sum += objects.get(index) instanceof byte[] ? 1 : 0;
+    }
+    consumeSum(sum);
+  }
+
+  private static void consumeSum(int sum) {
     if (sum == Short.MAX_VALUE) {
       unusedSum = sum;
     }

@@ -375,6 +375,9 @@ final class RowTable {
             ? unit.knownPosition
             : SlottedPage.findKey(data, page, 0, unit.data, unit.keyOffset, unit.keyLength);
     unit.knownPosition = UnitView.UNKNOWN_POSITION;
+    if (position >= 0 && SlottedPage.tryOverwriteValue(data, page, position, unit, undo)) {
+      return unit.valueLength;
+    }
     int previousLength = SlottedPage.getValueLength(data, page, position);
     int growth = SlottedPage.measureGrowth(unit, previousLength);
     if (growth > 0 && SlottedPage.getContentBytes(data, page) + growth > layout.rowBytes()) {
@@ -388,8 +391,6 @@ final class RowTable {
       if (updated != row) {
         replaceRow(hash, row, updated);
       }
-    } else if (position >= 0) {
-      SlottedPage.overwriteValue(data, page, position, unit);
     }
     return previousLength;
   }

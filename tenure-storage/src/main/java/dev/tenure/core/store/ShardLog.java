@@ -427,6 +427,7 @@ public final class ShardLog {
   }
 
   private void runCallbacks(List<Runnable> callbacks) {
+    CacheLines.prefetchObjects(callbacks);
     for (int index = 0; index < callbacks.size() && !isClosed; index++) {
       callbacks.get(index).run();
     }

@@ -28,6 +28,12 @@ public final class SlottedPage {
   /** A search compares this many bytes of each key as two words. */
   private static final int PREFIX_WORD_BYTES = 2 * Long.BYTES;
 
+  /**
+   * A search for a key of the summary starts at most here. Its steps then depend on the class and
+   * not on the sizes of the collections, so they are predictable and stay in the first cache lines.
+   */
+  private static final int SUMMARY_PROBE_INDEX = 7;
+
   private SlottedPage() {}
 
   static void clearPage(byte[] data, int page) {
@@ -73,8 +79,11 @@ public final class SlottedPage {
     int slots = entries + Words.getInt(data, page);
     int low = firstIndex;
     int high = getCount(data, page) - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
+    int middle = (low + high) >>> 1;
+    if (firstWord >>> (Long.SIZE - Byte.SIZE) < UnitKeys.ENTRIES[0]) {
+      middle = Math.min(middle, SUMMARY_PROBE_INDEX);
+    }
+    for (; low <= high; middle = (low + high) >>> 1) {
       int entry = entries + Words.getUnsignedShort(data, slots + SLOT_BYTES * middle);
       int length = getKeyLength(data, entry);
       int start = entry + getPrefixBytes(length);
@@ -251,10 +260,21 @@ public final class SlottedPage {
     return grown;
   }
 
-  /** Replaces the value at {@code index}, which must be as long as that of {@code unit}. */
-  static void overwriteValue(byte[] data, int page, int index, UnitView unit) {
-    int offset = getStart(data, page, index + 1) - unit.valueLength;
+  /**
+   * Replaces the value at {@code index} if it is as long as that of {@code unit}, and then writes
+   * it to {@code undo} as in a {@link WriteBatch}. Returns whether it has.
+   */
+  static boolean tryOverwriteValue(
+      byte[] data, int page, int index, UnitView unit, @Nullable ByteWriter undo) {
+    int offset = getStart(data, page, index) + getPrefixBytes(unit.keyLength) + unit.keyLength;
+    if (getStart(data, page, index + 1) - offset != unit.valueLength) {
+      return false;
+    }
+    if (undo != null) {
+      WriteBatch.writeValue(data, offset, unit.valueLength, undo);
+    }
     System.arraycopy(unit.data, unit.valueOffset, data, offset, unit.valueLength);
+    return true;
   }
 
   /** Writes a page of the entries with indexes in {@code [from, to)} at {@code targetPage}. */
