@@ -248,7 +248,14 @@ public final class Gates {
    * while the read waits for its other shards.
    */
   private boolean hasQueuedWriter(Gate gate) {
-    return gate.spansShards && streamQueuedWriters(gate).anyMatch(request -> !request.isStalled);
+    return gate.spansShards
+        && streamQueuedWriters(gate).anyMatch(request -> !waitsForSilentShard(request));
+  }
+
+  private static boolean waitsForSilentShard(ContextRequest request) {
+    return request.isStalled
+        && request.stalledHolder != null
+        && request.stalledHolder.listener.needsSilentShard();
   }
 
   private Stream<ContextRequest> streamQueuedWriters(Gate gate) {

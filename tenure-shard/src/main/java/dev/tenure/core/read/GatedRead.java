@@ -27,6 +27,9 @@ final class GatedRead implements Cut.Listener {
   /** An attempt can find a context that has left a silent shard, and a cut cannot. */
   private static final long MAX_SILENCE_NS = 750_000_000;
 
+  /** A read among more writers backs off if its gates are slow, and never takes access. */
+  private static final int MAX_DELAYED_WRITERS = 16;
+
   final CallKey key;
 
   private final SnapshotReads reads;
@@ -87,6 +90,9 @@ final class GatedRead implements Cut.Listener {
 
   @Override
   public void onTaken() {
+    if (hasDelayedManyWriters()) {
+      reads.recordManyDelayedWriters();
+    }
     if (expectedReads.isKnown() && !SnapshotRun.isStable(expectedReads, getCut().snapshots)) {
       repeatRead(expectedReads, /* isShareable= */ true);
       return;
@@ -144,6 +150,11 @@ final class GatedRead implements Cut.Listener {
       Refusal refusal = leader.getLinks().createUnreachableRefusal(shard);
       endRead(caller -> caller.listener.onFetchFailed(refusal));
     }
+  }
+
+  private boolean hasDelayedManyWriters() {
+    return getCut().snapshots.values().stream().mapToInt(SnapshotTaken::delayedWriterCount).sum()
+        > MAX_DELAYED_WRITERS;
   }
 
   private Cut getCut() {
@@ -232,9 +243,7 @@ final class GatedRead implements Cut.Listener {
   private void repeatRead(ReadSet readSet, boolean isShareable) {
     leader.incrementCounter("read.void_gates");
     reads.recentReads.recordReadSet(key, isShareable ? readSet : null);
-    int delayedWriterCount =
-        getCut().snapshots.values().stream().mapToInt(SnapshotTaken::delayedWriterCount).sum();
-    endRead(caller -> caller.repeatGate(readSet, isShareable, delayedWriterCount));
+    endRead(caller -> caller.repeatGate(readSet, isShareable, hasDelayedManyWriters()));
   }
 
   /** Releases everything, and then applies {@code continuation} to each caller. */

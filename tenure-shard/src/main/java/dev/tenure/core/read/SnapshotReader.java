@@ -26,12 +26,6 @@ public final class SnapshotReader {
    */
   private static final int MAX_VOID_GATES = 4;
 
-  /**
-   * A void gate at which more writers have waited does not count. A read's access would stop them
-   * for longer than its gate, and overlapping reads would stop them for good.
-   */
-  private static final int MAX_DELAYED_WRITERS = 16;
-
   /** Each open snapshot slows the shard's writes. Further first runs only find their contexts. */
   private static final int MAX_OPEN_SNAPSHOTS = 16;
 
@@ -210,9 +204,12 @@ public final class SnapshotReader {
     }
   }
 
-  /** Continues after a void gate, whose shards had {@code delayedWriterCount} waiting writers. */
-  void repeatGate(ReadSet readSet, boolean isShareable, int delayedWriterCount) {
-    voidGateCount = delayedWriterCount > MAX_DELAYED_WRITERS ? 0 : voidGateCount + 1;
+  /**
+   * Continues after a void gate. One that {@code hasDelayedManyWriters} does not count, because the
+   * read's access would stop them for longer, and overlapping reads would stop them for good.
+   */
+  void repeatGate(ReadSet readSet, boolean isShareable, boolean hasDelayedManyWriters) {
+    voidGateCount = hasDelayedManyWriters ? 0 : voidGateCount + 1;
     if (voidGateCount >= MAX_VOID_GATES && readSet.mayTakeAccess()) {
       takeAccess();
     } else {

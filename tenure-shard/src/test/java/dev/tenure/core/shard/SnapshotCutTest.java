@@ -17,6 +17,8 @@ import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large reads of several shards. */
 class SnapshotCutTest extends LargeReadScenario {
@@ -254,13 +256,15 @@ class SnapshotCutTest extends LargeReadScenario {
     assertThat(cluster.getCount("read.cuts")).isOne();
   }
 
-  @Test
-  void drainIncludesAWriterThatIsQueuedForAccess() {
+  /** After 30 ms the holder counts as stalled. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void drainIncludesAWriterThatIsQueuedForAccess(int queuedMs) {
     Gate notices = commitWithoutApplying(1, run -> run.incrementField(onShard1, 0));
     Call queued = submitIncrement(1, onShard1);
     Gate closing = cluster.holdSteps(0, 2, ReadMessage.CloseGate.class);
     Call read = submitRead(readBoth);
-    cluster.clock.runFor(3);
+    cluster.clock.runFor(queuedMs);
     notices.deliverMessages();
     queued.awaitResult();
     closing.deliverMessages();

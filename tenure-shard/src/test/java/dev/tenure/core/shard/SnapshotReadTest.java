@@ -357,7 +357,7 @@ class SnapshotReadTest extends LargeReadScenario {
 
     assertThat(read.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
     writes.forEach(Call::awaitResult);
-    assertThat(cluster.getCount("gate.closings")).isGreaterThan(4);
+    assertThat(cluster.getCount("gate.closings")).as("one gate in 600 ms, not 400").isEqualTo(6);
     assertThat(cluster.getCount("read.fallbacks")).isZero();
     notices.deliverMessages();
   }
@@ -368,13 +368,29 @@ class SnapshotReadTest extends LargeReadScenario {
     Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
     List<Call> writes = IntStream.range(0, 20).mapToObj(_ -> submitIncrement(0, first)).toList();
     Call read = submitRead(readBoth);
-    cluster.clock.runFor(2_000);
+    cluster.clock.runFor(3_000);
     notices.deliverMessages();
 
     writes.forEach(Call::awaitResult);
     assertThat(read.awaitResult()).isEqualTo("[21, 0]");
     assertThat(cluster.getCount("gate.closings")).isGreaterThan(4);
     assertThat(cluster.getCount("read.fallbacks")).isZero();
+  }
+
+  @Test
+  void gateStaysClosedLongerOnASlowCluster() {
+    ContextKey remote = cluster.createContext(1, 1);
+    cluster.delayMessages(0, 1, ShardMessage.Prepare.class, 40);
+    for (int index = 0; index < 100; index++) {
+      cluster.submitEvent(0, run -> run.addBelowLimit(remote, 0, 999)).awaitResult();
+    }
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(150);
+    notices.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[1, 0]");
+    assertThat(cluster.getCount("gate.timeouts")).isZero();
   }
 
   @Test
