@@ -1,5 +1,7 @@
 # Carried grants
 
+Since [reused runs](reused-runs.md), the anchor normally runs nothing, and an answer to a prepare also allows a grant to be carried.
+
 Builds on [late effects](late-effects.md).
 
 ## Problem

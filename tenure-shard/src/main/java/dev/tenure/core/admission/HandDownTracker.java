@@ -69,7 +69,7 @@ final class HandDownTracker {
     Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), target.context());
     handedDown.add(pending);
     leader.requestTick();
-    SendWindow window = leader.getLinks().getSendWindow(target.shard());
+    SendWindow window = leader.getLinks().getHandDownWindow(target.shard());
     if (!window.isFull()) {
       sendFirstCopy(pending, target.carry());
     } else if (!window.tryDefer(isOverdue -> resumeHandDown(pending, target, isOverdue))) {
@@ -81,7 +81,7 @@ final class HandDownTracker {
     if (pending.handedFor == null) {
       return;
     }
-    leader.getLinks().recordHandDownAnswer(pending.handedToShard);
+    leader.getLinks().recordRoundTrip(pending.handedToShard);
     if (outcome.status() == Reply.Status.READY) {
       leaveSendWindow(pending);
     } else if (outcome.status() == Reply.Status.NOT_LEADER) {
@@ -125,7 +125,10 @@ final class HandDownTracker {
   private void leaveSendWindow(PendingRequest pending) {
     if (pending.isInSendWindow) {
       pending.isInSendWindow = false;
-      leader.getLinks().getSendWindow(pending.handedToShard).removeMessage(pending.handDownSentNs);
+      leader
+          .getLinks()
+          .getHandDownWindow(pending.handedToShard)
+          .removeMessage(pending.handDownSentNs);
     }
   }
 
@@ -145,7 +148,7 @@ final class HandDownTracker {
   }
 
   private void sendFirstCopy(PendingRequest pending, @Nullable CarryRequest carry) {
-    SendWindow window = leader.getLinks().getSendWindow(pending.handedToShard);
+    SendWindow window = leader.getLinks().getHandDownWindow(pending.handedToShard);
     boolean needsAcknowledgment = window.needsAcknowledgment();
     window.addMessage();
     pending.isInSendWindow = true;
@@ -153,7 +156,7 @@ final class HandDownTracker {
     pending.handDownTimer = new RetryTimer(leader.getNowNs());
     CarriedGrant grant = carry == null ? null : carrier.tryLogGrant(pending.handedToShard, carry);
     if (carry != null) {
-      pending.handedSlices = events.encodeSlices(carry.plan(), grant);
+      pending.handedSlices = events.encodeState(carry, grant);
     }
     if (grant == null) {
       sendHandDown(pending, needsAcknowledgment, null);
@@ -178,7 +181,7 @@ final class HandDownTracker {
   }
 
   private void refuseAsOverloaded(PendingRequest pending) {
-    refuseHandedDown(pending, leader.getLinks().createBacklogRefusal(pending.handedToShard));
+    refuseHandedDown(pending, leader.getLinks().createHandDownRefusal(pending.handedToShard));
   }
 
   private void checkHandDown(PendingRequest pending, long nowNs) {

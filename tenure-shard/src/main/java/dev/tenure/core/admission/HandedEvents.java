@@ -60,12 +60,10 @@ public final class HandedEvents {
             message.isFollowUp(),
             message.followUpStepBudget());
     boolean isDuplicate = acceptedOrigins.containsKey(origin);
-    // Without an answer to a resend, the sender would take a long event for a silent shard.
-    if (isDuplicate || message.needsAcknowledgment()) {
-      handBack(origin, EventOutcome.ofStatus(Reply.Status.READY), false);
-    }
     CarriedGrant grant = message.carriedGrant();
     if (isDuplicate) {
+      // Without an answer to a resend, the sender would take a long event for a silent shard.
+      acknowledgeHandDown(origin);
       if (grant != null) {
         events.getCoordinator().declineGrant(sender, grant);
       }
@@ -92,9 +90,12 @@ public final class HandedEvents {
         message.countBytes(),
         spec.deadlineNs(),
         ticket -> {
-          events.cacheSlices(fromShard, message.slices(), grant);
+          if (message.needsAcknowledgment()) {
+            acknowledgeHandDown(origin);
+          }
           RunningEvent event =
-              events.startEvent(spec, adopted, end -> endEvent(origin, ticket, end));
+              events.startHandedEvent(
+                  spec, fromShard, message, adopted, end -> endEvent(origin, ticket, end));
           ticket.setEvent(event);
           acceptedOrigins.replace(origin, event);
         },
@@ -126,6 +127,10 @@ public final class HandedEvents {
       events.forgetContext(moved.shard(), moved.context());
       handBack(origin, EventOutcome.ofStatus(Reply.Status.NOT_LEADER), false);
     }
+  }
+
+  private void acknowledgeHandDown(Origin origin) {
+    handBack(origin, EventOutcome.ofStatus(Reply.Status.READY), false);
   }
 
   private void handBack(Origin origin, EventOutcome outcome, boolean hasOverrun) {

@@ -258,6 +258,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       return;
     }
     part.leaveWindow();
+    leader.getLinks().recordRoundTrip(shard);
     part.isGated = answer instanceof Waiting waiting && waiting.queuedAt().isGated();
     if (!(answer instanceof Granted) && !part.isGated) {
       withdrawStage();

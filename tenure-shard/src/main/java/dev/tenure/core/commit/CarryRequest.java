@@ -2,6 +2,7 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the sender's last plan
  * @param routingContext taken whole if it is small, so that the grant covers any run at the anchor
+ * @param runs the encoded runs that the anchor may reuse
  */
 public record CarryRequest(
-    Plan plan, ContextClaims outcomeClaim, @Nullable ContextKey routingContext) {
+    Plan plan, ContextClaims outcomeClaim, @Nullable ContextKey routingContext, List<byte[]> runs) {
   /** Returns whether {@code plan} is small enough to keep while its hand-down is queued. */
   public static boolean isSmallPlan(Plan plan) {
     long byteCount = 0;

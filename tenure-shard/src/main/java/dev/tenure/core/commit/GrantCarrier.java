@@ -39,9 +39,9 @@ public final class GrantCarrier {
    * send it only after the log's next commit, and at most once.
    */
   public @Nullable CarriedGrant tryLogGrant(int anchorShard, CarryRequest request) {
-    long anchorTerm = participant.getCoordinatorTerm(anchorShard);
+    long anchorTerm = leader.getLinks().getLeaderTerm(anchorShard);
     // A request whose grant has been sent to a failed shard cannot be refused until that returns.
-    if (anchorTerm == 0 || !leader.getLinks().isAnsweringHandDowns(anchorShard)) {
+    if (anchorTerm == 0 || !leader.getLinks().isAnswering(anchorShard)) {
       return null;
     }
     AttemptId attempt =

@@ -49,16 +49,12 @@ public final class Participant {
   private final AttemptTable<Grant> grants = new AttemptTable<>();
   private final Queue<BlockedCommit> unblockedCommits = new ArrayDeque<>();
 
-  /** By shard, the term of its current leader if a prepare has shown it, else 0. */
-  private final long[] coordinatorTerms;
-
   private long lastGrantNumber;
 
   public Participant(LeaderTerm leader) {
     this.leader = leader;
     this.fences = new TermFences(leader);
     this.acknowledgments = new Acknowledgments(leader);
-    this.coordinatorTerms = new long[leader.getLinks().getShardCount()];
     leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
   }
 
@@ -67,8 +63,7 @@ public final class Participant {
   }
 
   public void handlePrepare(Address sender, Prepare prepare) {
-    int shard = prepare.attempt().shard();
-    coordinatorTerms[shard] = Math.max(coordinatorTerms[shard], prepare.attempt().term());
+    leader.getLinks().recordLeaderTerm(prepare.attempt().shard(), prepare.attempt().term());
     Grant known = grants.findEntry(prepare.attempt());
     if (known != null && prepare.sequence() < known.sequence) {
       leader.incrementCounter("participant.late_prepares");
@@ -90,10 +85,6 @@ public final class Participant {
     grant.demand = demand;
     grant.acquisition.requestAccessInSlices(demand);
     grant.onProgress();
-  }
-
-  long getCoordinatorTerm(int shard) {
-    return coordinatorTerms[shard];
   }
 
   /** Logs a {@link CarriedGrant} of {@code demand} if that is free and valid, else returns null. */
@@ -183,7 +174,7 @@ public final class Participant {
             false,
             grant.acquisition::releaseAccess);
         if (commit.outcome() != null) {
-          leader.getLinks().recordHandDownAnswer(commit.attempt().shard());
+          leader.getLinks().recordRoundTrip(commit.attempt().shard());
         }
         if (commit.summary() != null) {
           leader.history.recordCommit(commit.attempt(), leader.getShard(), commit.summary());
@@ -215,7 +206,6 @@ public final class Participant {
 
   /** Asks the new leader of {@code shard} about the grants that its predecessors left. */
   public void onLeaderChanged(int shard) {
-    coordinatorTerms[shard] = 0;
     for (Grant grant : grants.listEntries()) {
       if (grant.attemptId.shard() == shard) {
         grant.sendInquiry(false);

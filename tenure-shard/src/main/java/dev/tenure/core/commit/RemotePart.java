@@ -159,6 +159,7 @@ final class RemotePart extends Part {
   void recordGrant(Granted granted) {
     retryTimer.recordAnswer(leader.getLinks(), shard);
     grant = granted.grant();
+    leader.getLinks().recordLeaderTerm(shard, grant.term());
     isFenced = granted.isFenced();
     acceptsLateEffects = granted.acceptsLateEffects();
     state = State.GRANTED;

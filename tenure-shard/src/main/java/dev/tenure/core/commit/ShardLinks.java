@@ -3,6 +3,7 @@ package dev.tenure.core.commit;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.flow.ResendLimiter;
 import dev.tenure.core.flow.SendWindow;
@@ -35,15 +36,22 @@ public final class ShardLinks {
 
   private static final class Link {
     final SendWindow sendWindow;
+    final SendWindow handDownWindow;
     final ResendLimiter resends;
     long lastHeardNs;
     long answeringUntilNs;
+
+    /** The term of the shard's current leader, if a prepare or a grant has shown it, else 0. */
+    long leaderTerm;
+
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
 
-    Link(SendWindow sendWindow, long nowNs) {
-      this.sendWindow = sendWindow;
+    Link(Scheduler scheduler, int shardCount) {
+      long nowNs = scheduler.getNowNs();
+      this.sendWindow = new SendWindow(scheduler, shardCount);
+      this.handDownWindow = new SendWindow(scheduler, shardCount);
       this.answeringUntilNs = nowNs;
       this.resends = new ResendLimiter(nowNs);
     }
@@ -61,10 +69,7 @@ public final class ShardLinks {
     this.router = router;
     this.links = new Link[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
-      links[shard] =
-          new Link(
-              new SendWindow(environment.scheduler(), shardCount),
-              environment.scheduler().getNowNs());
+      links[shard] = new Link(environment.scheduler(), shardCount);
       recordContact(shard);
     }
   }
@@ -73,12 +78,34 @@ public final class ShardLinks {
     return links[shard].sendWindow;
   }
 
+  /** Returns the window of the hand-downs to {@code shard} whose events have not started. */
+  public SendWindow getHandDownWindow(int shard) {
+    return links[shard].handDownWindow;
+  }
+
   /** Returns the refusal of an event because too many others wait for {@code shard}. */
   public Refusal createBacklogRefusal(int shard) {
+    return createBacklogRefusal(shard, links[shard].sendWindow, createOverloadRefusal(shard));
+  }
+
+  /** Returns the refusal of an event because too many others wait to be handed to {@code shard}. */
+  public Refusal createHandDownRefusal(int shard) {
+    return createBacklogRefusal(
+        shard,
+        links[shard].handDownWindow,
+        isSilent(shard)
+            ? createOverloadRefusal(shard)
+            : RefusalCause.PREPARE_BACKLOG.createRefusal(
+                "overloaded: a context on shard "
+                    + shard
+                    + " receives more events than it can finish"));
+  }
+
+  private Refusal createBacklogRefusal(int shard, SendWindow window, Refusal overloadRefusal) {
     Link link = links[shard];
     return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
         ? createUnreachableRefusal(shard)
-        : link.sendWindow.addRetryAfter(createOverloadRefusal(shard));
+        : window.addRetryAfter(overloadRefusal);
   }
 
   private Refusal createOverloadRefusal(int shard) {
@@ -105,14 +132,28 @@ public final class ShardLinks {
     return links[shard].isSilent;
   }
 
-  /** Notes that {@code shard} has answered a hand-down. */
-  public void recordHandDownAnswer(int shard) {
+  /** Notes that {@code shard} has answered a prepare or a hand-down. */
+  public void recordRoundTrip(int shard) {
     links[shard].answeringUntilNs = environment.scheduler().getNowNs() + SILENCE_TIMEOUT_NS;
   }
 
-  /** Returns whether {@code shard} has answered a hand-down within the silence timeout. */
-  boolean isAnsweringHandDowns(int shard) {
+  /**
+   * Returns whether {@code shard} has answered a prepare or a hand-down within the silence timeout.
+   */
+  boolean isAnswering(int shard) {
     return environment.scheduler().getNowNs() - links[shard].answeringUntilNs < 0;
+  }
+
+  void recordLeaderTerm(int shard, long term) {
+    links[shard].leaderTerm = Math.max(links[shard].leaderTerm, term);
+  }
+
+  public void forgetLeaderTerm(int shard) {
+    links[shard].leaderTerm = 0;
+  }
+
+  long getLeaderTerm(int shard) {
+    return links[shard].leaderTerm;
   }
 
   /** Returns how often to tell {@code shard} that others wait for one of its attempts. */

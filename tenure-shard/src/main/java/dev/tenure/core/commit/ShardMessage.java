@@ -126,8 +126,8 @@ public sealed interface ShardMessage {
   /**
    * Asks the shard of a contended unit to coordinate a request that the sender admitted.
    *
-   * @param needsAcknowledgment whether the receiver answers READY on arrival
-   * @param slices what the sender's plan read from its own shard, so that no fetch is needed
+   * @param needsAcknowledgment whether the receiver answers READY when the event starts
+   * @param slices the sender's runs, and what its plan read from its own shard
    * @param followUpStepBudget 0 for a request. For a follow-up, {@code outcomeKey} is its outbox
    *     key and {@code payload} is empty
    * @param carriedGrant only in the first copy

@@ -1,15 +1,19 @@
 package dev.tenure.core.event;
 
+import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
+import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.relocation.Obstacle;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +50,16 @@ final class Anchors {
         && events.leader.isEnabled(Feature.CARRIED_GRANTS)
         && proposal.isWriteOrRejection()
         && CarryRequest.isSmallPlan(plan)) {
-      CarryRequest carry = new CarryRequest(plan, outcomeClaim, planner.getRoutingContext());
-      return new EventEnd.HandedDown(shard, anchor, HandedSlices.NONE, carry);
+      CarryRequest carry =
+          new CarryRequest(
+              plan,
+              outcomeClaim,
+              planner.getRoutingContext(),
+              HandedRuns.encodeRuns(events, proposal, planner, shard, anchor));
+      return new EventEnd.HandedDown(shard, anchor, HandedState.NONE, carry);
     }
     return new EventEnd.HandedDown(
-        shard, anchor, HandedSlices.encodeSlices(plan, null, events.leader), null);
+        shard, anchor, HandedState.encodeState(List.of(), plan, null, events.leader), null);
   }
 
   /**
@@ -60,7 +69,7 @@ final class Anchors {
       EventSpec spec, Plan plan, Planner planner, Wait wait, boolean canHandDown) {
     ContextKey context = wait.position().context();
     // A queue behind a move, or behind another event with a rank, ends with that event.
-    if (SystemContexts.isSharedTable(context) || wait.isOutranked()) {
+    if (SystemContexts.isSharedTable(context) || wait.isOutranked() || wait.isGated()) {
       return false;
     }
     recordObstacle(spec, plan, planner, context, wait.position().shard());
@@ -69,6 +78,9 @@ final class Anchors {
       return false;
     }
     events.contendedUnits.markUnit(context, contendedKey, events.leader.getNowNs());
+    if (tryRedirectSender(spec, plan, wait, contendedKey)) {
+      return true;
+    }
     return canHandDown;
   }
 
@@ -88,6 +100,27 @@ final class Anchors {
     if (contendedKey != null && !SystemContexts.isSharedTable(context) && !wait.isOutranked()) {
       events.contention.recordWait(context, contendedKey);
     }
+  }
+
+  /**
+   * Tells the sender of a handed-down request about a contended unit that precedes its anchor, and
+   * returns whether it did. With two anchors, each one's events would hold what the other's need,
+   * and every event would wait for a grace.
+   */
+  private boolean tryRedirectSender(EventSpec spec, Plan plan, Wait wait, byte[] contendedKey) {
+    ContextClaims anchor = findAnchor(spec, plan, /* canHandDown= */ false);
+    ContextClaims outcomeClaim = spec.outcomeClaim();
+    // The sender's own contexts are contended by the requests of one caller, which end soon.
+    if (anchor == null
+        || outcomeClaim == null
+        || outcomeClaim.shard() == wait.position().shard()
+        || wait.position().compareTo(OwnershipOrder.of(anchor)) >= 0) {
+      return false;
+    }
+    events.leader.incrementCounter("event.redirections");
+    Contended notice = new Contended(wait.position().context(), contendedKey);
+    events.leader.sendMessage(outcomeClaim.shard(), notice, Urgency.IMMEDIATE);
+    return true;
   }
 
   private void recordObstacle(

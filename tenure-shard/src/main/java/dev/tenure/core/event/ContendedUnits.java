@@ -41,6 +41,12 @@ public final class ContendedUnits {
     putMark(notice.context(), new Mark(notice.key(), lifetimeNs, expiryNs));
   }
 
+  /** Returns the key of the unit of {@code context} that was last marked, or null. */
+  byte @Nullable [] findMarkedKey(ContextKey context) {
+    Mark mark = marks.get(context);
+    return mark == null ? null : mark.key();
+  }
+
   private void putMark(ContextKey context, Mark mark) {
     marks.putLast(context, mark);
     if (marks.size() > MAX_CONTEXTS) {

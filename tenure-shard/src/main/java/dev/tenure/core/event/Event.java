@@ -43,6 +43,7 @@ final class Event implements AttemptListener, RunningEvent {
   private final EventTimeline timeline;
   private final EventProposals proposals;
   private final EventAttempts attempts;
+  private final @Nullable HandedState handedState;
   private EventState state = EventState.CREATED;
   private Planner planner;
   private @Nullable ExclusiveAdmission admission;
@@ -61,12 +62,14 @@ final class Event implements AttemptListener, RunningEvent {
       EventTrace trace,
       long arrivalNs,
       @Nullable Attempt adopted,
+      @Nullable HandedState handedState,
       Consumer<EventEnd> onEnd) {
     this.events = events;
     this.leader = events.leader;
     this.spec = spec;
     this.timeline = new EventTimeline(leader.getEnvironment().scheduler(), trace, arrivalNs);
     this.onEnd = onEnd;
+    this.handedState = handedState;
     this.planner = new Planner(events, spec, this);
     this.proposals = new EventProposals(events, spec, this);
     this.attempts = new EventAttempts(events, spec, this, adopted);
@@ -160,7 +163,7 @@ final class Event implements AttemptListener, RunningEvent {
   /** Moves the event to {@code shard}, the home of {@code context}, if it may be handed down. */
   void requestHandDown(int shard, ContextKey context) {
     if (canHandDown() && shard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(shard, context, HandedSlices.NONE, null));
+      endEvent(new EventEnd.HandedDown(shard, context, HandedState.NONE, null));
     }
   }
 
@@ -365,6 +368,11 @@ final class Event implements AttemptListener, RunningEvent {
       return;
     }
     enterState(EventState.PLANNING);
+    RunResult handedRun = handedState == null ? null : handedState.takeRun();
+    if (handedRun != null) {
+      proposeRun(handedRun);
+      return;
+    }
     planner.planEvent(this::proposeRun);
     if (state == EventState.PLANNING) {
       attempts.startFirstAttempt();

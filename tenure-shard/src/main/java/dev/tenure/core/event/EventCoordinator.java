@@ -5,11 +5,12 @@ import dev.tenure.core.cache.Slice;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.CarriedGrant;
+import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.read.SnapshotReads;
@@ -94,18 +95,38 @@ public final class EventCoordinator {
    * does not run if leadership ends after the decision is appended and before it is committed.
    */
   public RunningEvent startEvent(EventSpec spec, Consumer<EventEnd> onEnd) {
-    return startEvent(spec, null, onEnd);
+    return startTracedEvent(spec, null, null, onEnd);
   }
 
-  /** Like {@link #startEvent(EventSpec, Consumer)}, but continues the attempt {@code adopted}. */
-  public RunningEvent startEvent(
-      EventSpec spec, @Nullable Attempt adopted, Consumer<EventEnd> onEnd) {
+  /**
+   * Like {@link #startEvent(EventSpec, Consumer)}, for the event that {@code fromShard} has sent in
+   * {@code handDown}. It continues the attempt {@code adopted}.
+   */
+  public RunningEvent startHandedEvent(
+      EventSpec spec,
+      int fromShard,
+      HandDown handDown,
+      @Nullable Attempt adopted,
+      Consumer<EventEnd> onEnd) {
+    CarriedGrant grant = handDown.carriedGrant();
+    HandedState state =
+        new HandedState(
+            this, fromShard, handDown.slices(), grant == null ? null : grant.wholeContext());
+    return startTracedEvent(spec, adopted, state, onEnd);
+  }
+
+  private RunningEvent startTracedEvent(
+      EventSpec spec,
+      @Nullable Attempt adopted,
+      @Nullable HandedState state,
+      Consumer<EventEnd> onEnd) {
     EventTrace trace = leader.getEnvironment().tracer().startTrace(spec.getInvocation());
     return startEvent(
         spec,
         trace,
         leader.getNowNs(),
         adopted,
+        state,
         end -> {
           trace.endTrace(
               end instanceof EventEnd.Completed completed
@@ -121,7 +142,7 @@ public final class EventCoordinator {
    */
   public RunningEvent startEvent(
       EventSpec spec, EventTrace trace, long arrivalNs, Consumer<EventEnd> onEnd) {
-    return startEvent(spec, trace, arrivalNs, null, onEnd);
+    return startEvent(spec, trace, arrivalNs, null, null, onEnd);
   }
 
   private RunningEvent startEvent(
@@ -129,8 +150,9 @@ public final class EventCoordinator {
       EventTrace trace,
       long arrivalNs,
       @Nullable Attempt adopted,
+      @Nullable HandedState state,
       Consumer<EventEnd> onEnd) {
-    Event event = new Event(this, spec, trace, arrivalNs, adopted, onEnd);
+    Event event = new Event(this, spec, trace, arrivalNs, adopted, state, onEnd);
     event.start();
     return event;
   }
@@ -149,18 +171,11 @@ public final class EventCoordinator {
     contendedUnits.renewMark(notice, leader.getNowNs());
   }
 
-  /** Returns the state to hand down with {@code plan}, apart from what {@code grant} carries. */
-  public byte[] encodeSlices(Plan plan, @Nullable CarriedGrant grant) {
+  /** Returns the state to hand down for {@code carry}, apart from what {@code grant} carries. */
+  public byte[] encodeState(CarryRequest carry, @Nullable CarriedGrant grant) {
     Slice whole = grant == null ? null : grant.wholeContext();
-    return HandedSlices.encodeSlices(plan, whole == null ? null : whole.context(), leader);
-  }
-
-  /** Caches the state that {@code shard} sent with a handed-down event. */
-  public void cacheSlices(int shard, byte[] slices, @Nullable CarriedGrant grant) {
-    HandedSlices.cacheSlices(slices, shard, nodeState.getCache());
-    if (grant != null && grant.wholeContext() != null) {
-      nodeState.getCache().putSlice(shard, grant.wholeContext());
-    }
+    return HandedState.encodeState(
+        carry.runs(), carry.plan(), whole == null ? null : whole.context(), leader);
   }
 
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */

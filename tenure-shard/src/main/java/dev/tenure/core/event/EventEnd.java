@@ -16,7 +16,7 @@ public sealed interface EventEnd {
 
   /**
    * It did nothing, and should be coordinated by {@code shard}, the home of a contended {@code
-   * context}. The {@code slices} are for {@link EventCoordinator#cacheSlices} there.
+   * context}. The {@code slices} are for {@link HandedState} there.
    *
    * @param carry if present, the hand-down should carry a grant, and {@code slices} is empty until
    *     that is made

@@ -10,6 +10,7 @@ import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.Footprint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +165,9 @@ final class EventProposals {
   }
 
   private Plan buildPlan(Footprint footprint, boolean mayUseCopies) {
-    List<ContextClaims> contexts = footprint.contexts();
+    // A hand-down sends the footprint, which has none of this coordinator's own claims.
+    List<ContextClaims> contexts = new ArrayList<>(footprint.contexts().size() + 1);
+    contexts.addAll(footprint.contexts());
     Recalls recalls = corrections == null ? null : corrections.findRecalls();
     hasUncopiedPart = true;
     if (recalls != null) {

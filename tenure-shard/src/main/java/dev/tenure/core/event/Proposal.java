@@ -41,6 +41,11 @@ final class Proposal {
     return plan;
   }
 
+  /** Returns null if the run has no result. */
+  RunResult.@Nullable Planned findRun() {
+    return run;
+  }
+
   /** Returns null if the run has a result. */
   @Nullable Refusal findRefusal() {
     return refusal;

@@ -283,6 +283,7 @@ public final class ShardHost {
   }
 
   private void onLeaderChanged(int shard) {
+    links.forgetLeaderTerm(shard);
     cacheWarmer.reportCensusesTo(router.getLeader(shard));
     fencedLeaders.values().forEach(leader -> leader.onLeaderChanged(shard));
     for (ShardLeader leader : leaders) {

@@ -102,6 +102,25 @@ class CarriedGrantTest {
   }
 
   @Test
+  void eventThatWaitsForAnEarlierContendedContextIsHandedToThatOne() {
+    ContextKey earlier = cluster.createContext(3, 1);
+    markCounter(SENDER, third);
+    Gate decision = cluster.holdMessages(ANCHOR, 3, ShardMessage.Commit.class);
+    cluster.submitEvent(ANCHOR, run -> run.incrementField(earlier, 0)).awaitResult();
+    cluster.submitEvent(3, run -> run.incrementField(earlier, 0));
+
+    Call call =
+        cluster.submitEvent(
+            SENDER, run -> run.incrementField(third, 0) * run.incrementField(earlier, 0));
+    cluster.clock.runFor(20);
+    decision.deliverMessages();
+
+    assertThat(call.awaitResult()).isEqualTo(Long.toString((INITIAL_NUMBER + 1) * 3));
+    assertThat(cluster.countMessages(SENDER, 2, ShardMessage.HandDown.class)).isPositive();
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isOne();
+  }
+
+  @Test
   void readCarriesNoGrant() {
     long carriedCount = cluster.getCount("participant.carried_grants");
     cluster

@@ -174,6 +174,25 @@ class OverloadTest {
   }
 
   @Test
+  void backlogOfAContextWaitsAtItsSenderAndDelaysNoPrepare() {
+    makeContended(first);
+    ContextKey neighbor = cluster.createContext(1, 2);
+    Gate decision = cluster.holdMessages(2, 1, ShardMessage.Commit.class);
+    cluster.submitEvent(2, increment(first)).awaitResult();
+    cluster.sentEnvelopes.clear();
+    List<Call> blocked = submitEvents(1_000, 0, increment(first));
+    cluster.clock.runFor(150);
+    Call probe = cluster.submitEvent(0, addTo(neighbor));
+    cluster.clock.runFor(20);
+
+    assertThat(countMessages(ShardMessage.HandDown.class))
+        .isBetween(128L, 128L + getSendWindowCapacity() + 2);
+    assertThat(probe.replies).extracting(Reply::status).containsExactly(Reply.Status.COMMITTED);
+    decision.deliverMessages();
+    assertThat(listRefusals(blocked)).isEmpty();
+  }
+
+  @Test
   void handDownsThatWaitAtTheirReceiverDelayNoPrepare() {
     makeContended(first);
     ContextKey neighbor = cluster.createContext(1, 2);

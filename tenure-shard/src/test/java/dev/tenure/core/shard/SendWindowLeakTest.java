@@ -23,7 +23,7 @@ class SendWindowLeakTest {
     submitIncrements(100);
     cluster.clock.runFor(50);
     ScriptedLeader deposed = cluster.replaceLeader(0, false);
-    SendWindow window = deposed.host.links.getSendWindow(1);
+    SendWindow window = deposed.host.links.getHandDownWindow(1);
     assertThat(window.isFull()).isTrue();
 
     deposed.stateMachine.onLeadershipLost();
