@@ -1,5 +1,7 @@
 # Large reads run on snapshots, behind gates
 
+[Writers at gates](writers-at-gates.md) supersedes the outranking of writers, the fallback and the explanation of the 44 ms. [Huge reads](huge-reads.md) supersedes the first run of the largest reads.
+
 **Problem.** A large read took shared access to thousands of contexts, found its plan stale, and ran again while it held them. Readers overlapped, so writers never got in.
 On 40 nodes at 20,000 requests/s, 94 audits a second had 77% of all requests refused, with the machine mostly idle.
 
