@@ -8,6 +8,8 @@ import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.event.DryRun;
+import dev.tenure.core.event.EventCoordinator;
+import dev.tenure.core.event.EventDescription;
 import dev.tenure.core.event.Explanation;
 import dev.tenure.core.event.Explanation.ContextUse;
 import dev.tenure.core.execution.ApplicationRunner;
@@ -165,6 +167,29 @@ class DryRunTest {
   }
 
   @Test
+  void runningEventsAreDescribedByMethodAndAnchor() {
+    Set<String> descriptions = new HashSet<>();
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      EventCoordinator events = getEventCoordinator(shard);
+      events.addObserver(attempt -> {
+        EventDescription event = EventDescription.find(events, attempt);
+        int methodId = Invocation.decode(event.invocation()).methodId();
+        descriptions.add(code.getSchema().findMethod(methodId) + " at " + event.anchor());
+      });
+    }
+    client.call(theater, Theater::sellLater);
+    for (int index = 0; index < 50; index++) {
+      var _ = client.submit(theater, Theater::numberTicket);
+    }
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(descriptions)
+        .contains(
+            "Theater.sellTicket at null",
+            "Theater.numberTicket at " + StoredNames.getContextKey(show));
+  }
+
+  @Test
   void takesNoAccessForALargePlan() {
     client.call(theater, Theater::addShows, 300);
     long largePlanCount = cluster.getCounters().getOrDefault("event.large_plans", 0L);
@@ -219,10 +244,11 @@ class DryRunTest {
   }
 
   private @Nullable ContextKey findAnchor(Explanation explanation) {
-    int shard = explanation.routingShard();
-    return DryRun.findAnchor(
-        cluster.awaitLeader(shard).getShardHost().getLeader(shard).getEventCoordinator(),
-        explanation);
+    return DryRun.findAnchor(getEventCoordinator(explanation.routingShard()), explanation);
+  }
+
+  private EventCoordinator getEventCoordinator(int shard) {
+    return cluster.awaitLeader(shard).getShardHost().getLeader(shard).getEventCoordinator();
   }
 
   private List<String> listUnits(Explanation explanation) {
