@@ -45,6 +45,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
    */
   boolean needsLoggedOutcome;
 
+  /** Whether an attempt has stored its outcome since it became pending. */
+  boolean hasStoredOutcome;
+
   /** Whether a refusal was logged in place of its large result. */
   boolean isResultDiscarded;
 

@@ -210,7 +210,11 @@ public final class RequestAdmission {
         claim.getKeyLength(),
         outcome,
         pending == null ? outcomes.getEpoch() : pending.admissionEpoch);
-    if (pending != null && !isCoordinatedHere) {
+    if (pending == null) {
+      return;
+    }
+    pending.hasStoredOutcome = true;
+    if (!isCoordinatedHere) {
       // The decision is durable at the coordinator, so the answer need not wait for this shard's
       // log.
       finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
@@ -428,7 +432,13 @@ public final class RequestAdmission {
    * Makes an outcome that wrote nothing final, unless another attempt of the request has committed.
    */
   private void settleRequest(PendingRequest pending, EventOutcome result, int routingShard) {
-    if (pending.isAnswered || answerFromTable(pending)) {
+    // The table had no outcome on arrival, and the result of a single copy is true even if expired.
+    boolean needsTable =
+        pending.hasStoredOutcome
+            || pending.needsLoggedOutcome
+            || pending.request.id().isKeyed()
+            || result.status() == Reply.Status.REFUSED;
+    if (pending.isAnswered || (needsTable && answerFromTable(pending))) {
       return;
     }
     if (pending.request.id().isKeyed() && isVersionRefusal(result)) {

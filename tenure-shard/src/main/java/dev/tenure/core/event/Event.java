@@ -404,7 +404,8 @@ final class Event implements AttemptListener, RunningEvent {
       refuseEvent(refusal);
     } else {
       enterState(EventState.CONFIRMING);
-      events.localReads.addRead(this);
+      // By the confirmation, the planner and the proposal have left the processor's cache.
+      events.localReads.addRead(this, createConfirmedEnd());
     }
   }
 
@@ -510,10 +511,14 @@ final class Event implements AttemptListener, RunningEvent {
     onEnd.accept(end);
   }
 
-  void endConfirmedEvent() {
+  private void endConfirmedEvent() {
     // The confirmation has waited for every earlier write, and so for the withdrawal of any stage.
     mayBeStaged = false;
-    endEvent(new EventEnd.Completed(proposals.getOutcome(), false, planner.getRoutingShard()));
+    endEvent(createConfirmedEnd());
+  }
+
+  private EventEnd createConfirmedEnd() {
+    return new EventEnd.Completed(proposals.getOutcome(), false, planner.getRoutingShard());
   }
 
   private void releaseResources() {

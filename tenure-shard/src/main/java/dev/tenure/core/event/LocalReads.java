@@ -37,8 +37,8 @@ public final class LocalReads {
                 && table.isReadableWithoutClaims(SystemContexts.APPLICATION);
   }
 
-  /** Adds {@code read}, whose run was in the current task. */
-  void addRead(Event read) {
+  /** Adds {@code read}, whose run was in the current task, and which confirms with {@code end}. */
+  void addRead(Event read, EventEnd end) {
     readCounter.increment();
     unconfirmed.addLast(read);
     leader.requestTick();
@@ -46,7 +46,7 @@ public final class LocalReads {
         .getLog()
         .runAfterConfirmation(() -> {
           unconfirmed.removeFirstOccurrence(read);
-          read.endConfirmedEvent();
+          read.endEvent(end);
         });
   }
 

@@ -2,6 +2,7 @@ package dev.tenure.core.cache;
 
 import dev.tenure.core.store.StoreLayout;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public final class NodeState {
   private final boolean isPlacedByOwnership;
   private volatile int[] ledShards = {};
   private volatile boolean hasRecoveredShard;
+
+  /** See {@link #wasClassLocal}. It only orders searches, so races are benign. */
+  private long localClassBits;
 
   public NodeState(int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes) {
     this(shardCount, isPlacedByOwnership, cacheCapacityBytes, StoreLayout.DEFAULT);
@@ -47,6 +51,20 @@ public final class NodeState {
 
   @Nullable UnitStore getLedStore(int shard) {
     return ledStores.get(shard);
+  }
+
+  /**
+   * Returns whether the last context that a run has located with the class of {@code context}, or
+   * with one that shares its bit, was on that run's coordinator.
+   */
+  boolean wasClassLocal(ContextKey context) {
+    return (localClassBits & 1L << context.getClassId()) != 0;
+  }
+
+  void recordLocality(ContextKey context, boolean isLocal) {
+    if (wasClassLocal(context) != isLocal) {
+      localClassBits ^= 1L << context.getClassId();
+    }
   }
 
   /** Records that some shard of the cluster has had a forced recovery. */

@@ -157,12 +157,15 @@ public final class PlanningView implements StateView {
   @Override
   public int locateContext(ContextKey context) {
     // The first context is the event's target, for which the event was usually sent here.
+    boolean isProbablyLocal = routingShard < 0 || state.wasClassLocal(context);
     int shard =
-        routingShard < 0 && isResidentOnLedShard(coordinatorShard, context)
+        isProbablyLocal && isResidentOnLedShard(coordinatorShard, context)
             ? coordinatorShard
             : findHomeShard(context);
     if (shard < 0) {
       throw new CacheMissException();
+    } else if (routingShard >= 0) {
+      state.recordLocality(context, shard == coordinatorShard);
     }
     if (refreshedContexts != null
         && state.getLedStore(shard) == null
@@ -298,6 +301,8 @@ public final class PlanningView implements StateView {
       int homeShard = findCopy(hashShard, context).moveToHome(context);
       if (homeShard >= 0 && state.getLedStore(homeShard) == null) {
         return homeShard;
+      } else if (isResidentOnLedShard(coordinatorShard, context)) {
+        return coordinatorShard;
       }
     }
     return findHomeShardInDirectory(context, hashShard);

@@ -34,7 +34,8 @@ public final class ByteWriter {
 
   /** Returns how many bytes {@link #writeVarLong} writes for {@code value}. */
   public static int measureVarLong(long value) {
-    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    // Equals the number of significant bits divided by 7 and rounded up, without a division.
+    return (640 - 9 * Long.numberOfLeadingZeros(value)) >>> 6;
   }
 
   /** Returns how many bytes {@link #writeSignedVarLong} writes for {@code value}. */
@@ -127,6 +128,16 @@ public final class ByteWriter {
 
   private ByteWriter writeWideVarLong(long value) {
     int length = measureVarLong(value);
+    if (length <= Long.BYTES && buffer.length - size >= Long.BYTES) {
+      // Gives each group of 7 bits a byte, by splitting the value into halves three times.
+      long groups = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+      groups = (groups & 0x00003FFF00003FFFL) | (groups & 0x0FFFC0000FFFC000L) << 2;
+      groups = (groups & 0x007F007F007F007FL) | (groups & 0x3F803F803F803F80L) << 1;
+      long continuationBits = 0x8080808080808080L & ~(-1L << (Byte.SIZE * (length - 1)));
+      LONG.set(buffer, size, Long.reverseBytes(groups | continuationBits));
+      size += length;
+      return this;
+    }
     ensureSpace(length);
     for (int index = 0; index < length; index++) {
       buffer[size + index] = (byte) (value >>> (7 * index) | 0x80);

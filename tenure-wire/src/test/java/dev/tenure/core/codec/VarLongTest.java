@@ -2,6 +2,7 @@ package dev.tenure.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,10 @@ class VarLongTest {
       byte[] data = new ByteWriter().writeByte(-1).writeVarLong(value).writeRaw(suffix).takeBytes();
 
       assertThat(ByteReader.decodeVarLong(data, 1)).isEqualTo(value);
+      int length = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+      assertThat(ByteWriter.measureVarLong(value)).isEqualTo(length);
+      assertThat(new ByteWriter(length).writeVarLong(value).getBuffer())
+          .isEqualTo(Arrays.copyOfRange(data, 1, data.length - suffix.length));
       assertThat(ByteReader.findVarLongEnd(data, 1)).isEqualTo(data.length - suffix.length);
     }
   }
