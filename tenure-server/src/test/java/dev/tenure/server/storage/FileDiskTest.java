@@ -191,11 +191,11 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-6"));
+    Files.createFile(directory.resolve("format-7"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
         .withMessageContaining(
-            "has format-6, and this version reads only format-1, format-2, format-3, format-4 and format-5");
+            "has format-7, and this version reads only format-1, format-2, format-3, format-4, format-5 and format-6");
   }
 
   private void createSegment() throws Exception {
