@@ -34,6 +34,22 @@ The narrower mark gained nothing in the waves, and was removed.
 Two a second were enough to move 98 contexts to the university's shard in the first second, away from their quotas, which then followed. The slowest request rose from 28 to 67 ms.
 So a context has a score, which an obstacle raises by 4 and any use lowers by 1, and a repeated prepare counts only after two plans that were stale in the anchor's units. `last_seats` then moves nothing, also with its hot loops 94% busy.
 
+### Telling every node
+A mark is kept by each node, and was learned only by queueing. So after a gathering, each node's first writers still held the context across round trips, beside the anchored events. A trace of one wave showed that most waits were of that kind.
+Now the unit's shard tells all shards. These runs are harder: 20 nodes, disks twice as slow and 1.6 times the CPU cost.
+
+| | p99 of the first second | p99 of three seconds with two waves |
+| --- | --- | --- |
+| No broadcast | 552 ms | 115 ms |
+| When a unit first reaches 8 conflicts | 227 | 78 |
+| When a context has been gathered, which also evicts its cached copies | 107 | 61 |
+| **Both, without the eviction** | 133 | 48 |
+| Both, with the eviction | 111 | 45 |
+| After a gathering, which waits until a context's obstacles span 15 ms | 175 | 60 |
+
+The last row was meant to stop moving an auction's highest bidder, who is hot for only 10 ms. It halved those moves, and delayed the others.
+With its hot loops 95% busy, `last_seats` went from 58 to 38 ms.
+
 ## Decisions
 - **The destination is the dominator's shard,** not the target's as in the prototype. Events with different targets and common members would pull those back and forth.
 - **Destinations are totally ordered,** by the dominator's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB never moves, and precedes every dominator.

@@ -5,6 +5,8 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +56,17 @@ public final class ContendedUnits {
     }
   }
 
-  /** Returns the earliest context in ownership order on which {@code plan} claims a marked unit. */
+  /**
+   * Returns the earliest context in ownership order on which {@code plan} claims a marked unit.
+   * Every plan claims the header, so a mark on that applies only to the context's writers.
+   */
   @Nullable ContextClaims findContendedContext(Plan plan, LeaderTerm leader) {
     for (int index = 0; index < plan.contexts().size() && !marks.isEmpty(); index++) {
       ContextClaims claims = plan.contexts().get(index);
       Mark mark = marks.get(claims.context());
       if (mark != null
           && leader.getNowNs() - mark.expiryNs() < 0
+          && (claims.hasEffect() || !Arrays.equals(mark.key(), UnitKeys.HEADER))
           && leader.borrowCursor().moveTo(claims).advanceTo(mark.key())) {
         return claims;
       }

@@ -35,6 +35,9 @@ final class ContentionMonitor {
   /** A unit is contended in a period with this many conflicts, and in the next. */
   private static final int CONFLICT_THRESHOLD = 8;
 
+  /** Bounds the notices of one period to shards that have not met the contention. */
+  private static final int MAX_BROADCAST_NOTICES = 4_096;
+
   /** One context's handed-down events during one period. */
   private static final class Period {
     final long startNs;
@@ -51,10 +54,13 @@ final class ContentionMonitor {
   private final LeaderTerm leader;
   private final ContendedUnits contendedUnits;
   private final LinkedHashMap<ContextKey, Period> periods = new LinkedHashMap<>();
+  private long broadcastPeriodStartNs;
+  private int broadcastNoticeCount;
 
   ContentionMonitor(LeaderTerm leader, ContendedUnits contendedUnits) {
     this.leader = leader;
     this.contendedUnits = contendedUnits;
+    this.broadcastPeriodStartNs = leader.getNowNs();
   }
 
   void recordHandDown(int fromShard, ContextKey context) {
@@ -98,11 +104,30 @@ final class ContentionMonitor {
     }
     if (period.conflictCounts.merge(key, 1, Integer::sum) >= CONFLICT_THRESHOLD) {
       period.hasReachedThreshold = true;
+      boolean isNew = period.contendedKey == null;
       period.contendedKey = key;
+      if (isNew) {
+        notifyAllShards(context, period);
+      }
     } else if (period.conflictCounts.size() > MAX_KEYS) {
       // The Misra-Gries summary, which keeps the frequent keys.
       period.conflictCounts.replaceAll((_, count) -> count - 1);
       period.conflictCounts.values().removeIf(count -> count == 0);
+    }
+  }
+
+  /** Each node would otherwise hold the unit across round trips until it has queued too. */
+  private void notifyAllShards(ContextKey context, Period period) {
+    if (leader.getNowNs() - broadcastPeriodStartNs >= PERIOD_NS) {
+      broadcastPeriodStartNs = leader.getNowNs();
+      broadcastNoticeCount = 0;
+    }
+    int shardCount = leader.getLinks().getShardCount();
+    if (broadcastNoticeCount < MAX_BROADCAST_NOTICES) {
+      broadcastNoticeCount += shardCount;
+      for (int shard = 0; shard < shardCount; shard++) {
+        notifyShard(shard, context, period);
+      }
     }
   }
 

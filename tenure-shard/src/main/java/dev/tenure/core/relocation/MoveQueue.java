@@ -1,9 +1,12 @@
 package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +22,9 @@ import java.util.Set;
  * its contexts for about two replication rounds, so a batch is small.
  */
 final class MoveQueue {
+  /** Only gatherings are urgent. Any other move starts when none is running. */
   private static final int MAX_RUNNING_MOVES = 4;
+
   private static final int MAX_ROOTS_PER_MOVE = 16;
 
   /** A batch takes no further root once its roots have this size. */
@@ -70,7 +75,9 @@ final class MoveQueue {
   }
 
   private void startMoves() {
-    while (runningCount < MAX_RUNNING_MOVES && !queuedRoots.isEmpty()) {
+    while (!queuedRoots.isEmpty()
+        && runningCount
+            < (isGathering(queuedRoots.firstEntry().getKey()) ? MAX_RUNNING_MOVES : 1)) {
       Map.Entry<Relocation, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
       List<ContextKey> roots = new ArrayList<>();
       long byteCount = 0;
@@ -81,7 +88,7 @@ final class MoveQueue {
         byteCount += leader.getStore().getByteCount(roots.getLast());
       }
       if (!next.getValue().isEmpty()) {
-        queuedRoots.putLast(next.getKey(), next.getValue());
+        queuedRoots.putFirst(next.getKey(), next.getValue());
       }
       startMove(next.getKey(), roots);
     }
@@ -103,9 +110,20 @@ final class MoveQueue {
                 .getCounter(getCounterName(relocation))
                 .add(SystemEvents.decodeMovedCount(result));
             roots.forEach(movingContexts::remove);
+            if (isGathering(relocation)) {
+              roots.forEach(this::announceContention);
+            }
           }
           leader.scheduleTask(0, this::startMoves);
         });
+  }
+
+  /** Each node would otherwise hold {@code context} across round trips until it has queued too. */
+  private void announceContention(ContextKey context) {
+    Contended notice = new Contended(context, UnitKeys.HEADER);
+    for (int shard = 0; shard < leader.getLinks().getShardCount(); shard++) {
+      leader.sendMessage(shard, notice, Urgency.SOON);
+    }
   }
 
   private static boolean isGathering(Relocation relocation) {

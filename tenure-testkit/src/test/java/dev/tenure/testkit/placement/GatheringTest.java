@@ -188,6 +188,34 @@ class GatheringTest {
   }
 
   @Test
+  void everyNodeHandsDownTheWritersOfGatheredSequences() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    for (int index = 0; cluster.findHomeShard(FIRST) != ISSUER_SHARD; index++) {
+      assertThat(index).isLessThan(1_000);
+      var _ = submitTakeNumbers(cluster);
+      cluster.runFor(Duration.ofMillis(1));
+    }
+
+    assertWritersAreHandedDown(cluster, ISSUER_SHARD);
+  }
+
+  @Test
+  void everyNodeHandsDownTheWritersOfASequenceForWhichOneHasQueued() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    List<Sequence> callers = listCallersOnShard(cluster, 0);
+    runEvents(
+        cluster,
+        200,
+        Duration.ofMillis(1),
+        index ->
+            cluster
+                .getClient()
+                .submit(ISSUER, Issuer::takeNumber, callers.get(index % callers.size()), true));
+
+    assertWritersAreHandedDown(cluster, FIRST_SHARD);
+  }
+
+  @Test
   void uncontendedSequencesStayApart() {
     SimulatedCluster cluster = startCluster(_ -> {});
     takeNumbers(cluster, 100, Duration.ofMillis(50));
@@ -262,6 +290,28 @@ class GatheringTest {
     assertThat(List.of(FIRST, SECOND))
         .extracting(cluster::findHomeShard)
         .containsExactly(firstShard, secondShard);
+  }
+
+  /** Writes the first sequence from each other shard in turn, so that no event waits. */
+  private static void assertWritersAreHandedDown(SimulatedCluster cluster, int homeShard) {
+    cluster.runUntilSettled();
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      long previousCount = cluster.getCounters().get("admission.hand_downs");
+      Sequence caller = listCallersOnShard(cluster, shard).getFirst();
+      cluster.getClient().call(ISSUER, Issuer::takeNumber, caller, true);
+      if (shard != homeShard) {
+        assertThat(cluster.getCounters().get("admission.hand_downs"))
+            .as("hand-downs after a write from shard %d", shard)
+            .isGreaterThan(previousCount);
+      }
+    }
+  }
+
+  private static List<Sequence> listCallersOnShard(SimulatedCluster cluster, int shard) {
+    return IntStream.range(0, CALLER_COUNT)
+        .filter(index -> cluster.findHomeShard(Ref.of(Sequence.class, "c" + index)) == shard)
+        .mapToObj(GatheringTest::getCaller)
+        .toList();
   }
 
   private static Sequence getCaller(int index) {
