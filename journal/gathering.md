@@ -48,7 +48,19 @@ Now the unit's shard tells all shards. These runs are harder: 20 nodes, disks tw
 | After a gathering, which waits until a context's obstacles span 15 ms | 175 | 60 |
 
 The last row was meant to stop moving an auction's highest bidder, who is hot for only 10 ms. It halved those moves, and delayed the others.
+The broadcast now waits until three shards contend for the unit, so contention within a shard or between two sends none.
 With its hot loops 95% busy, `last_seats` went from 58 to 38 ms.
+
+### Less work on the dominator's loop
+With twice the CPU cost on 12 nodes, that loop was 97% busy in a wave. It ran a handed-down checkout three to four times: once, after each fetch of a cold product, and after the prepare of that product's shard.
+
+| | p99 of two seconds with one wave | busiest loop in the second after it |
+| --- | --- | --- |
+| Before | 349 ms | 97% |
+| The reply to a handed-down request names the routing context's home. Clients had kept sending a gathered product's reads to its old shard | 335, with half the hand-downs | 96% |
+| **and the event brings what its sender has fetched** | 54 | 80% |
+
+The prototype sent the sender's cached copies. Those are older than the anchor's, and a registration's caches are warm, so only what the event itself has fetched is sent.
 
 ## Decisions
 - **The destination is the dominator's shard,** not the target's as in the prototype. Events with different targets and common members would pull those back and forth.

@@ -63,6 +63,7 @@ final class HandDownTracker {
     pending.trace.enterPhase(Phase.HANDED_DOWN);
     pending.handedFor = target.context();
     pending.handedToShard = target.shard();
+    pending.routingShard = target.routingShard();
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
     pending.handDownTimer = null;

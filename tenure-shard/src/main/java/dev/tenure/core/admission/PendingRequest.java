@@ -60,6 +60,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   /** The shard whose answer it awaits, or -1. */
   int handedToShard = -1;
 
+  /** The home of its routing context when it was last handed down, or -1. */
+  int routingShard = -1;
+
   /** How often a shard has declined to coordinate it. */
   int declineCount;
 

@@ -566,7 +566,8 @@ public final class RequestAdmission {
     leader.getEnvironment().counters().getRequestLatency().recordDuration(durationNs);
     events.getDiagnostics().countRequest(pending.request.payload(), outcome.status(), durationNs);
     pending.trace.endTrace(outcome.status().name());
-    sendReply(pending, outcome, isLogged, routingShard == leader.getShard() ? -1 : routingShard);
+    int homeShard = routingShard < 0 ? pending.routingShard : routingShard;
+    sendReply(pending, outcome, isLogged, homeShard == leader.getShard() ? -1 : homeShard);
     if (isLogged) {
       outcomes.sampleCompaction(pending.request, isLarge(outcome));
     } else if (isStorageAt(StorageLevel.NEARLY_FULL)) {

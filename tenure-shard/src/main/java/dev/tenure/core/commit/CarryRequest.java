@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the sender's last plan
  * @param routingContext taken whole if it is small, so that the grant covers any run at the anchor
+ * @param fetchedSlices the encoded state that the event has fetched from third shards
  * @param runs the encoded runs that the anchor may reuse
  */
 public record CarryRequest(
-    Plan plan, ContextClaims outcomeClaim, @Nullable ContextKey routingContext, List<byte[]> runs) {
+    Plan plan,
+    ContextClaims outcomeClaim,
+    @Nullable ContextKey routingContext,
+    byte[] fetchedSlices,
+    List<byte[]> runs) {
   /** Returns whether {@code plan} is small enough to keep while its hand-down is queued. */
   public static boolean isSmallPlan(Plan plan) {
     long byteCount = 0;

@@ -35,6 +35,9 @@ public final class Fetcher {
   public interface Listener {
     UnitCache.Pins getPins();
 
+    /** Reports a {@code slice} of {@code shard} that has been cached. */
+    default void onSlice(int shard, Slice slice) {}
+
     void onFetched();
 
     void onFetchFailed(Refusal refusal);
@@ -137,6 +140,7 @@ public final class Fetcher {
       cache.putSlice(shard, slice);
       if (!pending.round().listener.isFinished()) {
         pending.round().listener.getPins().pinContext(shard, slice.context());
+        pending.round().listener.onSlice(shard, slice);
       }
       if (pending.canFollowForwards()
           && slice.findHeader() instanceof Header.Forward(int homeShard)

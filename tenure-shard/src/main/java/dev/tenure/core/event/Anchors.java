@@ -44,6 +44,7 @@ final class Anchors {
   EventEnd.HandedDown createHandDown(
       int shard, ContextKey anchor, EventSpec spec, Proposal proposal, Planner planner) {
     Plan plan = proposal.getPlan();
+    byte[] fetchedSlices = planner.encodeFetchedSlices(shard);
     ContextClaims outcomeClaim = spec.outcomeClaim();
     if (outcomeClaim != null
         && spec.handedDownFor() == null
@@ -55,11 +56,17 @@ final class Anchors {
               plan,
               outcomeClaim,
               planner.getRoutingContext(),
+              fetchedSlices,
               HandedRuns.encodeRuns(events, proposal, planner, shard, anchor));
-      return new EventEnd.HandedDown(shard, anchor, HandedState.NONE, carry);
+      return new EventEnd.HandedDown(
+          shard, anchor, HandedState.NONE, carry, planner.getRoutingShard());
     }
     return new EventEnd.HandedDown(
-        shard, anchor, HandedState.encodeState(List.of(), plan, null, events.leader), null);
+        shard,
+        anchor,
+        HandedState.encodeState(List.of(), fetchedSlices, plan, null, events.leader),
+        null,
+        planner.getRoutingShard());
   }
 
   /**

@@ -35,6 +35,9 @@ final class ContentionMonitor {
   /** A unit is contended in a period with this many conflicts, and in the next. */
   private static final int CONFLICT_THRESHOLD = 8;
 
+  /** Once the events of this many shards contend for a unit, those of any other are likely to. */
+  private static final int BROADCAST_SHARD_COUNT = 3;
+
   /** Bounds the notices of one period to shards that have not met the contention. */
   private static final int MAX_BROADCAST_NOTICES = 4_096;
 
@@ -45,6 +48,9 @@ final class ContentionMonitor {
     final Set<Integer> notifiedShards = new HashSet<>();
     byte @Nullable [] contendedKey;
     boolean hasReachedThreshold;
+
+    /** Whether all shards have been notified since the context became contended. */
+    boolean isBroadcast;
 
     Period(long startNs) {
       this.startNs = startNs;
@@ -104,11 +110,7 @@ final class ContentionMonitor {
     }
     if (period.conflictCounts.merge(key, 1, Integer::sum) >= CONFLICT_THRESHOLD) {
       period.hasReachedThreshold = true;
-      boolean isNew = period.contendedKey == null;
       period.contendedKey = key;
-      if (isNew) {
-        notifyAllShards(context, period);
-      }
     } else if (period.conflictCounts.size() > MAX_KEYS) {
       // The Misra-Gries summary, which keeps the frequent keys.
       period.conflictCounts.replaceAll((_, count) -> count - 1);
@@ -137,6 +139,10 @@ final class ContentionMonitor {
       leader.sendMessage(shard, notice, Urgency.SOON);
       // This shard's own events must not be handed down for a later context either.
       contendedUnits.renewMark(notice, leader.getNowNs());
+      if (!period.isBroadcast && period.notifiedShards.size() >= BROADCAST_SHARD_COUNT) {
+        period.isBroadcast = true;
+        notifyAllShards(context, period);
+      }
     }
   }
 
@@ -151,6 +157,7 @@ final class ContentionMonitor {
         && previous.hasReachedThreshold
         && nowNs - previous.startNs < 2 * PERIOD_NS) {
       period.contendedKey = previous.contendedKey;
+      period.isBroadcast = previous.isBroadcast;
     }
     periods.putLast(context, period);
     if (periods.size() > MAX_CONTEXTS) {

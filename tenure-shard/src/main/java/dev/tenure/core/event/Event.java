@@ -163,7 +163,7 @@ final class Event implements AttemptListener, RunningEvent {
   /** Moves the event to {@code shard}, the home of {@code context}, if it may be handed down. */
   void requestHandDown(int shard, ContextKey context) {
     if (canHandDown() && shard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(shard, context, HandedState.NONE, null));
+      endEvent(new EventEnd.HandedDown(shard, context, HandedState.NONE, null, -1));
     }
   }
 

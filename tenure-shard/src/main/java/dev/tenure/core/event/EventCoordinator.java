@@ -175,7 +175,11 @@ public final class EventCoordinator {
   public byte[] encodeState(CarryRequest carry, @Nullable CarriedGrant grant) {
     Slice whole = grant == null ? null : grant.wholeContext();
     return HandedState.encodeState(
-        carry.runs(), carry.plan(), whole == null ? null : whole.context(), leader);
+        carry.runs(),
+        carry.fetchedSlices(),
+        carry.plan(),
+        whole == null ? null : whole.context(),
+        leader);
   }
 
   /** Forgets what is cached about a context that no longer lives on {@code shard}. */

@@ -20,8 +20,10 @@ public sealed interface EventEnd {
    *
    * @param carry if present, the hand-down should carry a grant, and {@code slices} is empty until
    *     that is made
+   * @param routingShard the home of its routing context, or -1 if unknown
    */
-  record HandedDown(int shard, ContextKey context, byte[] slices, @Nullable CarryRequest carry)
+  record HandedDown(
+      int shard, ContextKey context, byte[] slices, @Nullable CarryRequest carry, int routingShard)
       implements EventEnd {}
 
   /** It did nothing, and never will. */

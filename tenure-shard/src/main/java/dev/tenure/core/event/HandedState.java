@@ -17,13 +17,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What travels with a handed-down event: the sender's {@link HandedRuns}, and the small contexts of
- * its plan that live on the sender's shard. The receiver coordinates the whole cluster's events for
- * one context, and fetching that state would cost it several runs and round trips for each.
+ * What travels with a handed-down event: the sender's {@link HandedRuns}, its {@link
+ * FetchedSlices}, and the small contexts of its plan that live on the sender's shard. The receiver
+ * coordinates the whole cluster's events for one context, and fetching that state would cost it
+ * several runs and round trips for each.
  */
 final class HandedState {
-  /** Two empty lists. */
-  static final byte[] NONE = new ByteWriter().writeVarInt(0).writeVarInt(0).toByteArray();
+  /** Three empty lists. */
+  static final byte[] NONE =
+      new ByteWriter().writeVarInt(0).writeVarInt(0).writeVarInt(0).toByteArray();
 
   private static final int MAX_BYTES = 4096;
 
@@ -48,7 +50,11 @@ final class HandedState {
 
   /** Omits {@code wholeContext}, whose state travels with a carried grant. */
   static byte[] encodeState(
-      List<byte[]> runs, Plan plan, @Nullable ContextKey wholeContext, LeaderTerm leader) {
+      List<byte[]> runs,
+      byte[] fetchedSlices,
+      Plan plan,
+      @Nullable ContextKey wholeContext,
+      LeaderTerm leader) {
     List<RangeRead> reads = new ArrayList<>();
     long remainingBytes = MAX_BYTES;
     for (ContextClaims claims : plan.contexts()) {
@@ -65,6 +71,7 @@ final class HandedState {
     }
     return new ByteWriter()
         .writeList(runs, (run, writer) -> writer.writeBytes(run))
+        .writeRaw(fetchedSlices)
         .writeList(SliceReader.readSlices(leader.getStore(), reads), Slice::writeTo)
         .toByteArray();
   }
@@ -91,6 +98,7 @@ final class HandedState {
       isCached = true;
       UnitCache cache = events.nodeState.getCache();
       cache.evictExcess();
+      FetchedSlices.cacheSlices(reader, cache, events.leader.getStore());
       reader.readList(Slice::readFrom).forEach(slice -> cache.putSlice(senderShard, slice));
       if (wholeContext != null) {
         cache.putSlice(senderShard, wholeContext);

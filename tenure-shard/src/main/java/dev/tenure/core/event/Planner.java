@@ -4,6 +4,7 @@ import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Fetcher;
@@ -83,6 +84,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   private @Nullable SnapshotReader reader;
 
   private Set<Integer> fetchedShards = Set.of();
+  private @Nullable FetchedSlices fetchedSlices;
   private int homeFetchCount;
   private int fetchCount;
   private int partialFetchCount;
@@ -271,6 +273,19 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   @Override
   public UnitCache.Pins getPins() {
     return pins;
+  }
+
+  @Override
+  public void onSlice(int shard, Slice slice) {
+    if (spec.canHandDown()) {
+      fetchedSlices = fetchedSlices == null ? new FetchedSlices() : fetchedSlices;
+      fetchedSlices.addSlice(shard, slice);
+    }
+  }
+
+  /** Returns the encoded {@link FetchedSlices} for a hand-down to {@code shard}. */
+  byte[] encodeFetchedSlices(int shard) {
+    return fetchedSlices == null ? FetchedSlices.NONE : fetchedSlices.encodeSlices(shard);
   }
 
   @Override

@@ -310,6 +310,8 @@ class CarriedGrantTest {
 
   @Test
   void runOnAnOlderCachedStateIsNotCoveredByTheWholeContext() {
+    // The anchor must fetch it, so the event must not fetch it at the sender.
+    cluster.submitEvent(SENDER, run -> run.readField(third, 0)).awaitResult();
     Gate lateFetch = cluster.holdMessages(SENDER, ANCHOR, ShardMessage.Fetched.class);
     Call reader = cluster.submitEvent(ANCHOR, run -> run.readField(student, 0));
     cluster.clock.runFor(2);

@@ -13,6 +13,7 @@ import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,10 @@ class GatheringTest {
       members.add(new Sequence(memberId));
     }
 
+    public long takeNumber() {
+      return ++count;
+    }
+
     public long getCount() {
       return count;
     }
@@ -86,6 +91,10 @@ class GatheringTest {
 
     public long takeBothNumbers(Sequence caller) {
       return ++caller.count + takeNumbers();
+    }
+
+    public long takeNumberAndReadMember(Sequence caller) {
+      return second.members.getFirst().count + takeNumber(caller, true);
     }
 
     /** No two events write the same unit of the second sequence. */
@@ -190,29 +199,52 @@ class GatheringTest {
   @Test
   void everyNodeHandsDownTheWritersOfGatheredSequences() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    for (int index = 0; cluster.findHomeShard(FIRST) != ISSUER_SHARD; index++) {
-      assertThat(index).isLessThan(1_000);
-      var _ = submitTakeNumbers(cluster);
-      cluster.runFor(Duration.ofMillis(1));
-    }
+    gatherSequences(cluster);
 
     assertWritersAreHandedDown(cluster, ISSUER_SHARD);
   }
 
   @Test
-  void everyNodeHandsDownTheWritersOfASequenceForWhichOneHasQueued() {
+  void everyNodeHandsDownTheWritersOfASequenceForWhichSeveralHaveQueued() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    List<Sequence> callers = listCallersOnShard(cluster, 0);
-    runEvents(
-        cluster,
-        200,
-        Duration.ofMillis(1),
-        index ->
-            cluster
-                .getClient()
-                .submit(ISSUER, Issuer::takeNumber, callers.get(index % callers.size()), true));
+    contendForFirstSequence(cluster);
 
     assertWritersAreHandedDown(cluster, FIRST_SHARD);
+  }
+
+  @Test
+  void anchorDoesNotRepeatTheFetchesOfTheSender() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    contendForFirstSequence(cluster);
+    Sequence caller = listCallersOnShard(cluster, 0).getFirst();
+    cluster.getClient().call(SECOND, Sequence::addMember, "member");
+    SimulatedNode anchor = cluster.awaitLeader(FIRST_SHARD);
+    assertThat(anchor).isNotIn(cluster.awaitLeader(0), cluster.awaitLeader(SECOND_SHARD));
+    long anchorFetchCount = anchor.getCounters().getCounter("cache.fetches").getValue();
+    Map<String, Long> previous = cluster.getCounters();
+
+    cluster.getClient().call(ISSUER, Issuer::takeNumberAndReadMember, caller);
+
+    assertThat(cluster.getCounters())
+        .containsEntry("admission.hand_downs", previous.get("admission.hand_downs") + 1)
+        .doesNotContainEntry("cache.fetches", previous.get("cache.fetches"));
+    assertThat(anchor.getCounters().getCounter("cache.fetches").getValue())
+        .isEqualTo(anchorFetchCount);
+  }
+
+  @Test
+  void clientLearnsTheNewHomeFromARequestThatWasHandedDown() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    assertThat(cluster.getClient().getHashShard(FIRST)).isNotEqualTo(ISSUER_SHARD);
+    gatherSequences(cluster);
+    cluster.runUntilSettled();
+    long previousCount = cluster.getCounters().get("admission.hand_downs");
+
+    for (int count = 0; count < 10; count++) {
+      cluster.getClient().call(FIRST, Sequence::takeNumber);
+    }
+
+    assertThat(cluster.getCounters().get("admission.hand_downs") - previousCount).isBetween(1L, 2L);
   }
 
   @Test
@@ -290,6 +322,26 @@ class GatheringTest {
     assertThat(List.of(FIRST, SECOND))
         .extracting(cluster::findHomeShard)
         .containsExactly(firstShard, secondShard);
+  }
+
+  /** Stops the load as soon as the first sequence has moved. */
+  private static void gatherSequences(SimulatedCluster cluster) {
+    for (int index = 0; cluster.findHomeShard(FIRST) != ISSUER_SHARD; index++) {
+      assertThat(index).isLessThan(1_000);
+      var _ = submitTakeNumbers(cluster);
+      cluster.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  private static void contendForFirstSequence(SimulatedCluster cluster) {
+    List<List<Sequence>> callers =
+        IntStream.of(0, 1, 3).mapToObj(shard -> listCallersOnShard(cluster, shard)).toList();
+    runEvents(
+        cluster,
+        200,
+        Duration.ofMillis(1),
+        index ->
+            cluster.getClient().submit(ISSUER, Issuer::takeNumber, callers.get(index % 3).get(index % 10), true));
   }
 
   /** Writes the first sequence from each other shard in turn, so that no event waits. */
