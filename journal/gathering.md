@@ -64,7 +64,7 @@ The prototype sent the sender's cached copies. Those are older than the anchor's
 
 ## Decisions
 - **The destination is the dominator's shard,** not the target's as in the prototype. Events with different targets and common members would pull those back and forth.
-- **Destinations are totally ordered,** by the dominator's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB never moves, and precedes every dominator.
+- **Destinations are totally ordered,** by the dominator's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB precedes every dominator, and one above 12 MiB never moves.
   Under the implicit root the lower of the two shards is chosen, so unrelated contention does not meet on shard 0.
 - **The home shard runs the move.** Its run reads only its own store, and a stale plan costs no fetch.
 - **Everything that the plan writes on the two shards moves,** apart from the routing context, and an owner of up to 8 members takes them along. Cold contexts that come along return.

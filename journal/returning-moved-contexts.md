@@ -25,7 +25,10 @@ A deleted context leaves its record, which the return removes.
 So a context returns 30 to 60 s after its load has ended, and a new leader starts a new period. A burst that recurs less often pays for gathering each time, which takes about 100 ms.
 
 A context keeps its first origin through later automatic moves. Under `ownership`, members that were created while it was away return with it.
-One that has grown beyond 4 MiB stays, because its events would wait too long for the move.
+One that has grown beyond 12 MiB stays, because no event could move it.
+
+**A bug that the seeds found,** in 1 of 1,200: a context stayed, and lost its record. Its host still had a cached copy from the origin, so the return's run took it for absent.
+The run now asks its own store, and guards the copy, which corrects it.
 
 ## Tests
 `GatheringTest`; `ColocationIssueTest` restarts every node before the return. Each simulator seed draws a period from 20 ms to 2.6 s, so returns meet its faults.

@@ -42,11 +42,14 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
     transaction.forEachBatchingMisses(
         keys,
         key -> {
-          ContextUnits root = transaction.openContext(key);
-          if (root.isResident()
-              && root.getShard() == records.source.getShard()
-              && mayMove(records.readRecord(key))) {
-            roots.add(root);
+          if (records.isAtSource(key) && mayMove(records.readRecord(key))) {
+            // A stale cached copy can locate it elsewhere. This guard then fails, and corrects
+            // that.
+            ContextUnits root = transaction.openContext(key);
+            root.claimHeader();
+            if (root.getShard() == records.source.getShard() && root.isResident()) {
+              roots.add(root);
+            }
           }
         });
     int movedCount =
@@ -80,6 +83,14 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
               transaction.getView().getCoordinatorShard(), SystemContexts.DISPLACEMENTS);
     }
 
+    /** Reads the coordinator's own store, with no guard. */
+    boolean isAtSource(ContextKey context) {
+      return Header.isResident(
+          transaction
+              .getView()
+              .readUnitOrAssume(source.getShard(), context, UnitKeys.HEADER, null));
+    }
+
     @Nullable Displacement readRecord(ContextKey context) {
       return Displacement.decodeNullable(source.readStoredUnit(context.encode()));
     }
@@ -97,10 +108,7 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
     @Override
     public boolean takesMember(ContextKey owner, ContextKey member) {
       // This spares a fetch for each member that lives elsewhere.
-      if (!Header.isResident(
-          transaction
-              .getView()
-              .readUnitOrAssume(source.getShard(), member, UnitKeys.HEADER, null))) {
+      if (!isAtSource(member)) {
         return false;
       }
       Displacement record = readRecord(member);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Destinations are totally ordered, by <em>precedence</em> and then by shard, and a gathered
  * context moves only to an earlier one. So no context moves back and forth. The precedence follows
- * the dominator's level. A context that is too large to move precedes every dominator.
+ * the dominator's level. A large context precedes every dominator.
  */
 final class Gathering {
   private static final long PERIOD_NS = 1_000_000_000;
@@ -41,6 +41,10 @@ final class Gathering {
   private static final int ROUTING_SCORE_THRESHOLD = 16 * SCORE_THRESHOLD;
 
   private static final long IMMOVABLE_PRECEDENCE = 0;
+  private static final long LARGE_PRECEDENCE = 1;
+
+  /** The move of a larger context would stop its events for more than about 100 ms. */
+  private static final int MAX_SMALL_BYTES = 4 << 20;
 
   /** Writes at a lower rate rarely overlap, even if each takes several replication rounds. */
   private static final int MIN_WRITES_PER_SECOND = 2;
@@ -107,8 +111,7 @@ final class Gathering {
     // Unrelated events have the implicit root in common, and should not all meet on one shard.
     int shard =
         dominator.shard() >= 0 ? dominator.shard() : Math.min(leader.getShard(), otherShard);
-    Gather proposed =
-        new Gather(shard, IMMOVABLE_PRECEDENCE + 1 + dominator.level(), own, List.of());
+    Gather proposed = new Gather(shard, LARGE_PRECEDENCE + 1 + dominator.level(), own, List.of());
     Gather earlier = findEarlierDestination(proposed);
     Gather chosen = earlier == null ? proposed : earlier;
     moveContexts(chosen, own);
@@ -137,7 +140,11 @@ final class Gathering {
       return IMMOVABLE_PRECEDENCE;
     }
     Displacement record = tree.findDisplacement(context);
-    return record == null ? Displacement.Cause.NOT_GATHERED : record.cause().precedence();
+    long precedence =
+        record == null ? Displacement.Cause.NOT_GATHERED : record.cause().precedence();
+    return leader.getStore().getByteCount(context) > MAX_SMALL_BYTES
+        ? Math.min(precedence, LARGE_PRECEDENCE)
+        : precedence;
   }
 
   private void moveContexts(Gather destination, List<ContextKey> contexts) {

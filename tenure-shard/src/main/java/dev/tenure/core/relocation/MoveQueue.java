@@ -5,6 +5,7 @@ import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
@@ -30,7 +31,10 @@ final class MoveQueue {
   /** A batch takes no further root once its roots have this size. */
   private static final int BATCH_BYTES = 256 << 10;
 
-  private static final int MAX_ROOT_BYTES = 4 << 20;
+  /** A move buffers the keys twice, and must stay within the limits of an event. */
+  private static final int MAX_ROOT_BYTES = Transaction.MAX_BYTES / 2;
+
+  private static final int MAX_ROOT_UNITS = Transaction.MAX_UNITS / 3;
 
   /** A move that has failed would most likely stop its contexts' events again, and fail again. */
   private static final long RETRY_DELAY_NS = 10_000_000_000L;
@@ -53,9 +57,10 @@ final class MoveQueue {
     return runningCount == 0 && queuedRoots.isEmpty();
   }
 
-  /** Returns whether {@code context} is small enough for its events to wait for its move. */
+  /** Returns whether {@code context} is small enough for one event to move it. */
   boolean isMovable(ContextKey context) {
-    return leader.getStore().getByteCount(context) <= MAX_ROOT_BYTES;
+    return leader.getStore().getByteCount(context) <= MAX_ROOT_BYTES
+        && leader.getStore().getUnitCount(context) <= MAX_ROOT_UNITS;
   }
 
   /** Queues those of {@code roots} that are movable and not moving. Gatherings go first. */

@@ -8,6 +8,9 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.execution.Displacement;
+import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.value.StoredNames;
@@ -265,9 +268,9 @@ class GatheringTest {
   }
 
   @Test
-  void sequenceThatIsTooLargeToMoveAttractsTheOther() {
+  void largeSequenceAttractsTheOther() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    addBlocks(cluster, SECOND);
+    addBlocks(cluster, SECOND, 5);
 
     takeNumbers(cluster, 1_000, Duration.ofMillis(1));
 
@@ -275,10 +278,41 @@ class GatheringTest {
   }
 
   @Test
+  void oneOfTwoLargeSequencesMovesToTheOther() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    addBlocks(cluster, FIRST, 5);
+    addBlocks(cluster, SECOND, 5);
+
+    takeNumbers(cluster, 300, Duration.ofMillis(1));
+
+    assertHomeShards(cluster, FIRST_SHARD, FIRST_SHARD);
+  }
+
+  @Test
+  void contextsReturnAlthoughTheirHostStillCachesThemAtTheirOrigin() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    moveContext(cluster, SECOND, FIRST_SHARD);
+    cluster.getClient().call(ISSUER, Issuer::takeNumbers);
+    byte[] move =
+        SystemEvents.encodeRelocation(
+            new Relocation(ISSUER_SHARD, new Displacement.Cause(1, 1)),
+            List.of(StoredNames.getContextKey(FIRST), StoredNames.getContextKey(SECOND)));
+    cluster.runUntilSettled();
+    SimulatedNode origin = cluster.awaitLeader(FIRST_SHARD);
+    origin.execute(() -> origin.getShardHost().submitSystemEvent(FIRST_SHARD, move, _ -> {}));
+    cluster.runFor(Duration.ofMillis(100));
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+
+    cluster.runFor(RETURN_PERIOD.multipliedBy(2));
+
+    assertHomeShards(cluster, FIRST_SHARD, FIRST_SHARD);
+  }
+
+  @Test
   void noMoveStartsIfBothSequencesAreTooLarge() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    addBlocks(cluster, FIRST);
-    addBlocks(cluster, SECOND);
+    addBlocks(cluster, FIRST, 13);
+    addBlocks(cluster, SECOND, 13);
 
     takeNumbers(cluster, 300, Duration.ofMillis(1));
 
@@ -311,8 +345,8 @@ class GatheringTest {
         .isTrue();
   }
 
-  private static void addBlocks(SimulatedCluster cluster, Ref<Sequence> sequence) {
-    for (int count = 0; count < 5; count++) {
+  private static void addBlocks(SimulatedCluster cluster, Ref<Sequence> sequence, int blockCount) {
+    for (int count = 0; count < blockCount; count++) {
       cluster.getClient().call(sequence, Sequence::addBlock);
     }
   }
@@ -341,7 +375,9 @@ class GatheringTest {
         200,
         Duration.ofMillis(1),
         index ->
-            cluster.getClient().submit(ISSUER, Issuer::takeNumber, callers.get(index % 3).get(index % 10), true));
+            cluster
+                .getClient()
+                .submit(ISSUER, Issuer::takeNumber, callers.get(index % 3).get(index % 10), true));
   }
 
   /** Writes the first sequence from each other shard in turn, so that no event waits. */
