@@ -10,6 +10,7 @@ import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.relocation.Obstacle;
 import dev.tenure.core.run.EventInput;
+import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
@@ -95,7 +96,8 @@ final class Anchors {
   void recordPrepare(EventSpec spec, Plan plan, Planner planner, Attempt attempt) {
     ContextKey anchor = spec.handedDownFor();
     // The sender's part is prepared again if it has carried no grant, which no move would change.
-    int shard = anchor == null ? -1 : attempt.findDependentShard(planner.getRoutingShard());
+    int senderShard = spec.outcomeClaim() == null ? -1 : spec.outcomeClaim().shard();
+    int shard = anchor == null ? -1 : attempt.findDependentShard(senderShard);
     if (anchor != null && shard >= 0) {
       recordObstacle(spec, plan, planner, anchor, shard);
     }
@@ -130,6 +132,14 @@ final class Anchors {
     return true;
   }
 
+  /** A planner that has reused the sender's run has located no context. */
+  private static @Nullable ContextKey findRoutingContext(EventSpec spec, Planner planner) {
+    ContextKey located = planner.getRoutingContext();
+    return located != null || spec.isFollowUp()
+        ? located
+        : Invocation.decode(spec.payload()).findRoutingContext();
+  }
+
   private void recordObstacle(
       EventSpec spec, Plan plan, Planner planner, ContextKey context, int shard) {
     ContextKey anchor = spec.handedDownFor();
@@ -140,7 +150,7 @@ final class Anchors {
           new Obstacle(
               plan,
               anchor,
-              planner.getRoutingContext(),
+              findRoutingContext(spec, planner),
               context,
               shard,
               view -> events.runner.findDominator(input, view)));

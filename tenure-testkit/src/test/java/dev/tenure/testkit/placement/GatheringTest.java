@@ -81,6 +81,7 @@ class GatheringTest {
 
     public Issuer(String id) {
       this.id = id;
+      second.callersByNumber.put(0L, id);
       IntStream.range(0, CALLER_COUNT).forEach(index -> callers.add(new Sequence("c" + index)));
     }
 
@@ -96,8 +97,8 @@ class GatheringTest {
       return ++caller.count + takeNumbers();
     }
 
-    public long takeNumberAndReadMember(Sequence caller) {
-      return second.members.getFirst().count + takeNumber(caller, true);
+    public long takeNumberAndReadEntry(Sequence caller) {
+      return second.callersByNumber.get(0L).length() + takeNumber(caller, true);
     }
 
     /** No two events write the same unit of the second sequence. */
@@ -220,13 +221,12 @@ class GatheringTest {
     SimulatedCluster cluster = startCluster(_ -> {});
     contendForFirstSequence(cluster);
     Sequence caller = listCallersOnShard(cluster, 0).getFirst();
-    cluster.getClient().call(SECOND, Sequence::addMember, "member");
     SimulatedNode anchor = cluster.awaitLeader(FIRST_SHARD);
     assertThat(anchor).isNotIn(cluster.awaitLeader(0), cluster.awaitLeader(SECOND_SHARD));
     long anchorFetchCount = anchor.getCounters().getCounter("cache.fetches").getValue();
     Map<String, Long> previous = cluster.getCounters();
 
-    cluster.getClient().call(ISSUER, Issuer::takeNumberAndReadMember, caller);
+    cluster.getClient().call(ISSUER, Issuer::takeNumberAndReadEntry, caller);
 
     assertThat(cluster.getCounters())
         .containsEntry("admission.hand_downs", previous.get("admission.hand_downs") + 1)
