@@ -92,9 +92,9 @@ public final class CopyStore {
       if (findRow() == SlabHeap.NULL) {
         addRow(Header.isResident(header));
       }
-      removeUnits(from, to);
-      for (Unit stored : units) {
-        putUnit(stored.key(), stored.value());
+      if (!rows.tryReplaceUnits(findRow(), copy.hash, from, to, units)) {
+        removeUnits(from, to);
+        units.forEach(stored -> putUnit(stored.key(), stored.value()));
       }
       byte[] start = Objects.requireNonNullElse(findKnownStart(from), from);
       byte[] end = Objects.requireNonNullElse(findKnownEnd(to), to);

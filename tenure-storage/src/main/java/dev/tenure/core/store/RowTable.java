@@ -1,24 +1,20 @@
 package dev.tenure.core.store;
 
-import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contexts of a {@link UnitStore} or a {@link CopyStore}, each as a <em>row</em> in one block.
+ * The contexts of a {@link UnitStore} or a {@link CopyStore}, each as one of the {@link RowBlocks}.
  *
- * <pre>
- * row: spilled kind (1 byte), offset of the page (2), attributes, context key, tree anchor if spilled, {@link SlottedPage}
- * attributes, if the table has them: the row's hash (4), and a number for the table's user (4)
- * </pre>
- *
- * A key's <em>kind</em> is its first byte. When a row outgrows {@link StoreLayout#rowBytes}, the
+ * <p>A key's <em>kind</em> is its first byte. When a row outgrows {@link StoreLayout#rowBytes}, the
  * units of its last kinds spill into one of the {@link PageTrees}: first the entries of
  * collections, and the summary only if that is large itself. Only the index refers to a row, and
  * only a row to its tree, so any block can move.
@@ -28,17 +24,7 @@ import org.jspecify.annotations.Nullable;
  * row if it is {@link SlabHeap#NULL}. One thread writes. For a concurrent reader every method
  * terminates, but may return anything or throw.
  */
-final class RowTable {
-  /** Exceeds the kind of every key. */
-  static final int END_KIND = 0xFF;
-
-  /** The spilled kind of a row without a tree. */
-  private static final int NOT_SPILLED = END_KIND;
-
-  private static final int PREFIX_BYTES_OFFSET = 1;
-  private static final int HASH_OFFSET = 3;
-  private static final int ATTRIBUTES_OFFSET = 7;
-
+final class RowTable extends RowBlocks {
   /** The least key of each kind. */
   private static final byte[][] FIRST_KEYS = new byte[NOT_SPILLED][];
 
@@ -47,18 +33,15 @@ final class RowTable {
   }
 
   private final StoreLayout layout;
-  private final int headerBytes;
-  private final SlabHeap heap;
   private final RowIndex index;
   private final PageTrees trees;
   private long version;
 
   /** {@code version} must exceed every version of the table that this one replaces. */
   RowTable(StoreLayout layout, long version, boolean hasAttributes) {
+    super(layout, hasAttributes);
     this.layout = layout;
-    this.headerBytes = hasAttributes ? ATTRIBUTES_OFFSET + Integer.BYTES : HASH_OFFSET;
     this.version = version;
-    this.heap = new SlabHeap(layout.minSlabBytes(), this::relocateRow);
     this.index = new RowIndex(layout);
     this.trees = new PageTrees(layout, this::relocatePage);
   }
@@ -293,21 +276,11 @@ final class RowTable {
   /** Adds an empty row for the context inside {@code data}, which has none. Returns its address. */
   long addRow(int hash, byte[] data, int contextOffset, int contextLength) {
     long row = createRow(data, contextOffset, contextLength, NOT_SPILLED, 0);
-    if (hasAttributes()) {
-      Words.setInt(heap.getArray(row), SlabHeap.getOffset(row) + HASH_OFFSET, hash);
-    }
+    storeHash(row, hash);
     index.addRow(hash, row);
     version++;
     index.heap.evacuateSlabs();
     return row;
-  }
-
-  int getAttributes(long row) {
-    return Words.getInt(heap.getArray(row), SlabHeap.getOffset(row) + ATTRIBUTES_OFFSET);
-  }
-
-  void setAttributes(long row, int attributes) {
-    Words.setInt(heap.getArray(row), SlabHeap.getOffset(row) + ATTRIBUTES_OFFSET, attributes);
   }
 
   /** Removes {@code row} with its units. */
@@ -335,6 +308,43 @@ final class RowTable {
     trees.heap.evacuateSlabs();
     heap.evacuateSlabs();
     return previousLength;
+  }
+
+  /**
+   * Replaces the units in {@code [from, to)} with {@code units} in one step, if the row needs no
+   * tree before or after that. Returns whether it has.
+   */
+  boolean tryReplaceUnits(long row, int hash, byte[] from, byte[] to, List<Unit> units) {
+    if (isSpilled(row)) {
+      return false;
+    }
+    byte[] data = heap.getArray(row);
+    int page = getPage(row);
+    int start = SlottedPage.findCeiling(data, page, from);
+    int end = SlottedPage.findCeiling(data, page, to);
+    long contentBytes =
+        (long) SlottedPage.getContentBytes(data, page)
+            - SlottedPage.getContentBytes(data, page, start, end);
+    for (Unit unit : units) {
+      contentBytes += SlottedPage.measureEntry(unit.key().length, unit.value().length);
+    }
+    if (contentBytes > layout.rowBytes()) {
+      return false;
+    }
+    long replacement = copyPrefix(row, NOT_SPILLED, (int) contentBytes);
+    SlottedPage.replaceEntries(
+        data,
+        page,
+        start,
+        end,
+        units,
+        (int) contentBytes,
+        heap.getArray(replacement),
+        getPage(replacement));
+    replaceRow(hash, row, replacement);
+    heap.freeBlock(row);
+    heap.evacuateSlabs();
+    return true;
   }
 
   /** See {@link RowIndex#visitSlots}. */
@@ -428,19 +438,8 @@ final class RowTable {
             ? count
             : SlottedPage.findCeiling(data, page, FIRST_KEYS[spilledKind]);
     long rewritten =
-        createRow(
-            data,
-            SlabHeap.getOffset(row) + headerBytes,
-            getContextLength(row),
-            spilledKind,
-            SlottedPage.getContentBytes(data, page, 0, inlineCount));
+        copyPrefix(row, spilledKind, SlottedPage.getContentBytes(data, page, 0, inlineCount));
     byte[] target = heap.getArray(rewritten);
-    System.arraycopy(
-        data,
-        SlabHeap.getOffset(row) + HASH_OFFSET,
-        target,
-        SlabHeap.getOffset(rewritten) + HASH_OFFSET,
-        headerBytes - HASH_OFFSET);
     SlottedPage.copyEntries(data, page, 0, inlineCount, target, getPage(rewritten));
     if (isSpilled(row) && isSpilled(rewritten)) {
       System.arraycopy(data, getAnchor(row), target, getAnchor(rewritten), PageTrees.ANCHOR_BYTES);
@@ -455,28 +454,13 @@ final class RowTable {
     return rewritten;
   }
 
-  private long createRow(
-      byte[] contextData, int contextOffset, int contextLength, int spilledKind, int contentBytes) {
-    int anchorBytes = spilledKind == NOT_SPILLED ? 0 : PageTrees.ANCHOR_BYTES;
-    int prefixBytes = headerBytes + contextLength + anchorBytes;
-    long row = heap.allocateBlock(prefixBytes + SlottedPage.HEADER_BYTES + contentBytes);
-    byte[] data = heap.getArray(row);
-    int offset = SlabHeap.getOffset(row);
-    int page = offset + prefixBytes;
-    data[offset] = (byte) spilledKind;
-    Words.setUnsignedShort(data, offset + PREFIX_BYTES_OFFSET, prefixBytes);
-    System.arraycopy(contextData, contextOffset, data, offset + headerBytes, contextLength);
-    Arrays.fill(data, page - anchorBytes, page, (byte) 0);
-    SlottedPage.clearPage(data, page);
-    return row;
-  }
-
   private void replaceRow(int hash, long oldRow, long newRow) {
     index.replaceRow(hash, oldRow, newRow);
     version++;
   }
 
-  private void relocateRow(long oldRow, long newRow) {
+  @Override
+  void relocateRow(long oldRow, long newRow) {
     replaceRow(readHash(newRow), oldRow, newRow);
   }
 
@@ -489,64 +473,6 @@ final class RowTable {
         return;
       }
     }
-  }
-
-  ContextKey readContext(long row) {
-    return ContextKey.readFrom(
-        new ByteReader(
-            heap.getArray(row),
-            SlabHeap.getOffset(row) + headerBytes,
-            getPrefixBytes(row) - headerBytes));
-  }
-
-  private int readHash(long row) {
-    return hasAttributes()
-        ? Words.getInt(heap.getArray(row), SlabHeap.getOffset(row) + HASH_OFFSET)
-        : computeHash(readContext(row));
-  }
-
-  private boolean hasAttributes() {
-    return headerBytes > HASH_OFFSET;
-  }
-
-  private boolean hasContext(long row, WriteReader write) {
-    return UnitKeys.compare(
-            heap.getArray(row),
-            SlabHeap.getOffset(row) + headerBytes,
-            getContextLength(row),
-            write.data,
-            write.contextOffset,
-            write.contextLength)
-        == 0;
-  }
-
-  private int getContextLength(long row) {
-    return getPrefixBytes(row) - headerBytes - (isSpilled(row) ? PageTrees.ANCHOR_BYTES : 0);
-  }
-
-  private boolean isSpilled(long row) {
-    return getSpilledKind(row) != NOT_SPILLED;
-  }
-
-  byte[] getArray(long row) {
-    return heap.getArray(row);
-  }
-
-  int getSpilledKind(long row) {
-    return heap.getArray(row)[SlabHeap.getOffset(row)] & 0xFF;
-  }
-
-  private int getPrefixBytes(long row) {
-    return Words.getUnsignedShort(
-        heap.getArray(row), SlabHeap.getOffset(row) + PREFIX_BYTES_OFFSET);
-  }
-
-  int getPage(long row) {
-    return SlabHeap.getOffset(row) + getPrefixBytes(row);
-  }
-
-  private int getAnchor(long row) {
-    return getPage(row) - PageTrees.ANCHOR_BYTES;
   }
 
   static int getKind(byte[] keyData, int keyOffset, int keyLength) {

@@ -279,14 +279,77 @@ public final class SlottedPage {
 
   /** Writes a page of the entries with indexes in {@code [from, to)} at {@code targetPage}. */
   static void copyEntries(byte[] data, int page, int from, int to, byte[] target, int targetPage) {
+    setHeader(target, targetPage, getStart(data, page, to) - getStart(data, page, from), to - from);
+    copyToPage(data, page, from, to, target, targetPage, 0, targetPage + HEADER_BYTES);
+  }
+
+  /**
+   * Writes a page at {@code targetPage} in which {@code units} replace the entries with indexes in
+   * {@code [from, to)}. Its entries and slots have {@code contentBytes}.
+   */
+  static void replaceEntries(
+      byte[] data,
+      int page,
+      int from,
+      int to,
+      List<Unit> units,
+      int contentBytes,
+      byte[] target,
+      int targetPage) {
+    int count = getCount(data, page) - (to - from) + units.size();
+    setHeader(target, targetPage, contentBytes - SLOT_BYTES * count, count);
+    int entry = copyToPage(data, page, 0, from, target, targetPage, 0, targetPage + HEADER_BYTES);
+    int index = from;
+    for (Unit unit : units) {
+      setStart(target, targetPage, index++, entry);
+      entry = writeKey(target, entry, unit.key(), 0, unit.key().length);
+      System.arraycopy(unit.value(), 0, target, entry, unit.value().length);
+      entry += unit.value().length;
+    }
+    copyToPage(data, page, to, getCount(data, page), target, targetPage, index, entry);
+  }
+
+  /**
+   * Copies the entries with indexes in {@code [from, to)} to {@code targetIndex} of a page whose
+   * header is set, at the offset {@code targetEntry}. Returns the offset after them.
+   */
+  private static int copyToPage(
+      byte[] data,
+      int page,
+      int from,
+      int to,
+      byte[] target,
+      int targetPage,
+      int targetIndex,
+      int targetEntry) {
     int start = getStart(data, page, from);
     int entryBytes = getStart(data, page, to) - start;
-    setHeader(target, targetPage, entryBytes, to - from);
-    System.arraycopy(data, start, target, targetPage + HEADER_BYTES, entryBytes);
-    int slot = targetPage + HEADER_BYTES + entryBytes;
-    for (int index = from; index < to; index++, slot += SLOT_BYTES) {
-      Words.setUnsignedShort(target, slot, getStart(data, page, index) - start);
+    System.arraycopy(data, start, target, targetEntry, entryBytes);
+    for (int index = from; index < to; index++) {
+      setStart(
+          target,
+          targetPage,
+          targetIndex + index - from,
+          targetEntry + getStart(data, page, index) - start);
     }
+    return targetEntry + entryBytes;
+  }
+
+  private static void setStart(byte[] data, int page, int index, int entry) {
+    int entries = page + HEADER_BYTES;
+    Words.setUnsignedShort(
+        data, entries + Words.getInt(data, page) + SLOT_BYTES * index, entry - entries);
+  }
+
+  /** Writes the key of the entry at the offset {@code entry}, and returns that of its value. */
+  private static int writeKey(
+      byte[] data, int entry, byte[] keyData, int keyOffset, int keyLength) {
+    data[entry] = (byte) Math.min(keyLength, LONG_KEY);
+    if (keyLength >= LONG_KEY) {
+      Words.setInt(data, entry + 1, keyLength);
+    }
+    System.arraycopy(keyData, keyOffset, data, entry + getPrefixBytes(keyLength), keyLength);
+    return entry + getPrefixBytes(keyLength) + keyLength;
   }
 
   private static void spliceEntry(byte[] data, int page, int position, UnitView unit) {
@@ -322,12 +385,7 @@ public final class SlottedPage {
     }
     if (!isAbsent) {
       Words.setUnsignedShort(data, newLaterSlots - SLOT_BYTES, start - entries);
-      data[start] = (byte) Math.min(keyLength, LONG_KEY);
-      if (keyLength >= LONG_KEY) {
-        Words.setInt(data, start + 1, keyLength);
-      }
-      int valueOffset = newEnd - unit.valueLength;
-      System.arraycopy(unit.data, unit.keyOffset, data, valueOffset - keyLength, keyLength);
+      int valueOffset = writeKey(data, start, unit.data, unit.keyOffset, keyLength);
       System.arraycopy(unit.data, unit.valueOffset, data, valueOffset, unit.valueLength);
     }
     setHeader(data, page, slots + shift - entries, newNextIndex + laterCount);
