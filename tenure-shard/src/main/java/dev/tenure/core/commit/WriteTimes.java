@@ -13,8 +13,6 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * time applies to every unit of its context, which carries the bound through a move.
  */
 final class WriteTimes {
-  private static final int MAX_ENTRY_COUNT = 1 << 15;
+  /** Fills a {@link TimeTable} of 512 KiB. */
+  private static final int GENERATION_ENTRY_COUNT = 24_576;
 
   private static final int BUCKET_BITS = 10;
   private static final int BUCKET_MASK = (1 << BUCKET_BITS) - 1;
@@ -41,11 +40,18 @@ final class WriteTimes {
   private final ShardLog log;
   private final ClaimCursor claim = new ClaimCursor();
 
-  /** In the order of writing. A collision only raises a bound. */
-  private final LinkedHashMap<Long, Long> timesByHash = new LinkedHashMap<>();
+  // Two generations of recent writes. A collision of hashes only raises a bound.
+  private TimeTable youngTimes = new TimeTable();
+  private TimeTable oldTimes = new TimeTable();
+
+  /** No time in {@link #oldTimes} is later. */
+  private long youngSinceUs;
 
   /** With a single floor, bulk writes to one context would invalidate the long runs of all. */
   private final long[] floorsUs = new long[1 << BUCKET_BITS];
+
+  /** For each bucket, an upper bound of all its times. Most demands are later. */
+  private final long[] ceilingsUs = new long[1 << BUCKET_BITS];
 
   private long latestUs;
 
@@ -53,6 +59,7 @@ final class WriteTimes {
     this.log = log;
     latestUs = readLatestTimeUs(log);
     Arrays.fill(floorsUs, latestUs);
+    Arrays.fill(ceilingsUs, latestUs);
   }
 
   /** Returns the latest time that a writer of the shard in {@code log} has read. */
@@ -67,7 +74,8 @@ final class WriteTimes {
     }
     long boundUs = 0;
     for (ContextClaims claims : demand.contexts()) {
-      if (!claims.context().isSystem()) {
+      if (!claims.context().isSystem()
+          && demand.timeUs() <= ceilingsUs[getBucket(claims.context())]) {
         boundUs = Math.max(boundUs, findBoundUs(claims));
       }
     }
@@ -104,12 +112,14 @@ final class WriteTimes {
       return false;
     }
     boolean hasWritten = false;
-    for (claim.moveTo(claims.getData(), start, end); claim.advance(); ) {
+    for (claim.moveTo(claims, start, end); claim.advanceToUpdate(); ) {
       if (isExclusiveWrite(claim)) {
         putTime(hashUnit(claims.context(), claim), timeUs);
-        putTime(hashUnit(claims.context(), ANY_UNIT), timeUs);
         hasWritten = true;
       }
+    }
+    if (hasWritten) {
+      putTime(hashUnit(claims.context(), ANY_UNIT), timeUs);
     }
     return hasWritten;
   }
@@ -148,17 +158,27 @@ final class WriteTimes {
   }
 
   private long getTimeUs(long unitHash) {
-    return Math.max(floorsUs[(int) unitHash & BUCKET_MASK], timesByHash.getOrDefault(unitHash, 0L));
+    return Math.max(
+        floorsUs[(int) unitHash & BUCKET_MASK],
+        Math.max(youngTimes.getTimeUs(unitHash), oldTimes.getTimeUs(unitHash)));
   }
 
   private void putTime(long unitHash, long timeUs) {
-    timesByHash.putLast(unitHash, Math.max(timeUs, getTimeUs(unitHash)));
-    while (timesByHash.size() > MAX_ENTRY_COUNT
-        || timesByHash.firstEntry().getValue() < timeUs - MAX_AGE_US) {
-      Map.Entry<Long, Long> oldest = timesByHash.pollFirstEntry();
-      int bucket = oldest.getKey().intValue() & BUCKET_MASK;
-      floorsUs[bucket] = Math.max(floorsUs[bucket], oldest.getValue());
+    if (youngTimes.getSize() == GENERATION_ENTRY_COUNT || timeUs - youngSinceUs > MAX_AGE_US) {
+      oldTimes.visitEntries((hash, oldTimeUs) -> raiseBucketTime(floorsUs, hash, oldTimeUs));
+      TimeTable emptiedTimes = oldTimes;
+      emptiedTimes.clear();
+      oldTimes = youngTimes;
+      youngTimes = emptiedTimes;
+      youngSinceUs = Math.max(latestUs, timeUs);
     }
+    youngTimes.raiseTime(unitHash, timeUs);
+    raiseBucketTime(ceilingsUs, unitHash, timeUs);
+  }
+
+  private static void raiseBucketTime(long[] timesUs, long unitHash, long timeUs) {
+    int bucket = (int) unitHash & BUCKET_MASK;
+    timesUs[bucket] = Math.max(timesUs[bucket], timeUs);
   }
 
   private static long hashUnit(ContextKey context, byte[] key) {
