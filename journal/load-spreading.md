@@ -34,6 +34,37 @@ The cost per event on the hot leader halved, as predicted. I expected the 148 mo
 set off. Events that queue behind a move mark its units as contended, so 27,000 were handed down to the very thread that was short of time. All nodes also
 compile code paths that they had never run. The measured build already ignored waits behind a ranked holder, which was meant to prevent that; the change was dropped.
 
+That first version was behind `--spread-load`, and off, since a default must not refuse requests at rates that the cluster holds without it.
+
+## In the controller
+Spreading now shares one queue of moves with [gathering](gathering.md), and [returns](returning-moved-contexts.md). A wait behind a move marks nothing.
+
+In the simulator, with CPU time charged and the hot loop 81% busy, at 40,000 requests/s on 16 nodes:
+
+| | p99 | slowest | busiest loop afterwards |
+| --- | --- | --- | --- |
+| No spreading | 10 ms | 26 ms | 81% |
+| Four moves at a time | 36 | 149 | 98% |
+| One move at a time | 19 | 45 | 93% |
+
+With the loop 90% busy, four moves at a time got 5,970 requests refused. The simulator charges for messages and not for cache misses, so it shows only the cost: most events gain a participant.
+
+On 3 real nodes of 10 loops and 32 cores, with syncs of 0.8 to 1.4 ms and no steal, in single unchecked runs. Spreading began at 85% busy for 0.2 s, one move at a time:
+
+| | without | with |
+| --- | --- | --- |
+| Saturation, closed loop | 120,100/s; p99 137 ms; loop 98% | **142,400/s**; p99 54 ms; loop 93% |
+| Refused in a step from idle to 100,000/s | 2,941 | 17,046 |
+| p99 of the later seconds of that step | 20 to 28 ms | 49 to 85 ms |
+
+**I had expected that acting early would be gentlest.** But a new JVM's loop is saturated for 3 s at a rate that it later holds, and spreading then cost latency for good. It also went on moving rarely used subtrees, 3,275 contexts in all.
+
 ## Decision
-It is behind `--spread-load`, and off. A default must not refuse requests at rates that the cluster holds without it. Not tried: one move at a time with
-pauses, and marks that ignore moves altogether.
+On by default, but only after 4 s at 95%, when the alternative is refusals. It moves only subtrees in at least 1 of 1,024 prepares, one batch at a time.
+A shard must receive four prepares for each event of its own. Otherwise either all shards are equally busy, or it coordinates contended events, which are faster together.
+
+Spreading skips every context that has a way back, so it never undoes a gathering. A gathering may take a spread context, which keeps its origin.
+
+The department and its quota stay, so the hot shard still takes part in every enrollment. Only shares of that counter would remove it.
+
+`SpreadingTest` has the move without a refusal, the return, and a busy shard that is left alone.

@@ -65,7 +65,9 @@ public record ProtocolOptions(
     /** Without it the anchor's shard prepares the sender; see journal/carried-grants.md. */
     CARRIED_GRANTS,
     /** Without it contended contexts stay apart; see journal/gathering.md. */
-    GATHERING;
+    GATHERING,
+    /** Without it a saturated shard keeps its busy subtrees; see journal/load-spreading.md. */
+    SPREADING;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -99,7 +101,7 @@ public record ProtocolOptions(
 
   /** Returns these options without the features that move contexts. */
   public ProtocolOptions withoutRelocation() {
-    Set<Feature> features = EnumSet.of(Feature.GATHERING);
+    Set<Feature> features = EnumSet.of(Feature.GATHERING, Feature.SPREADING);
     features.addAll(disabledFeatures);
     return withDisabledFeatures(features);
   }
@@ -122,7 +124,7 @@ public record ProtocolOptions(
   }
 
   public boolean relocatesContexts() {
-    return isEnabled(Feature.GATHERING);
+    return isEnabled(Feature.GATHERING) || isEnabled(Feature.SPREADING);
   }
 
   public boolean isEnabled(Feature feature) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides the automatic moves of one shard's contexts, during one term. Event loop only.
  *
- * <p>Each move stores its way back, and {@link Returns} takes it once the contexts are cold.
+ * <p>Contention gathers, and load without contention spreads. Each move stores its way back, and
+ * {@link Returns} takes it once the contexts are cold.
  */
 public final class RelocationController {
   /** Runs a system event on this shard, ahead of every queue. */
@@ -24,6 +25,7 @@ public final class RelocationController {
 
   private final LeaderTerm leader;
   private final Gathering gathering;
+  private final Spreading spreading;
   private final Returns returns;
 
   public RelocationController(
@@ -31,6 +33,7 @@ public final class RelocationController {
     MoveQueue moves = new MoveQueue(leader, mover);
     this.leader = leader;
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
+    this.spreading = new Spreading(leader, moves);
     this.returns = new Returns(leader, moves);
     if (leader.getOptions().relocatesContexts()) {
       returns.startPeriod();
@@ -40,12 +43,16 @@ public final class RelocationController {
   /** Reports the claims of a prepare from another shard. */
   public void recordPrepare(List<ContextClaims> contexts) {
     returns.recordUse(contexts);
+    if (leader.isEnabled(Feature.SPREADING)) {
+      spreading.recordPrepare(contexts);
+    }
   }
 
   /** Reports the claims, on all shards, of a valid plan that this shard coordinates. */
   public void recordPlan(List<ContextClaims> contexts) {
     returns.recordUse(contexts);
     gathering.recordUse(contexts);
+    spreading.recordOwnEvent();
   }
 
   public void recordObstacle(Obstacle obstacle) {
