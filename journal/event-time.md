@@ -1,5 +1,7 @@
 # The time of an event
 
+The recent units have since moved to [two flat generations](commit-path-ceilings.md).
+
 ## Problem
 `Tenure.getTime()` was the coordinator's wall clock in milliseconds, read when the event started. With 8 client threads and a
 context argument it went back by up to 7 ms in the serial order, and a map keyed by it kept 301 of 1,000 orders. No skew is needed for that: an
