@@ -131,13 +131,19 @@ public final class Counter {
     return value - base;
   }
 
+  /** Reports that the run's plan claims this counter on another shard than its coordinator. */
+  public void recordRemoteClaim() {
+    profile.hasRemoteExactRead |= isExact();
+  }
+
   /**
    * Returns whether a later run that does not see this run's addition is likely to have a stale
-   * guard: if the node has ever read the field exactly, or the counter is near a bound.
+   * guard: if a plan has ever read the field exactly on another shard, or the counter is near a
+   * bound.
    */
   public boolean isAdditionSignificant() {
     long margin = Math.min(maxDecrease, maxIncrease) / NEAR_ADDITION_COUNT;
-    return profile.getExactReadSite() != null || getDelta() > margin || getDelta() < -margin;
+    return profile.hasRemoteExactRead || getDelta() > margin || getDelta() < -margin;
   }
 
   /** Returns the tag of {@link #peekValue}, or null if that value does not move with the shift. */

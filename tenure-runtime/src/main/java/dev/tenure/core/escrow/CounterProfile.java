@@ -12,6 +12,9 @@ public final class CounterProfile {
   private long additionCount;
   private @Nullable String exactReadSite;
 
+  /** Whether a plan has guarded the exact value of this field on another shard. */
+  boolean hasRemoteExactRead;
+
   /** Returns the source line that most recently made a read exact, or null if none has. */
   public @Nullable String getExactReadSite() {
     return exactReadSite;

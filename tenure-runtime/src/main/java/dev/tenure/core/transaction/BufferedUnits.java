@@ -210,6 +210,9 @@ final class BufferedUnits {
     if (guard == GuardTag.ANY && effect == EffectTag.NONE) {
       return;
     }
+    if (counter != null && footprint.isRemote) {
+      counter.recordRemoteClaim();
+    }
     writeKey(unit, output);
     if (guard == GuardTag.EXACT) {
       writeValueGuard(unit, page, footprint);

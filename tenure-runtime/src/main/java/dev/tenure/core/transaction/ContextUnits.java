@@ -465,6 +465,7 @@ public final class ContextUnits extends ContextRow {
       footprint.writeHeaderEffect(
           isHeaderWritten && !Objects.equals(writtenHeader, decodeStoredHeader()), writtenHeader);
     }
+    footprint.isRemote = shard != getTransaction().getView().getCoordinatorShard();
     footprint.keepsEqualAssignments = getTransaction().getView().hasReadTime();
     if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
 

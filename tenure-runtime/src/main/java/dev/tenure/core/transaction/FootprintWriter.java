@@ -40,6 +40,9 @@ final class FootprintWriter {
   /** For the context that is being written, see {@link ContextClaims#affectsCache}. */
   boolean affectsCache;
 
+  /** Whether that context is on another shard than the coordinator. */
+  boolean isRemote;
+
   private final BufferedUnits buffer;
   private final ClaimCursor cursor = new ClaimCursor();
   private ContextKey[] keys = new ContextKey[1];

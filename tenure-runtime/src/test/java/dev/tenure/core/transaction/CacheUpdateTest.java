@@ -67,6 +67,16 @@ class CacheUpdateTest {
   }
 
   @Test
+  void additionIsSkippedAfterAnExactReadOnTheCoordinatorsShard() {
+    commitRun(
+        HOME_SHARD,
+        units -> assertThat(units.openCounter(FIELD).readExact("a test")).isEqualTo(100));
+    commitRun(units -> units.openCounter(FIELD).add(1));
+
+    assertThat(getCachedCounter()).isEqualTo(100);
+  }
+
+  @Test
   void assumedEntryIsSkipped() {
     assertThat(commitRun(CacheUpdateTest::addEntry).affectsCache()).isFalse();
   }
@@ -94,7 +104,11 @@ class CacheUpdateTest {
   }
 
   private ContextClaims commitRun(Consumer<ContextUnits> run) {
-    PlanningView view = new PlanningView(node, 1 - HOME_SHARD);
+    return commitRun(1 - HOME_SHARD, run);
+  }
+
+  private ContextClaims commitRun(int coordinatorShard, Consumer<ContextUnits> run) {
+    PlanningView view = new PlanningView(node, coordinatorShard);
     try (RunScope scope = RunScope.openWithoutEvent(Long.MAX_VALUE);
         Transaction transaction = new Transaction(view, true, scope, profiles)) {
       run.accept(transaction.openContext(CONTEXT));
