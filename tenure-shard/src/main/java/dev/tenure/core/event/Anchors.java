@@ -38,7 +38,11 @@ final class Anchors {
         }
       }
     }
-    return canHandDown ? events.contendedUnits.findContendedContext(plan, events.leader) : null;
+    if (!canHandDown) {
+      return null;
+    }
+    ContextClaims contended = events.contendedUnits.findContendedContext(plan, events.leader);
+    return contended != null ? contended : NearLimits.findContext(plan, events);
   }
 
   /** Returns the end of an event that moves to {@code shard}, the home of {@code anchor}. */
@@ -47,27 +51,28 @@ final class Anchors {
     Plan plan = proposal.getPlan();
     byte[] fetchedSlices = planner.encodeFetchedSlices(shard);
     ContextClaims outcomeClaim = spec.outcomeClaim();
+    CarryRequest carry = null;
     if (outcomeClaim != null
         && spec.handedDownFor() == null
         && events.leader.isEnabled(Feature.CARRIED_GRANTS)
         && proposal.isWriteOrRejection()
         && CarryRequest.isSmallPlan(plan)) {
-      CarryRequest carry =
+      carry =
           new CarryRequest(
               plan,
               outcomeClaim,
               planner.getRoutingContext(),
               fetchedSlices,
               HandedRuns.encodeRuns(events, proposal, planner, shard, anchor));
-      return new EventEnd.HandedDown(
-          shard, anchor, HandedState.NONE, carry, planner.getRoutingShard());
     }
-    return new EventEnd.HandedDown(
-        shard,
-        anchor,
-        HandedState.encodeState(List.of(), fetchedSlices, plan, null, events.leader),
-        null,
-        planner.getRoutingShard());
+    if (events.contendedUnits.findContendedContext(plan, events.leader) == null) {
+      NearLimits.cacheAddition(plan, events);
+    }
+    byte[] state =
+        carry == null
+            ? HandedState.encodeState(List.of(), fetchedSlices, plan, null, events.leader)
+            : HandedState.NONE;
+    return new EventEnd.HandedDown(shard, anchor, state, carry, planner.getRoutingShard());
   }
 
   /**

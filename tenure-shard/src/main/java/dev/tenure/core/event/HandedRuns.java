@@ -49,6 +49,9 @@ final class HandedRuns {
     byte[] key = events.contendedUnits.findMarkedKey(anchor);
     ClaimCursor claim = events.leader.borrowCursor();
     ContextClaims claims = findClaims(run, anchor);
+    if (claims != null && (key == null || !claim.moveTo(claims).advanceTo(key))) {
+      key = NearLimits.findKey(claims, events);
+    }
     if (key == null || claims == null || !claim.moveTo(claims).advanceTo(key)) {
       return List.of(encodeRun(run, shard, anchor));
     } else if (claim.getGuardTag() != GuardTag.INTERVAL) {

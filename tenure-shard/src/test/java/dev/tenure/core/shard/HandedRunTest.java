@@ -196,6 +196,37 @@ class HandedRunTest {
     assertThat(cluster.getCount("participant.carried_grants")).isEqualTo(carriedCount + 1);
   }
 
+  @Test
+  void eventThatTakesOneOfTheLastUnitsIsHandedDownWithoutAPrepare() {
+    ContextKey section = cluster.createContext(3, 1);
+    Script takeSeat = run -> run.incrementField(student, 0) + run.addBelowLimit(section, 0, 10);
+    for (int index = 0; index < 7; index++) {
+      submitEvent(takeSeat).awaitResult();
+    }
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isZero();
+
+    submitEvent(takeSeat).awaitResult();
+
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isOne();
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.Prepare.class)).isEqualTo(7);
+  }
+
+  @Test
+  void counterThatHasLeftItsLimitIsPreparedAgain() {
+    ContextKey section = cluster.createContext(3, 1);
+    Script takeSeat = run -> run.incrementField(student, 0) + run.addBelowLimit(section, 0, 10);
+    for (int index = 0; index < 8; index++) {
+      submitEvent(takeSeat).awaitResult();
+    }
+    cluster.submitEvent(3, run -> run.assignField(section, 0, -1_000)).awaitResult();
+
+    for (int index = 0; index < 20; index++) {
+      submitEvent(takeSeat).awaitResult();
+    }
+
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isEqualTo(3);
+  }
+
   private long enroll(ScriptedRun run, ContextKey enrolled) {
     return run.incrementField(enrolled, 0) + run.addBelowLimit(hot, 0, LIMIT);
   }
