@@ -13,7 +13,6 @@ import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
-import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -43,6 +42,7 @@ final class Event implements AttemptListener, RunningEvent {
   private final EventTimeline timeline;
   private final EventProposals proposals;
   private final EventAttempts attempts;
+  private final PlanRefusals refusals;
   private final @Nullable HandedState handedState;
   private EventState state = EventState.CREATED;
   private Planner planner;
@@ -73,6 +73,7 @@ final class Event implements AttemptListener, RunningEvent {
     this.planner = new Planner(events, spec, this);
     this.proposals = new EventProposals(events, spec, this);
     this.attempts = new EventAttempts(events, spec, this, adopted);
+    this.refusals = new PlanRefusals(leader, this, proposals, attempts);
   }
 
   EventSpec getSpec() {
@@ -81,6 +82,10 @@ final class Event implements AttemptListener, RunningEvent {
 
   Planner getPlanner() {
     return planner;
+  }
+
+  PlanRefusals getRefusals() {
+    return refusals;
   }
 
   int countShards() {
@@ -167,21 +172,6 @@ final class Event implements AttemptListener, RunningEvent {
     }
   }
 
-  /**
-   * Ends a follow-up whose run was aborted at its time limit with {@code result}. A stale view may
-   * be the cause, so that is an overrun only if the reads are valid.
-   */
-  void validateOverrun(RunResult result) {
-    if (result instanceof RunResult.Incomplete) {
-      refuseEvent(EventRefusals.STALE_OVERRUN);
-      return;
-    }
-    proposals.proposeOverrun(result);
-    attempts.startOverrunAttempt(proposals.getPlan());
-    enterState(EventState.PREPARING);
-    attempts.getCurrent().preparePlan(proposals.getPlan());
-  }
-
   @Override
   public void onPrepared() {
     Plan plan = proposals.getPlan();
@@ -219,7 +209,7 @@ final class Event implements AttemptListener, RunningEvent {
     } else if (proposals.isOverrun()) {
       refuseEvent(EventRefusals.STALE_OVERRUN);
     } else if (shardRefusal != null) {
-      refusePlan(shardRefusal);
+      refusals.refusePlan(shardRefusal);
     } else if (attempts.tryEscalate(proposals.getPlan())) {
       restartEvent();
     } else if (attempts.getStalePlanCount() % MAX_NESTED_PLANS == 0) {
@@ -268,12 +258,12 @@ final class Event implements AttemptListener, RunningEvent {
     switch (failure) {
       case REFUSED -> {
         if (refusal.getCode() == RefusalCode.TOO_LARGE) {
-          handleOversizedPart(refusal);
+          refusals.handleOversizedPart(refusal);
         } else if (!hasEnded() && attempts.tryRenewDeadline()) {
           endTurn();
           attempts.replaceAttempt();
         } else {
-          refuseEvent(explainRefusal(refusal));
+          refuseEvent(refusals.explainRefusal(refusal, deferral));
         }
       }
       case ACCESS_LOST -> restartEvent();
@@ -302,6 +292,12 @@ final class Event implements AttemptListener, RunningEvent {
       attempts.getCurrent().preparePlan(plan, proposals.canStage() ? this::stageOutcome : null);
       events.anchors.recordPrepare(spec, plan, planner, attempts.getCurrent());
     }
+  }
+
+  /** Prepares the current plan, which has only the reads that have led to a refusal. */
+  void validateRefusal() {
+    enterState(EventState.PREPARING);
+    attempts.getCurrent().preparePlan(proposals.getPlan());
   }
 
   private void enterState(EventState next) {
@@ -338,19 +334,6 @@ final class Event implements AttemptListener, RunningEvent {
     } else {
       leader.scheduleTask(SILENCE_CHECK_INTERVAL_NS, () -> skipTurnIfSilent(turn));
     }
-  }
-
-  private Refusal explainRefusal(Refusal refusal) {
-    if (deferral != null) {
-      return leader.getLinks().createBacklogRefusal(deferral.getShard());
-    }
-    if (planner.isWaitingForWorker()) {
-      return RefusalCause.NO_WORKER.createRefusal(
-          "overloaded: the leader of shard " + leader.getShard() + " has no free worker thread");
-    }
-    return attempts.isStarvedFollowUp()
-        ? EventRefusals.STARVATION
-        : proposals.explainRefusal(refusal);
   }
 
   private void restartEvent() {
@@ -390,7 +373,7 @@ final class Event implements AttemptListener, RunningEvent {
     attempts.startFirstAttempt();
     Refusal refusal = proposals.proposeRun(result, /* mayUseCopies= */ !attempts.isExclusive());
     if (refusal != null) {
-      refusePlan(refusal);
+      refusals.refusePlan(refusal);
     } else if (proposals.getPlan().isSliced()) {
       scheduleStep(this::submitPlan);
     } else {
@@ -418,39 +401,6 @@ final class Event implements AttemptListener, RunningEvent {
             step.run();
           }
         });
-  }
-
-  private void handleOversizedPart(Refusal refusal) {
-    ContextKey routingContext = planner.getRoutingContext();
-    if (routingContext != null) {
-      // The coordinator's own guards are in no message.
-      onRemoteHome(planner.getRoutingShard(), routingContext);
-    }
-    if (!hasEnded()) {
-      attempts.replaceAttempt();
-      validateSizeRefusal(refusal);
-    }
-  }
-
-  private void refusePlan(Refusal refusal) {
-    if (refusal.getCode() == RefusalCode.TOO_LARGE
-        || refusal.getCode() == RefusalCode.STORAGE_FULL) {
-      validateSizeRefusal(refusal);
-    } else {
-      refuseEvent(refusal);
-    }
-  }
-
-  /** Refuses the event for the size of its plan, unless a stale read may have caused that. */
-  private void validateSizeRefusal(Refusal refusal) {
-    Refusal memoryRefusal = proposals.proposeSizeRefusal(refusal);
-    if (memoryRefusal != null) {
-      refuseEvent(memoryRefusal);
-    } else {
-      attempts.rankIfLarge(proposals.getPlan());
-      enterState(EventState.PREPARING);
-      attempts.getCurrent().preparePlan(proposals.getPlan());
-    }
   }
 
   private byte[] stageOutcome() {

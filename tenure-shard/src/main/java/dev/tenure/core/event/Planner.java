@@ -411,7 +411,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     }
     long durationNs = timer.hasTask() ? timer.finishRun(result instanceof RunResult.Planned) : 0;
     if (runView.isAbandoned()) {
-      listener.validateOverrun(result);
+      listener.getRefusals().validateOverrun(result);
       return;
     }
     if (reader != null && result instanceof RunResult.Incomplete && reader.handleIncompleteRun()) {

@@ -70,7 +70,7 @@ class HandedRunTest {
   void eventThatWaitsForTheLastUnitIsRejectedByItsOtherRun() {
     cluster.submitEvent(ANCHOR, run -> run.assignField(hot, 0, LIMIT - 1)).awaitResult();
     Gate decision = cluster.holdMessages(2, ANCHOR, ShardMessage.Commit.class);
-    cluster.submitEvent(2, run -> run.addBelowLimit(hot, 0, LIMIT)).awaitResult();
+    cluster.submitEvent(2, run -> run.addBelowLimit(hot, 0, 1_000)).awaitResult();
 
     Call call = submitEvent(run -> enroll(run, student));
     cluster.clock.runFor(5);
@@ -178,17 +178,18 @@ class HandedRunTest {
   @Test
   void firstHandDownToAShardThatHasAnsweredAPrepareCarriesAGrant() {
     ContextKey section = cluster.createContext(3, 1);
-    cluster.submitEvent(SENDER, run -> run.addBelowLimit(section, 0, 2)).awaitResult();
+    cluster.submitEvent(SENDER, run -> run.addBelowLimit(section, 0, 10)).awaitResult();
+    cluster.submitEvent(3, run -> run.assignField(section, 0, 9)).awaitResult();
     cluster.clock.runFor(500);
     Gate decision = cluster.holdMessages(2, 3, ShardMessage.Commit.class);
-    cluster.submitEvent(2, run -> run.addBelowLimit(section, 0, 2)).awaitResult();
+    cluster.submitEvent(2, run -> run.addBelowLimit(section, 0, 1_000)).awaitResult();
     // Only an event that queues behind another waiter is handed down.
     cluster.submitEvent(2, run -> run.assignField(section, 0, run.readField(section, 0)));
     cluster.clock.runFor(3);
     long carriedCount = cluster.getCount("participant.carried_grants");
 
     Call call =
-        submitEvent(run -> run.incrementField(student, 0) + run.addBelowLimit(section, 0, 2));
+        submitEvent(run -> run.incrementField(student, 0) + run.addBelowLimit(section, 0, 10));
     cluster.clock.runFor(10);
     decision.deliverMessages();
 
