@@ -39,3 +39,19 @@ An exact counter, such as an invoice number, gains nothing, and its runs are not
 
 ## Tests
 `HandedRunTest` has a script for each rule. 1,200 fresh seeds of `registration`, `orders`, `lists` and `graph` passed under faults, and reused 3,400 runs.
+
+## Handing down before any wait
+On 40 real nodes, reuse took the hot loop from 94% to 79%, and did nothing for the latency: p50/p99 were 16/84 ms before and 23/107 ms after, in single runs. So the second guess was wrong too.
+That machine has more busy loops than cores, each hop costs 2 to 3 ms, and the tail is the number of hops. A burst on a counter that no node had marked took up to 16:
+a prepare, its wait, the withdrawal of the stage, the carried grant, the hand-down, the holder's decision and the confirmation.
+
+A sender can tell from its own plan that escrow will not help: it adds to a counter that three more such additions would take past its bound. It now hands that event down at once.
+Few events then hold such a counter across a round trip, so few wait for it.
+
+| simulated p50/p99, with a minimum tick of | 1.5 ms | 4 ms | waits at 1.5 ms |
+| --- | --- | --- | --- |
+| handed down after a wait, or by a mark | 13/34 ms | 30/69 ms | 12,771 |
+| also near a limit | 13/26 ms | 29/56 ms | 7,084 |
+
+Counting only the last unit as near gave 58 ms. The cost is a second replication round for the last three units of a limit, even without a race.
+A hand-down corrects no cache, so the sender applies the addition to its copy. Otherwise a counter that has left its limit would be handed down for ever.
