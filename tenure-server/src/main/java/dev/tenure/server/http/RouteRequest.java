@@ -47,6 +47,19 @@ public final class RouteRequest {
     return target.findQueryParameter(name);
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if the query has anything but values for {@code names}.
+   */
+  void checkQueryParameters(List<String> names) {
+    for (String pair : target.rawQuery().split("&", -1)) {
+      if (!pair.isEmpty() && names.stream().noneMatch(name -> pair.startsWith(name + "="))) {
+        throw new IllegalArgumentException(
+            "unknown query parameter '%s'; this path takes %s"
+                .formatted(pair, names.isEmpty() ? "none" : String.join(", ", names)));
+      }
+    }
+  }
+
   /** Throws {@link IllegalArgumentException} unless the parameter is true, false or absent. */
   boolean isQueryFlagSet(String name) {
     String value = findQueryParameter(name);

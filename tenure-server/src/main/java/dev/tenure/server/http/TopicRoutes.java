@@ -44,17 +44,33 @@ final class TopicRoutes {
 
   void addRoutes(HttpEndpoint endpoint) {
     addRoute(endpoint, "GET", "/v1/subscriptions", TopicRoutes::listBacklogs);
-    addRoute(endpoint, "PUT", PATH, TopicRoutes::createSubscription);
+    addRoute(endpoint, "PUT", PATH, TopicRoutes::createSubscription, "max_backlog_mib");
     addRoute(endpoint, "DELETE", PATH, TopicRoutes::deleteSubscription);
-    addRoute(endpoint, "POST", PATH + "/poll", this::pollMessages);
-    addRoute(endpoint, "POST", PATH + "/acknowledge", TopicRoutes::acknowledgeMessages);
+    addRoute(
+        endpoint,
+        "POST",
+        PATH + "/poll",
+        this::pollMessages,
+        "limit",
+        "wait_seconds",
+        "lease_seconds",
+        "longs");
+    addRoute(
+        endpoint,
+        "POST",
+        PATH + "/acknowledge",
+        TopicRoutes::acknowledgeMessages,
+        "receipt",
+        "count");
   }
 
+  /** Other parameters are an error, since a misspelled count would acknowledge a whole poll. */
   private void addRoute(
       HttpEndpoint endpoint,
       String method,
       String path,
-      BiFunction<RouteRequest, Connection, RouteResponse> handler) {
+      BiFunction<RouteRequest, Connection, RouteResponse> handler,
+      String... parameterNames) {
     endpoint.addRoute(
         method,
         path,
@@ -63,6 +79,7 @@ final class TopicRoutes {
           if (request.getBody().length > 0) {
             throw new IllegalArgumentException("this path takes query parameters, and no body");
           }
+          request.checkQueryParameters(List.of(parameterNames));
           CompletableFuture<Connection> opened = new CompletableFuture<>();
           connection.runWhenOpen(request.getReceivedNs(), opened::complete);
           try {

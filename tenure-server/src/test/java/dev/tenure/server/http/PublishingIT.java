@@ -118,6 +118,7 @@ class PublishingIT {
               .anyMatch(problem -> problem.contains("tenure subscriptions list")));
     }
 
+    assertError("POST", PATH + "/acknowledge?cuont=1", 400, "this path takes receipt, count");
     assertError("POST", PATH + "/poll?limit=0", 400, "limit must be from 1 to 10000, got 0");
     assertError("POST", PATH + "/poll?wait_seconds=9", 400, "wait_seconds must be from 0 to 8");
     assertError("POST", PATH + "/acknowledge?receipt=x", 400, "must be from a poll of");
