@@ -146,6 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    network.getLoop().beginInput();
     ByteBuf input = (ByteBuf) message;
     int length = input.readableBytes();
     byte[] bytes = network.getReadBuffer(length);

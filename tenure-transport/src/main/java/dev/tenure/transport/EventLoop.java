@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,12 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private final boolean isPaced;
   private final NettyLoop nettyLoop;
   private @Nullable StallProbe stallProbe;
+  private @Nullable Runnable inputSliceTask;
+
+  /** When the current slice of this iteration's input ends, once it has had any. */
+  private long inputSliceEndNs;
+
+  private boolean hasInput;
   private volatile boolean isStopped;
 
   /**
@@ -79,7 +86,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
 
   @Override
   public long getCpuTimeNs() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return CpuClock.THREADS.getCurrentThreadCpuTime();
   }
 
   @Override
@@ -114,6 +121,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     schedule(
         delayNs,
         () -> task.accept(Math.max(probe.computeStallNs(getNowNs()), pacer.getMeanCoreWaitNs())));
+  }
+
+  @Override
+  public void setInputSliceTask(Runnable task) {
+    inputSliceTask = task;
   }
 
   @Override
@@ -175,6 +187,20 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     return isStopped;
   }
 
+  /** Precedes each batch of input, and ends the current slice if it has lasted long enough. */
+  void beginInput() {
+    long nowNs = System.nanoTime();
+    if (hasInput && nowNs - inputSliceEndNs < 0) {
+      return;
+    }
+    if (hasInput && inputSliceTask != null) {
+      runGuarded(inputSliceTask);
+      flushOutput();
+    }
+    hasInput = true;
+    inputSliceEndNs = nowNs + MAX_INPUT_SLICE_NS;
+  }
+
   void reportFailure(Throwable failure) {
     if (!isStopped) {
       isStopped = true;
@@ -208,6 +234,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     for (int index = 0; index < flushers.size(); index++) {
       runGuarded(flushers.get(index));
     }
+  }
+
+  /** Looking the bean up is slow, and a client, which never needs it, should not load it. */
+  private static final class CpuClock {
+    static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   }
 
   private final class NettyLoop extends SingleThreadIoEventLoop implements IterationPacer.Loop {
@@ -249,9 +280,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
 
     @Override
     protected int runIo() {
+      hasInput = false;
       int eventCount = super.runIo();
       // Input that arrives meanwhile belongs to the next iteration.
       for (int remaining = inputTasks.size(); remaining > 0; remaining--) {
+        beginInput();
         runGuarded(inputTasks.remove());
       }
       return eventCount;

@@ -44,6 +44,24 @@ class EventLoopTest {
   }
 
   @Test
+  void flushesBetweenTheSlicesOfALongInput() throws InterruptedException {
+    loop.execute(() -> {
+      loop.setInputSliceTask(() -> loop.runBeforeFlush(() -> events.add("flush")));
+      loop.executeAsInput(() -> {
+        long startNs = loop.getNowNs();
+        while (loop.getNowNs() - startNs < EventLoop.MAX_INPUT_SLICE_NS) {
+          Thread.onSpinWait();
+        }
+        events.add("first input");
+      });
+      loop.executeAsInput(() -> events.add("second input"));
+    });
+    for (String expected : List.of("first input", "flush", "second input")) {
+      assertThat(takeNext(events)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void skipsCancelledTimer() throws InterruptedException {
     loop.execute(() -> {
       loop.schedule(0, () -> events.add("cancelled")).cancel();

@@ -126,7 +126,11 @@ final class Diagnoser {
         loadedNodes.add(report.node().getProcess());
       }
     }
-    int medianUs = Math.max(computeMedian(waitsUs.values().stream()), CoreWait.MIN_NOTABLE_US);
+    // Long stalls that most nodes have reach the medians of their ticks at different times.
+    int medianUs =
+        Math.max(
+            Math.max(computeMedian(waitsUs.values().stream()), computeMedianStallUs(0)),
+            CoreWait.MIN_NOTABLE_US);
     List<Diagnosis> found = new ArrayList<>();
     waitsUs.forEach((node, waitUs) -> {
       if (isAvoided.test(node)

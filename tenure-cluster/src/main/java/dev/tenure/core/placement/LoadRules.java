@@ -47,7 +47,8 @@ final class LoadRules {
         && source.shards().stream()
             .anyMatch(other ->
                 other.shard() != shard.shard() && other.messageRate() >= shard.messageRate())
-        && destination.predictBusyPercent(shard) + MARGIN_PERCENT < source.busyPercent();
+        && destination.predictBusyPercent(shard)
+            < Math.min(MIN_SATURATED_PERCENT, source.busyPercent() - MARGIN_PERCENT);
   }
 
   /** Returns whether {@code source} should return {@code shard} to its {@code preferred} leader. */

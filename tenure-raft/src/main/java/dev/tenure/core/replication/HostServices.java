@@ -18,8 +18,11 @@ record HostServices(
     return environment.network().getLocalAddress();
   }
 
+  /**
+   * Returns whether the heartbeats of {@code sender} wait behind its large message or its input.
+   */
   boolean isReceivingFrom(Address sender) {
-    return environment.network().isReceivingFrom(sender);
+    return environment.network().isReceivingFrom(sender) || peers.isBusy(sender);
   }
 
   void incrementCounter(String name) {

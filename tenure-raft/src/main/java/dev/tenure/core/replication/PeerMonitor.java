@@ -27,6 +27,7 @@ final class PeerMonitor {
     long uptimeSlowTicks;
     long stallExpirySlowTicks;
     boolean isStopping;
+    boolean isBusy;
     DiskHealth diskHealth = DiskHealth.HEALTHY;
   }
 
@@ -79,6 +80,29 @@ final class PeerMonitor {
       isStopping = true;
       peers.keySet().forEach(this::sendHeartbeat);
     }
+  }
+
+  void announceBusy() {
+    Envelope notice = new Envelope(0, 0, new RaftMessage.Busy());
+    peers.keySet().forEach(address -> network.send(address, Channel.REPLICATION, notice));
+  }
+
+  void handleBusy(Address sender) {
+    Peer peer = peers.get(sender);
+    if (peer != null) {
+      peer.silentSlowTicks = 0;
+      peer.isBusy = true;
+    }
+  }
+
+  /** Returns whether {@code address} has announced since the last tick that it is busy. */
+  boolean isBusy(Address address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isBusy;
+  }
+
+  void forgetBusyPeers() {
+    peers.values().forEach(peer -> peer.isBusy = false);
   }
 
   void handleHeartbeat(Address sender, RaftMessage.Heartbeat heartbeat) {

@@ -72,6 +72,7 @@ final class RaftHost implements ReplicationHost {
           "cannot read the data directory: " + failure.getMessage(), failure);
     }
     environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
+    environment.scheduler().setInputSliceTask(peers::announceBusy);
     registerGauge("replication.leaderless_replicas", ReplicaMonitor::isLeaderless);
     registerGauge("replication.lagging_replicas", ReplicaMonitor::isLagging);
     registerGauge("replication.under_replicated_shards", ReplicaMonitor::lacksVoter);
@@ -272,6 +273,8 @@ final class RaftHost implements ReplicationHost {
     RaftGroup replica = groups.get(group);
     if (envelope.body() instanceof Heartbeat heartbeat) {
       peers.handleHeartbeat(sender, heartbeat);
+    } else if (envelope.body() instanceof RaftMessage.Busy) {
+      peers.handleBusy(sender);
     } else if (envelope.body() instanceof AbsentLoopQuery(long nonce, Address loop)) {
       if (loop.loop() >= environment.process().getLoopCount()) {
         sendWithoutReplica(
@@ -304,6 +307,7 @@ final class RaftHost implements ReplicationHost {
                   .recordTick(environment.scheduler().getNowNs() - dueNs, isSlowTick);
               peers.onTick(isSlowTick, getServices().sharedLog().getHealth());
               List.copyOf(groups.values()).forEach(replica -> replica.onTick(isSlowTick));
+              peers.forgetBusyPeers();
               limitEntryCaches();
               logCompactor.onTick();
               scrubber.onTick();

@@ -30,7 +30,8 @@ sealed interface RaftMessage extends Message {
     WAKE_UP,
     STALE_EPOCH,
     ABSENT_LOOP_QUERY,
-    ABSENT_LOOP_REPLY
+    ABSENT_LOOP_REPLY,
+    BUSY
   }
 
   static RaftMessage readFrom(Kind kind, ByteReader reader) {
@@ -75,6 +76,7 @@ sealed interface RaftMessage extends Message {
       case SNAPSHOT_PROBE -> new SnapshotProbe(reader.readVarLong(), reader.readVarLong());
       case VOTE_PENDING -> new VotePending(reader.readLong());
       case WAKE_UP -> new WakeUp();
+      case BUSY -> new Busy();
       case STALE_EPOCH -> new StaleEpoch(Epochs.readFrom(reader));
       case RECOVERY_QUERY -> new RecoveryQuery(reader.readLong(), reader.readVarLong());
       case ABSENT_LOOP_QUERY -> new AbsentLoopQuery(reader.readLong(), Address.readFrom(reader));
@@ -106,6 +108,14 @@ sealed interface RaftMessage extends Message {
       writer.writeEnum(Kind.HEARTBEAT).writeEnum(diskHealth).writeVarLong(uptimeSlowTicks);
       clock.writeTo(writer);
       writer.writeBoolean(isStopping);
+    }
+  }
+
+  /** Shows that the sender is alive, although its ticks wait behind its input. */
+  record Busy() implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Kind.BUSY);
     }
   }
 

@@ -181,7 +181,9 @@ public final class ShardLinks {
    */
   public boolean checkSilence(int shard, long sinceNs, long nowNs) {
     Link link = links[shard];
-    if (nowNs - sinceNs < SILENCE_TIMEOUT_NS || nowNs - link.lastHeardNs < SILENCE_TIMEOUT_NS) {
+    // While all shards are slow, a search for each leader would only make them slower.
+    long timeoutNs = Math.max(SILENCE_TIMEOUT_NS, getStuckTimeoutNs());
+    if (nowNs - sinceNs < timeoutNs || nowNs - link.lastHeardNs < timeoutNs) {
       return false;
     }
     // After a gap nobody was asking, or this node was itself paused, so the silence proves nothing.

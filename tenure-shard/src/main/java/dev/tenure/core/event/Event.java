@@ -135,6 +135,11 @@ final class Event implements AttemptListener, RunningEvent {
         && proposals.getCurrent().getResultBytes() <= TermMemory.SMALL_RESULT_BYTES;
   }
 
+  @Override
+  public boolean isDecided() {
+    return state == EventState.COMMITTING;
+  }
+
   /** Returns whether the next run is the first, which may become one of the {@link LocalReads}. */
   boolean isFirstSharedRun() {
     return !attempts.hasStarted();

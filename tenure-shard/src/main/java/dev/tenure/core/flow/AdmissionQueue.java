@@ -140,16 +140,19 @@ public final class AdmissionQueue {
   public void reviewWindow() {
     long nowNs = getNowNs();
     window.updateCapacity(nowNs);
+    if (host.getTicker().isLoopBusy()) {
+      queue.recordBusyConsumer(nowNs);
+    }
     if (window.isShrunk()) {
       // A window that shrinks starts nothing, but that is overload and no failover.
       queue.recordService(nowNs);
     }
-    do {
-      startQueuedEvents();
-    } while (!queue.isEmpty() && window.evictEvents(nowNs));
     while (queue.isFirstOverdue(nowNs)) {
       refuseQueuedTicket(queue.removeFirst(nowNs));
     }
+    do {
+      startQueuedEvents();
+    } while (!queue.isEmpty() && window.evictEvents(nowNs));
     if (nowNs >= nextExpiryNs) {
       refuseExpiredEvents(nowNs);
     }

@@ -20,6 +20,9 @@ public interface AdmittedEvent {
    */
   boolean awaitsOnlyConfirmation();
 
+  /** Returns whether the event only waits for the replication of its decision. */
+  boolean isDecided();
+
   /** Refuses the event, unless it is decided or has ended. */
   void refuseEvent(Refusal refusal);
 }

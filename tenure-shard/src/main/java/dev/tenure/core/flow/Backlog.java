@@ -101,17 +101,32 @@ final class Backlog<T> {
     lastServedNs = nowNs;
   }
 
+  /** Reports that the gaps in the service so far were the consumer's own work, and no stall. */
+  void recordBusyConsumer(long nowNs) {
+    if (isOverloaded(lastServedNs) && !queue.isEmpty()) {
+      // One iteration may last longer than the overloaded state.
+      overloadedUntilNs += Math.max(0, nowNs - lastServedNs - LIMITS.targetDelayNs());
+    }
+    lastServedNs = nowNs;
+    stalledNs = 0;
+    wasInterrupted = false;
+    // Clients hold their requests for so slow a consumer, so no arrival may notice the overload.
+    if (!queue.isEmpty() && !isOverloaded(nowNs) && shouldRefuse(nowNs)) {
+      overloadedUntilNs = nowNs + LIMITS.maxOverloadWaitNs();
+    }
+  }
+
   private boolean shouldRefuse(long nowNs) {
     if (isOverloaded(nowNs)) {
       return getWaitNs(nowNs) > LIMITS.targetDelayNs();
     }
     sampleProgress(nowNs);
-    return nowNs - lastEmptyNs > LIMITS.burstDelayNs()
-        ? getWaitNs(nowNs) > LIMITS.slowEventNs()
-        : nowNs - lastEmptyNs - getStalledNs(nowNs) > LIMITS.overloadDelayNs()
-            && getWaitNs(nowNs) > LIMITS.maxOverloadWaitNs()
+    boolean isGrowing =
+        nowNs - lastEmptyNs - getStalledNs(nowNs) > LIMITS.overloadDelayNs()
             && !isShrinking
             && !wasInterrupted;
+    return getWaitNs(nowNs) > LIMITS.maxOverloadWaitNs()
+        && (isGrowing || nowNs - lastEmptyNs > LIMITS.burstDelayNs());
   }
 
   private void sampleProgress(long nowNs) {

@@ -122,6 +122,14 @@ final class EventWindow {
       capacity = Math.max(shrunkCapacity, LIMITS.minWindowEvents());
     } else if (host.getTicker().isLoopSaturated()) {
       capacity = Math.max(shrunkCapacity, Math.min(capacity, LIMITS.minSaturatedEvents()));
+    } else if (host.getTicker().isLoopBusy()) {
+      // The events that run already use the loop, so it takes one more for each window of them.
+      capacity =
+          Math.clamp(slots.size(), Math.min(capacity, LIMITS.minSaturatedEvents()), capacity);
+      if (finishedCount < capacity) {
+        return;
+      }
+      capacity = Math.min(capacity + 1, LIMITS.maxWindowEvents());
     } else if (finishedCount >= LIMITS.minWindowEvents()) {
       // Growth follows the events that finish, so it is slow where the feedback is slow.
       capacity = Math.min(capacity + 1 + capacity / 32, LIMITS.maxWindowEvents());
@@ -143,10 +151,14 @@ final class EventWindow {
       ContextKey awaited = findAwaitedContext(slot);
       boolean isBlocking;
       if (stall == null) {
-        isBlocking = nowNs - slot.startedNs > timeoutNs;
+        // On a busy loop, a replacement adds load unless the event has done its work.
+        // On a busy loop, a replacement adds load unless the event has done its work.
+        isBlocking =
+            nowNs - slot.startedNs > timeoutNs
+                && (!host.getTicker().wasLatelyBusy() || (event != null && event.isDecided()));
       } else if (stall.isShardSilent() || awaited == null) {
-        // Healthy shards seem silent too while this loop is saturated.
-        isBlocking = !host.getTicker().wasLatelySaturated();
+        // Healthy shards seem silent too while this loop is busy.
+        isBlocking = !host.getTicker().wasLatelyBusy();
       } else {
         isBlocking =
             !isForHandDowns
@@ -200,7 +212,7 @@ final class EventWindow {
     }
     Stall handedTo = slot.handedTo;
     return handedTo == null
-            || (host.isShardSilent(handedTo.shard()) && !host.getTicker().wasLatelySaturated())
+            || (host.isShardSilent(handedTo.shard()) && !host.getTicker().wasLatelyBusy())
         ? null
         : handedTo.awaitedContext();
   }

@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param maxWindowEvents the capacity of an {@link EventWindow} without overload
  * @param minWindowEvents the capacity to which thrashing can shrink it, and the most slots for the
  *     waiters of one context
- * @param minSaturatedEvents the capacity to which late timers can shrink it. Other work may be what
+ * @param minSaturatedEvents the capacity to which a busy loop can shrink it. Other work may be what
  *     saturates the loop, and fewer events would not relieve it
  * @param maxSlotNs the age at which any event leaves it
  * @param maxEvictedEvents the bound on the events that have left it and still run

@@ -14,6 +14,12 @@ public final class Ticker {
   private final LongPredicate onTick;
   private boolean isScheduled;
   private long dueNs;
+  private long scheduledCpuNs;
+
+  /** The moving average of the part of a tick's lateness that the loop's own work explains. */
+  private long meanWorkDelayNs;
+
+  private long busyUntilNs = Long.MIN_VALUE;
   private int lateTickCount;
   private long saturatedUntilNs = Long.MIN_VALUE;
 
@@ -26,14 +32,27 @@ public final class Ticker {
   public void requestTick() {
     if (!isScheduled) {
       isScheduled = true;
+      scheduledCpuNs = scheduler.getCpuTimeNs();
       dueNs = scheduler.getNowNs() + LIMITS.tickIntervalNs();
       scheduler.schedule(LIMITS.tickIntervalNs(), this::runTick);
     }
   }
 
-  /** Returns whether the loop was saturated within the time that a queue may grow. */
+  /**
+   * Returns whether the loop is late now, or was saturated within the time that a queue may grow.
+   */
   public boolean wasLatelySaturated() {
-    return scheduler.getNowNs() < saturatedUntilNs;
+    return scheduler.getNowNs() < saturatedUntilNs || isTickLate();
+  }
+
+  /** Returns whether the loop was busy or saturated within the time that a queue may grow. */
+  boolean wasLatelyBusy() {
+    return scheduler.getNowNs() < busyUntilNs;
+  }
+
+  /** Returns whether the loop's iterations last longer than the interval between ticks. */
+  boolean isLoopBusy() {
+    return meanWorkDelayNs > LIMITS.tickIntervalNs() / 2;
   }
 
   /** Returns whether the last two ticks were late, which one collection or pause does not cause. */
@@ -47,9 +66,15 @@ public final class Ticker {
   }
 
   private void runTick() {
+    long workDelayNs =
+        Math.min(scheduler.getNowNs() - dueNs, scheduler.getCpuTimeNs() - scheduledCpuNs);
+    meanWorkDelayNs += (workDelayNs - meanWorkDelayNs) / 2;
     lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
     if (isLoopSaturated()) {
       saturatedUntilNs = scheduler.getNowNs() + LIMITS.overloadDelayNs();
+    }
+    if (isLoopBusy() || isLoopSaturated()) {
+      busyUntilNs = scheduler.getNowNs() + LIMITS.overloadDelayNs();
     }
     isScheduled = false;
     if (onTick.test(scheduler.getNowNs())) {

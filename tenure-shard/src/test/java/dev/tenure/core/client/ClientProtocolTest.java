@@ -484,7 +484,7 @@ class ClientProtocolTest {
       submitEvent();
     }
     int sentCount = cluster.sent.size();
-    assertThat(sentCount).isBetween(200, 300);
+    assertThat(sentCount).isEqualTo(2);
     assertThat(completions)
         .hasSize(1_002 - sentCount)
         .allMatch(completion -> completion.getReason().startsWith("overloaded"));
@@ -501,6 +501,29 @@ class ClientProtocolTest {
       submitEvent();
     }
     assertStatuses();
+  }
+
+  @Test
+  void refusingShardGetsNoRequestsForWhatItExecutedLongAgo() {
+    for (int index = 0; index < 200; index++) {
+      submitEvent();
+      cluster.replyLogged(index, Reply.Status.COMMITTED);
+    }
+    for (int index = 200; index < 210; index++) {
+      cluster.runFor(250);
+      submitEvent();
+      cluster.refuseRequest(
+          index, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded: a queue is full"));
+    }
+
+    // The first needs no permit, and is not acknowledged.
+    for (int step = 0; step < 2; step++) {
+      cluster.runFor(55);
+      submitEvent();
+      submitEvent();
+    }
+
+    assertThat(cluster.sent).hasSize(211);
   }
 
   @Test

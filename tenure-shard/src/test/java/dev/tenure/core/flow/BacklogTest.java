@@ -20,10 +20,30 @@ class BacklogTest {
   }
 
   @Test
-  void slightOverloadIsRefusedAfterThreeSeconds() {
-    runQueue(4_000, 11, 10);
+  void slightOverloadIsRefusedOnceItsWaitReaches400Ms() {
+    runQueue(5_000, 11, 10);
 
-    assertThat(firstRefusalMs).isBetween(3_000L, 3_010L);
+    assertThat(firstRefusalMs).isBetween(4_400L, 4_420L);
+  }
+
+  /** A closed loop with many requests in flight never lets the queue empty. */
+  @Test
+  void standingQueueOf300MsIsNotRefused() {
+    runQueue(1, 3_000, 0);
+    runQueue(10_000, 10, 10);
+
+    assertThat(firstRefusalMs).isNegative();
+  }
+
+  @Test
+  void overloadOfAConsumerWithLongIterationsIsRefusedAfterOneSecond() {
+    for (int iteration = 0; iteration < 20; iteration++) {
+      runQueue(99, 3, 0);
+      backlog.recordBusyConsumer(TimeUnit.MILLISECONDS.toNanos(nowMs));
+      runQueue(1, 3, 100);
+    }
+
+    assertThat(firstRefusalMs).isBetween(1_000L, 1_100L);
   }
 
   @Test

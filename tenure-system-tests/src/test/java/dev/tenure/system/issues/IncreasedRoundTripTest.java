@@ -35,6 +35,11 @@ class IncreasedRoundTripTest {
   }
 
   @Test
+  void requestsCommitAfterTheRoundTripRisesTo1500Ms(SimulatedCluster cluster) {
+    assertRequestsCommit(cluster, Duration.ofMillis(1_500));
+  }
+
+  @Test
   void requestsCommitAfterTheRoundTripRisesTo700Ms(SimulatedCluster cluster) {
     assertRequestsCommit(cluster, Duration.ofMillis(700));
   }

@@ -62,7 +62,6 @@ class SaturationIssueTest {
   }
 
   @Test
-  @ExpectedFailure(message = "goodput after 3 s")
   void sixfoldLoadOnSlowNodesKeepsGoodput(Random random) {
     runLoad(CAPACITY / 4, 3, random);
     cluster.getNodes().forEach(node -> node.setMessageCost(Duration.ofMillis(1)));
@@ -71,6 +70,7 @@ class SaturationIssueTest {
     runLoad(6 * CAPACITY, 2, random);
 
     assertThat(commitCount.get() / 2).as("goodput after 3 s").isGreaterThan(CAPACITY * 8 / 10);
+    assertThat(cluster.getCounters()).doesNotContainKey("replication.leader_timeouts");
   }
 
   private void runLoad(int rate, int seconds, Random random) {

@@ -65,6 +65,7 @@ class StarvedNodesTest {
     assertThat(cluster.getCounters().getOrDefault("replication.leader_timeouts", 0L)).isZero();
     assertThat(outcomes.stream().filter(Outcome.Committed.class::isInstance).count())
         .isGreaterThan(4_000);
+    assertThat(cluster.getCounters()).doesNotContainKey("placement.avoidances");
   }
 
   @Test

@@ -80,8 +80,9 @@ public final class ClientProtocol {
     this.scheduler = scheduler;
     this.homeShards = new HomeShardCache(shardCount);
     this.shards = new ShardClient[shardCount];
+    PathRoundTrip path = new PathRoundTrip();
     for (int shard = 0; shard < shardCount; shard++) {
-      shards[shard] = new ShardClient(shard, network, router, homeShards, random, counters);
+      shards[shard] = new ShardClient(shard, network, router, homeShards, path, random, counters);
     }
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
     this.topicClientFactory = () -> new TopicClient(scheduler, network, router, random);

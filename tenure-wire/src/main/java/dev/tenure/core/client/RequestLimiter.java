@@ -25,16 +25,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestLimiter {
   /** The unit of the horizon, and the delay of an acknowledgment that shows a slow shard. */
-  private static final long PERIOD_NS = MILLISECONDS.toNanos(250);
+  static final long PERIOD_NS = MILLISECONDS.toNanos(250);
 
-  /** The long horizon, in whole periods before the current one. The short horizon has one. */
-  private static final int MAX_PERIOD_COUNT = 4;
+  /**
+   * The long horizon, in whole periods before the current one and the path's round trip. The short
+   * horizon has one period.
+   */
+  private static final int LONG_PERIOD_COUNT = 4;
+
+  private static final int MAX_PERIOD_COUNT =
+      LONG_PERIOD_COUNT + (int) (PathRoundTrip.MAX_ROUND_TRIP_NS / PERIOD_NS);
 
   private static final int ALLOWANCE_PER_PERIOD = 4;
 
   private static final int MAX_PERMITS = 256;
 
-  /** One request per interval needs no permit, so that the client notices a recovery. */
+  /** One request per interval needs no permit if none is unacknowledged, to notice a recovery. */
   private static final long FREE_PERMIT_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
   /** The acknowledged requests of each period from the latest. */
@@ -42,6 +48,7 @@ final class RequestLimiter {
 
   private final ResendBudget resendBudget = new ResendBudget();
   private final ResendBudget slowResendBudget = ResendBudget.createForLaggingShard();
+  private final PathRoundTrip path;
   private long period;
   private long sentSequence;
   private long acknowledgedSequence;
@@ -50,26 +57,33 @@ final class RequestLimiter {
   private long timedSequence;
 
   private long timedSinceNs;
-  private boolean wasLastAcknowledgmentLate;
+  private long lastRoundTripNs;
   private boolean isLeaderSaturated;
   private long refusingUntilNs = Long.MIN_VALUE;
   private long nextFreePermitNs = Long.MIN_VALUE;
-  private int permitCount = MAX_PERMITS;
+  private int permitCount;
+
+  RequestLimiter(PathRoundTrip path) {
+    this.path = path;
+  }
 
   boolean isShardRefusing(long nowNs) {
     return nowNs < refusingUntilNs;
   }
 
   boolean isShardSlow(long nowNs) {
-    return wasLastAcknowledgmentLate
+    return lastRoundTripNs > PERIOD_NS
         || (!isAcknowledged(timedSequence) && nowNs - timedSinceNs > PERIOD_NS);
   }
 
   /** The {@code pendingCount} is that of the sent requests that have not completed. */
   boolean isFull(int pendingCount, long nowNs) {
     advancePeriod(nowNs);
-    int periodCount = isLeaderSaturated || isShardRefusing(nowNs) ? 1 : MAX_PERIOD_COUNT;
-    long limit = (long) ALLOWANCE_PER_PERIOD * periodCount;
+    int periodCount =
+        isLeaderSaturated || isShardRefusing(nowNs)
+            ? 1
+            : LONG_PERIOD_COUNT + (int) (path.getRoundTripNs() / PERIOD_NS);
+    long limit = (long) ALLOWANCE_PER_PERIOD * Math.min(periodCount, LONG_PERIOD_COUNT);
     for (int index = 0; index <= periodCount; index++) {
       limit += acknowledgedCounts[index];
     }
@@ -98,11 +112,13 @@ final class RequestLimiter {
       return;
     }
     if (!isAcknowledged(timedSequence) && sequence >= timedSequence) {
-      wasLastAcknowledgmentLate = nowNs - timedSinceNs > PERIOD_NS;
+      lastRoundTripNs = nowNs - timedSinceNs;
+      path.recordSample(lastRoundTripNs, nowNs);
     }
     advancePeriod(nowNs);
     acknowledgedCounts[0] += sequence - acknowledgedSequence;
     acknowledgedSequence = sequence;
+    path.recordAcknowledgment(nowNs);
   }
 
   void setLeaderSaturated(boolean isSaturated) {
@@ -111,12 +127,13 @@ final class RequestLimiter {
 
   /** Reports an answer, which has no {@code refusal} if the shard executed the request. */
   void recordOutcome(@Nullable Refusal refusal, long nowNs) {
+    advancePeriod(nowNs);
     if (refusal == null) {
       permitCount = Math.min(permitCount + 2, MAX_PERMITS);
     } else if (refusal.getCode() == RefusalCode.OVERLOADED
         // A shard that refuses the waiters of a blocked unit still has capacity for other events.
         && refusal.cause() != RefusalCause.ACCESS_QUEUE) {
-      refusingUntilNs = nowNs + MAX_PERIOD_COUNT * PERIOD_NS;
+      refusingUntilNs = nowNs + LONG_PERIOD_COUNT * PERIOD_NS;
     }
   }
 
@@ -125,7 +142,7 @@ final class RequestLimiter {
     if (!isShardRefusing(nowNs)) {
       return true;
     }
-    if (nowNs >= nextFreePermitNs) {
+    if (nowNs >= nextFreePermitNs && isAcknowledged(sentSequence)) {
       nextFreePermitNs = nowNs + FREE_PERMIT_INTERVAL_NS;
     } else if (permitCount > 0) {
       permitCount--;
@@ -149,6 +166,8 @@ final class RequestLimiter {
       System.arraycopy(
           acknowledgedCounts, 0, acknowledgedCounts, shift, acknowledgedCounts.length - shift);
       Arrays.fill(acknowledgedCounts, 0, shift, 0);
+      // Old permits would let a slow shard spend seconds on refusals.
+      permitCount >>= shift;
       period = currentPeriod;
     }
   }

@@ -29,10 +29,11 @@ final class ShardClient {
   /** A request that leaves later would have little time to be decided. */
   private static final long MAX_BACKLOG_WAIT_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
 
-  /**
-   * The longest wait for a shard that refuses, or has been slow for {@link #MAX_BACKLOG_WAIT_NS}.
-   */
+  /** The longest wait for a shard that has been slow for {@link #MAX_BACKLOG_WAIT_NS}. */
   private static final long MAX_OVERLOAD_WAIT_NS = 400_000_000;
+
+  /** The longest wait for a shard that refuses. */
+  private static final long MAX_REFUSING_WAIT_NS = 100_000_000;
 
   private final int shard;
   private final LeaderContact contact;
@@ -41,7 +42,7 @@ final class ShardClient {
   private final RequestQueue held = new RequestQueue();
   private final RequestQueue sent = new RequestQueue();
   private final RequestIndex index;
-  private final RequestLimiter limiter = new RequestLimiter();
+  private final RequestLimiter limiter;
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
   private boolean hasMisdirectedRequests;
@@ -57,9 +58,11 @@ final class ShardClient {
       Network network,
       ShardRouter router,
       HomeShardCache homeShards,
+      PathRoundTrip path,
       RandomGenerator random,
       Counters counters) {
     this.shard = shard;
+    this.limiter = new RequestLimiter(path);
     this.contact = new LeaderContact(shard, network, router, limiter);
     this.homeShards = homeShards;
     this.counters = counters;
@@ -425,10 +428,14 @@ final class ShardClient {
             request,
             RefusalCause.DEADLINE.createRefusal(
                 "deadline exceeded: the request timed out in the client"));
+      } else if (limiter.isShardRefusing(nowNs)
+          && request.getAgeNs(nowNs) >= MAX_REFUSING_WAIT_NS
+          && !request.hasExternalId()
+          && !request.isVersionQuery()) {
+        // Refusals open the window, and the held requests would reach the shard only to be refused.
+        shedOldestRequest("requests", nowNs);
       } else if (isWindowFull(nowNs) && !request.isVersionQuery()) {
-        boolean isBurst =
-            nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS
-                && (!limiter.isShardRefusing(nowNs) || request.hasExternalId());
+        boolean isBurst = nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS;
         if (isBurst || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
           return;
         }
