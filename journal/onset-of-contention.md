@@ -1,7 +1,7 @@
 # The first seconds of a race
 
 ## Problem
-On a fresh cluster of 40 nodes, `last_seats` had 3,000 to 5,000 refusals in its first seconds, and none afterwards. There were three causes.
+On a fresh cluster of 40 nodes, `last_seats` had 3,000 to 5,000 refusals in its first seconds, and none afterwards. There were four causes.
 
 ## 1. The warm-up never ran the code
 Its counters showed it: of 5,000 events, none was handed down, none carried a grant, and none closed a gate. So the busiest loop of the cluster met its first 6,000 events a second in the interpreter,
@@ -33,3 +33,30 @@ A context on the sender's own shard is exempt, since several requests of one cal
 
 Both tests had passed only with their own seed, and failed when other changes shifted their schedules. "After" includes the second change, and carrying grants to a quiet shard.
 Those two alone gave 1.8 to 6.1 s and 71 to 137/s.
+
+## 4. One slow owner shrank every sender's window
+A window shrinks while its late events wait for many different contexts. Events that were handed to one slow shard, for different anchors there, looked like that. At the smallest size,
+the four slots that one context may keep were the whole window, so unrelated requests were refused on shards whose loops were 20% busy. Hand-downs to one shard now count as waiting for one context.
+
+| simulated `last_seats` under `scatter`, one owner saturated | before | after |
+| --- | --- | --- |
+| refused by a sender's own queue, of 50,000 | 19,920 | 0 |
+| refused in all | 20,303 | 15,165 |
+| p50 | 76 ms | 9 ms |
+
+The two runs are some commits apart; "after" also hands down near a limit.
+
+## Result
+40 nodes on 32 cores, loopback, syncs of 0.7 to 1.4 ms, steal below 0.7, 20,000 requests/s after 4 s of warm-up. These are single runs of different commits, which also contain other changes.
+
+| | refused, all in the warm-up | p99 of its four seconds | p50/p99 afterwards |
+| --- | --- | --- | --- |
+| with 1 | 2,162 | 442 ms, refused, refused, 97 | 16/84 ms |
+| with 1, 2 and reused runs | 1,069 | 750 ms, refused, refused, 139 | 23/107 ms |
+| with 1 to 3, reused runs, marks sent to all shards and the minimum tick | 0 | 506, 253, 62, 70 ms | 17/54 ms |
+
+## What remains
+- The first two seconds are still slow. The application's own code is cold on every node.
+- An owner with a fifth of its normal CPU spends it on refusals. Each quick refusal frees its sender's window for the next hand-down, so in the simulation it finished 1,800 events a second and refused 4,200.
+  Its queue is bounded by the senders' windows now, and could leave all refusing to them. That was not tried.
+- In that run, requests for other departments had p97 of 11 to 18 ms, and p99 of 48 to 78 ms. The slow ones are probably the 1.25% whose student lives on the owner's shard.

@@ -16,9 +16,12 @@ import dev.tenure.core.flow.SendWindow;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.ResendBudget;
+import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +41,12 @@ final class HandDownTracker {
   private final BiConsumer<PendingRequest, EventOutcome> onOutcome;
   private final Consumer<PendingRequest> onTakenBack;
   private final Set<PendingRequest> handedDown = new LinkedHashSet<>();
+
+  /**
+   * The context for which all hand-downs to a shard count as waiting, since they share one queue
+   * there. Waits for many contexts would shrink this shard's window, and so delay its other events.
+   */
+  private final Map<Integer, ContextKey> queueKeysByShard = new HashMap<>();
 
   /**
    * Creates a tracker that ends each hand-down with at most one of two callbacks.
@@ -67,7 +76,8 @@ final class HandDownTracker {
     pending.handedSlices = target.slices();
     pending.handedDownNs = leader.getNowNs();
     pending.handDownTimer = null;
-    Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), target.context());
+    ContextKey queueKey = queueKeysByShard.computeIfAbsent(target.shard(), _ -> target.context());
+    Objects.requireNonNull(pending.ticket).recordHandDown(target.shard(), queueKey);
     handedDown.add(pending);
     leader.requestTick();
     SendWindow window = leader.getLinks().getHandDownWindow(target.shard());

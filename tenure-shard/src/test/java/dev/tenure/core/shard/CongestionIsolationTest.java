@@ -6,11 +6,14 @@ import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.shard.ScriptedCluster.Call;
+import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,14 +50,39 @@ class CongestionIsolationTest {
   @CsvSource({"11, 20", "12, 20"})
   void handDownsToASilentShardDelayNoOtherEvent(int contextCount, int intervalMs) {
     List<ContextKey> contexts = createContexts(1, contextCount);
-    for (ContextKey context : contexts) {
-      IntStream.range(0, 10)
-          .mapToObj(_ -> cluster.submitEvent(0, increment(context)))
-          .toList()
-          .forEach(Call::awaitResult);
-    }
+    contexts.forEach(this::markContended);
     cluster.holdMessages(0, 1, ShardMessage.class);
     assertProbesCommit(contexts, intervalMs);
+  }
+
+  /** Shard 1 answers every 90 ms, so it is late but not silent. */
+  @Test
+  void handDownsForManyContextsOfOneSlowShardDelayNoOtherEvent() {
+    List<ContextKey> contexts = createContexts(1, 24);
+    contexts.forEach(this::markContended);
+
+    for (int round = 0; round < 20; round++) {
+      Gate decisions = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+      Call probe = null;
+      for (int nowMs = 0; nowMs < 90; nowMs++) {
+        if (nowMs == 60) {
+          probe =
+              cluster.submitEvent(0, run -> run.addBelowLimit(independent, 0, Integer.MAX_VALUE));
+        }
+        cluster.submitEvent(0, increment(contexts.get(nowMs % contexts.size())));
+        cluster.clock.runFor(1);
+      }
+
+      assertThat(Objects.requireNonNull(probe).replies).as("replies in round %d", round).hasSize(1);
+      decisions.deliverMessages();
+    }
+  }
+
+  private void markContended(ContextKey context) {
+    IntStream.range(0, 10)
+        .mapToObj(_ -> cluster.submitEvent(0, increment(context)))
+        .toList()
+        .forEach(Call::awaitResult);
   }
 
   /** Sends a probe every millisecond for 5 s, and expects each to commit within 100 ms. */
