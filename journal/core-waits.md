@@ -23,13 +23,13 @@ The pacer sleeps hundreds of times a second, and measures each overrun already. 
 Reading steal from `/proc/stat` and throttling from `cpu.stat` was not built: it needs one reader for each cause.
 
 ## The rule
-A node is degraded if its worst loop waits three times as long as the median node's, which counts as at least 80 µs, for 1.2 s, while a loop uses 5% of a core.
+A node under load is degraded if, for 1.2 s, its worst loop waits three times as long as the median of the nodes under load, which counts as at least 80 µs.
 It stays so down to twice the median.
 
 - **Nodes that share a machine agree.** Nine nodes on 11 busy cores had waits between 50 and 1,200 µs over a minute, and stayed within a factor of about two of each other. None was avoided.
 - **The first ratio was four, above 100 µs.** The starved node then stayed unmarked at 430 µs, beside a median of 150, with a p99 of 31 ms instead of 13.
 - An idle node is never marked for short waits, so `status --check` does not depend on what else a developer's machine runs.
-- Every node of a busy machine has this symptom, so it is reported half as often as the others.
+- Every loop under load has this symptom, so it is reported half as often as the others.
 
 ## Result
 | p99 in ms | usual | starved, before | starved, from 5 s on |
@@ -45,3 +45,10 @@ Real steal was not tested, since it cannot be caused from inside a machine.
 ## A wrong guess
 That the symptom would last as long as its cause. Without leaders the starved loop needs little CPU, the scheduler wakes it at once, and its wait fell to 70 to 140 µs.
 The verdict lapsed, and its shards returned after 17 s. So [a return needs a test of its own](leaders-by-load.md).
+
+Two more came from the rule's first version, which counted a node without a report as not waiting, and kept a node avoided without load:
+
+- **An idle loop says nothing about its machine.** At a load average of 70, a process test's one working node waited 1,210 µs and its five idle ones under 80. It was avoided, and stayed so for three minutes.
+  Now every loop whose replicas have 200 messages/s reports, only those are compared, and a verdict lapses with the load.
+- **A median is a step.** When all simulated nodes were throttled and overloaded at once, the one with the shortest iterations filled its window first, and was avoided in 11 of 16 runs. The handovers left outcomes unknown.
+  The comparison now includes the median node's mean of long stalls, and none is avoided in 20.

@@ -1,13 +1,11 @@
 package dev.tenure.core.placement;
 
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.placement.HealthReport.CoreWait;
 import dev.tenure.core.placement.HealthReport.LinkFault;
 import dev.tenure.core.placement.HealthReport.StallWindow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +31,9 @@ final class Diagnoser {
 
   /** A median over seconds has less noise than the windows' means, so a lower ratio suffices. */
   private static final int MIN_CORE_WAIT_RATIO = 3;
+
+  /** A wait this long also occurs beside idle cores. */
+  private static final int NORMAL_CORE_WAIT_US = 80;
 
   /** Fewer gaps than this are isolated interruptions. */
   private static final int MIN_LOSSY_GAP_COUNT = 3;
@@ -114,28 +115,23 @@ final class Diagnoser {
   }
 
   /**
-   * An avoided node has less work, and so shorter waits. It therefore stays diagnosed at a lower
-   * ratio, and without load.
+   * Compares only the nodes under load, since a scheduler wakes an idle loop at once. An avoided
+   * node has less work, and so stays diagnosed at a lower ratio.
    */
   private List<Diagnosis> diagnoseCoreWaits() {
     SortedMap<Address, Integer> waitsUs = new TreeMap<>();
-    Set<Address> loadedNodes = new HashSet<>();
     for (HealthReport report : reports.values()) {
-      waitsUs.merge(report.node().getProcess(), report.coreWait().medianUs(), Math::max);
-      if (report.coreWait().isLoaded()) {
-        loadedNodes.add(report.node().getProcess());
+      if (report.coreWaitUs() > 0) {
+        waitsUs.merge(report.node().getProcess(), report.coreWaitUs(), Math::max);
       }
     }
+    int loadedMedianUs =
+        waitsUs.values().stream().sorted().skip(waitsUs.size() / 2).findFirst().orElse(0);
     // Long stalls that most nodes have reach the medians of their ticks at different times.
-    int medianUs =
-        Math.max(
-            Math.max(computeMedian(waitsUs.values().stream()), computeMedianStallUs(0)),
-            CoreWait.MIN_NOTABLE_US);
+    int medianUs = Math.max(Math.max(loadedMedianUs, computeMedianStallUs(0)), NORMAL_CORE_WAIT_US);
     List<Diagnosis> found = new ArrayList<>();
     waitsUs.forEach((node, waitUs) -> {
-      if (isAvoided.test(node)
-          ? waitUs >= (MIN_CORE_WAIT_RATIO - 1) * medianUs
-          : waitUs >= MIN_CORE_WAIT_RATIO * medianUs && loadedNodes.contains(node)) {
+      if (waitUs >= (MIN_CORE_WAIT_RATIO - (isAvoided.test(node) ? 1 : 0)) * medianUs) {
         String cause =
             "its event loops wait %d microseconds for a core, and those of most nodes at most %d"
                 .formatted(waitUs, medianUs);
@@ -145,14 +141,10 @@ final class Diagnoser {
     return found;
   }
 
+  /** A node without a report has no stalls. */
   private int computeMedianStallUs(int windowIndex) {
-    return computeMedian(
-        findWorstWindows(windowIndex).values().stream().map(StallWindow::meanStallUs));
-  }
-
-  /** A node without a report counts as 0. */
-  private int computeMedian(Stream<Integer> reportedValues) {
-    return reportedValues
+    return findWorstWindows(windowIndex).values().stream()
+        .map(StallWindow::meanStallUs)
         .sorted(Comparator.reverseOrder())
         .skip(nodeCount / 2)
         .findFirst()

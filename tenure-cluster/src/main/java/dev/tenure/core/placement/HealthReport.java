@@ -11,25 +11,20 @@ import org.jspecify.annotations.Nullable;
  * The symptoms that {@code node} observes. A node without any sends no report.
  *
  * @param stallWindows one for each window of the {@link StallMeter}, shortest first, or none
+ * @param coreWaitUs its median stall, which is positive exactly if its replicas are under load
  * @param isUnreachable whether its peers, or their clients, cannot connect to it
  * @param leadsHotShard whether its handover would delay many events
  */
 record HealthReport(
     Address node,
     List<StallWindow> stallWindows,
-    CoreWait coreWait,
+    int coreWaitUs,
     List<LinkFault> linkFaults,
     boolean isUnreachable,
     boolean leadsHotShard) {
 
   /** The mean stall of the ticks in a window, and whether many of them were late. */
   record StallWindow(int meanStallUs, boolean isSustained) {}
-
-  /** The median of the recent stalls, and whether the loop had enough work to suffer from them. */
-  record CoreWait(int medianUs, boolean isLoaded) {
-    /** A shorter wait also occurs beside idle cores, and is no symptom. */
-    static final int MIN_NOTABLE_US = 80;
-  }
 
   /** The recent gaps in the pongs of {@code peer}, and whether the current one is a timeout. */
   record LinkFault(Address peer, int gapCount, boolean isSilent) {}
@@ -44,7 +39,7 @@ record HealthReport(
     return new HealthReport(
         node,
         windows,
-        new CoreWait(reader.readVarInt(), reader.readBoolean()),
+        reader.readVarInt(),
         reader.readList(_ ->
             new LinkFault(Address.readFrom(reader), reader.readVarInt(), reader.readBoolean())),
         reader.readBoolean(),
@@ -58,8 +53,7 @@ record HealthReport(
             stallWindows,
             (window, _) ->
                 writer.writeVarInt(window.meanStallUs()).writeBoolean(window.isSustained()))
-        .writeVarInt(coreWait.medianUs())
-        .writeBoolean(coreWait.isLoaded())
+        .writeVarInt(coreWaitUs)
         .writeList(
             linkFaults,
             (fault, _) -> {
@@ -71,10 +65,10 @@ record HealthReport(
   }
 
   boolean hasSymptoms() {
-    return hasUrgentSymptoms() || coreWait.medianUs() >= CoreWait.MIN_NOTABLE_US;
+    return hasUrgentSymptoms() || coreWaitUs > 0;
   }
 
-  /** Waits for a core are not urgent, and all nodes of a busy machine have them all the time. */
+  /** Waits for a core are not urgent, and every loop under load reports them. */
   boolean hasUrgentSymptoms() {
     return !stallWindows.isEmpty() || !linkFaults.isEmpty() || isUnreachable;
   }

@@ -93,8 +93,7 @@ final class HealthService {
     environment.counters().registerGauge("placement.avoided", () -> isAvoided(self) ? 1 : 0);
     environment
         .counters()
-        .registerGauge(
-            "placement.core_wait_microseconds", () -> stalls.summarizeCoreWait().medianUs());
+        .registerGauge("placement.core_wait_microseconds", () -> stalls.computeMedianStallUs());
     scheduleTick();
   }
 
@@ -193,7 +192,7 @@ final class HealthService {
         new HealthReport(
             self,
             stalls.summarizeWindows(),
-            stalls.summarizeCoreWait(),
+            loads.isUnderLoad() ? Math.max(1, stalls.computeMedianStallUs()) : 0,
             links.listFaults(),
             listeners.isUnreachable(),
             loads.hasHotShard());

@@ -25,6 +25,9 @@ final class LoadMonitor {
   /** The CPU time of a follower for each message of its shard, relative to the leader's. */
   private static final double FOLLOWER_COST_RATIO = 0.3;
 
+  /** Below this rate of its replicas together, a loop's lack of CPU delays too little to matter. */
+  private static final int MIN_LOADED_RATE = 200;
+
   private static final int CPU_TEST_COUNT = 3;
 
   private record PeerReport(ClusterMessage.Load message, long timeNs) {}
@@ -38,6 +41,7 @@ final class LoadMonitor {
   private final Deque<Integer> cpuPercents = new ArrayDeque<>();
 
   private Map<Integer, Long> messageCounts = Map.of();
+  private boolean isUnderLoad;
   private long sampleNs;
   private long sampleCpuNs;
   private LoopLoad ownLoad = LoopLoad.IDLE;
@@ -75,6 +79,7 @@ final class LoadMonitor {
     ownLoad =
         new LoopLoad(
             ledLoads, (int) (cpuNsPerSecond / 1e7), (int) messageCostNs, computeCpuPercent());
+    isUnderLoad = ledRate + followedRate >= MIN_LOADED_RATE;
     messageCounts = counts;
     sampleNs = nowNs;
     sampleCpuNs = cpuNs;
@@ -88,7 +93,7 @@ final class LoadMonitor {
     }
     boolean awaitsShards =
         ledRate == 0
-            && followedRate > 0
+            && isUnderLoad
             && hostedShards.stream()
                 .anyMatch(shard -> isPreferred(self, shard, map) && !ledShards.contains(shard));
     // A peer's result means something only in comparison with this loop's.
@@ -119,6 +124,11 @@ final class LoadMonitor {
 
   boolean hasHotShard() {
     return ownLoad.shards().stream().anyMatch(load -> isHot(load.shard()));
+  }
+
+  /** Returns whether the shards that this loop leads or follows have more than a few events. */
+  boolean isUnderLoad() {
+    return isUnderLoad;
   }
 
   boolean hasEvents() {

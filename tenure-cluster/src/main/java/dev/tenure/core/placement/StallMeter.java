@@ -4,12 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.placement.HealthReport.CoreWait;
 import dev.tenure.core.placement.HealthReport.StallWindow;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Samples the <em>stalls</em> of a loop: the time for which a timer is due while the loop is not
@@ -36,18 +33,13 @@ final class StallMeter {
 
   static final int WINDOW_COUNT = WINDOWS.size();
 
-  /** The ticks of about two seconds, which {@link #summarizeCoreWait} covers. */
+  /** The ticks of about two seconds, which {@link #computeMedianStallUs} covers. */
   private static final int CORE_WAIT_TICK_COUNT = 40;
-
-  /** A loop that uses less of a core than this serves too few events to suffer from short waits. */
-  private static final double MIN_LOADED_CPU_SHARE = 0.05;
-
-  private record Tick(int stallUs, long durationNs, long cpuNs) {}
 
   private final Scheduler scheduler;
 
-  /** A ring of the latest ticks. */
-  private final Tick[] ticks = new Tick[WINDOWS.getLast().tickCount()];
+  /** A ring of the latest stalls. */
+  private final int[] stallsUs = new int[WINDOWS.getLast().tickCount()];
 
   private int nextIndex;
   private long startNs;
@@ -60,7 +52,6 @@ final class StallMeter {
     this.scheduler = scheduler;
     lastBusyNs = scheduler.getNowNs();
     dueNs = lastBusyNs;
-    Arrays.fill(ticks, new Tick(0, 0, 0));
   }
 
   /** Runs {@code task} after {@code intervalNs}, and records the stall of that tick first. */
@@ -97,23 +88,16 @@ final class StallMeter {
   }
 
   /** A median is unaffected by collections and other pauses, which the windows cover. */
-  CoreWait summarizeCoreWait() {
-    int[] stallsUs = streamTicks(CORE_WAIT_TICK_COUNT).mapToInt(Tick::stallUs).sorted().toArray();
-    long cpuNs = streamTicks(CORE_WAIT_TICK_COUNT).mapToLong(Tick::cpuNs).sum();
-    long durationNs = streamTicks(CORE_WAIT_TICK_COUNT).mapToLong(Tick::durationNs).sum();
-    return new CoreWait(stallsUs[stallsUs.length / 2], cpuNs > MIN_LOADED_CPU_SHARE * durationNs);
+  int computeMedianStallUs() {
+    return streamStallsUs(CORE_WAIT_TICK_COUNT).sorted().toArray()[CORE_WAIT_TICK_COUNT / 2];
   }
 
   private void recordTick(long stallNs) {
     long nowNs = scheduler.getNowNs();
-    Tick tick =
-        new Tick(
-            (int) Math.min(stallNs / 1000, MAX_STALL_US),
-            nowNs - startNs,
-            scheduler.getCpuTimeNs() - startCpuNs);
-    ticks[nextIndex] = tick;
-    nextIndex = (nextIndex + 1) % ticks.length;
-    if (nowNs - dueNs >= MIN_PAUSE_NS || 4 * tick.cpuNs() > 3 * tick.durationNs()) {
+    long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
+    stallsUs[nextIndex] = (int) Math.min(stallNs / 1000, MAX_STALL_US);
+    nextIndex = (nextIndex + 1) % stallsUs.length;
+    if (nowNs - dueNs >= MIN_PAUSE_NS || 4 * cpuNs > 3 * (nowNs - startNs)) {
       lastBusyNs = nowNs;
     }
     pausedNs = getPausedNs();
@@ -127,13 +111,11 @@ final class StallMeter {
   }
 
   private IntStream streamLateStallsUs(Window window) {
-    return streamTicks(window.tickCount())
-        .mapToInt(Tick::stallUs)
-        .filter(stallUs -> stallUs >= MIN_STALL_US);
+    return streamStallsUs(window.tickCount()).filter(stallUs -> stallUs >= MIN_STALL_US);
   }
 
-  private Stream<Tick> streamTicks(int tickCount) {
+  private IntStream streamStallsUs(int tickCount) {
     return IntStream.rangeClosed(1, tickCount)
-        .mapToObj(age -> ticks[Math.floorMod(nextIndex - age, ticks.length)]);
+        .map(age -> stallsUs[Math.floorMod(nextIndex - age, stallsUs.length)]);
   }
 }

@@ -178,13 +178,31 @@ class DegradedNodeTest {
   }
 
   @Test
-  void idleNodeThatWaitsForCoresIsNotDegraded() {
+  void nodeThatWaitsForCoresWithFewEventsIsNotDegraded() {
     startLoad(3);
+    cluster.runFor(Duration.ofSeconds(3));
 
+    hotNode.setMessageCost(MESSAGE_COST.multipliedBy(20));
     throttle(hotNode, 3, 6);
-    cluster.runFor(Duration.ofSeconds(20));
+    load.runPhase(RATE / 25, 20_000);
 
     assertThat(countEvents("placement.avoidances")).isZero();
+  }
+
+  @Test
+  void nodeThatStillWaitsForCoresLeadsAgainOnceTheLoadEnds() {
+    startLoad(3);
+    long ledShardCount = countLedShards(hotNode);
+    hotNode.setMessageCost(MESSAGE_COST);
+    hotNode.setWorkerCpuShare(0.33);
+    throttle(hotNode, 3, 6);
+    load.runPhase(RATE, 6_000);
+    assertOnlyAvoidedNode(hotNode, "for a core");
+
+    load.runPhase(RATE / 25, 30_000);
+
+    assertThat(listDegradedNodes()).isEmpty();
+    assertThat(countLedShards(hotNode)).isEqualTo(ledShardCount);
   }
 
   @Test
