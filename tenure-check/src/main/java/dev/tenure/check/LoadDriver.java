@@ -109,11 +109,15 @@ final class LoadDriver implements AutoCloseable {
         });
     resolveOutcome(request, () -> sendWithKey(command, key, random));
     concurrentCopy.join();
-    if (random.nextInt(3) != 0) {
+    if (random.nextInt(3) != 0 && !request.hasStatus(Status.REFUSED)) {
       return;
     }
     Threads.sleepFor(Duration.ofMillis(random.nextInt(3000)));
-    request.answers().add(sendWithKey(command, key, random));
+    if (request.hasStatus(Status.REFUSED)) {
+      resolveOutcome(request, () -> sendWithKey(command, key, random));
+    } else {
+      request.answers().add(sendWithKey(command, key, random));
+    }
     String requestId = request.answers().getFirst().requestId();
     if (requestId != null) {
       request.answers().add(lookUpById(requestId, random));

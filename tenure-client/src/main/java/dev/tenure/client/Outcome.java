@@ -75,7 +75,7 @@ public sealed interface Outcome<R extends @Nullable Object> {
   }
 
   /**
-   * The event has not taken effect and never will, so it is safe to submit it again, with a new
+   * The event has not taken effect and never will, so it is safe to submit it again, with the same
    * idempotency key if it had one.
    *
    * @param reason the explanation for people, whose wording may change

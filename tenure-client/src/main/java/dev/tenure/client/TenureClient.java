@@ -84,7 +84,8 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /**
    * Returns a view of this client on which every event is the one request named {@code key}. For as
    * long as the cluster keeps its outcome, at least five minutes, a repetition from any client gets
-   * that outcome and runs nothing. Use each key for one method and one set of arguments.
+   * its commit or rejection and runs nothing. After a refusal, it runs the event again. Use each
+   * key for one method and one set of arguments.
    */
   public TenureClient withIdempotencyKey(String key) {
     if (key.isEmpty()) {
@@ -125,8 +126,8 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   }
 
   /**
-   * Resolves an unknown outcome. If the event has not taken effect, it is refused for good. The
-   * result is unknown again if its shard is still unavailable, or no longer keeps the outcome.
+   * Resolves an unknown outcome. If the event has not taken effect, its call is refused for good.
+   * The result is unknown again if its shard is still unavailable, or no longer keeps the outcome.
    */
   public <R> CompletableFuture<Outcome<R>> lookUpOutcome(Outcome.Unknown<R> unknown) {
     return lookUpAndDecode(unknown.requestId(), unknown.decoder);

@@ -25,6 +25,17 @@ public record Answer(
     return detail.contains("\"decoding_error\":");
   }
 
+  /**
+   * Returns whether this is a call that may have started the event after {@code timeUs}. A paused
+   * node may do so after its HTTP client has timed out.
+   */
+  boolean mayRunAfter(long timeUs) {
+    return !isLookUp
+        && status != Status.REFUSED
+        && status != Status.NOT_SENT
+        && (interval.endUs() >= timeUs || status == Status.NO_RESPONSE);
+  }
+
   /** The documented outcomes, and three failures to get one. */
   public enum Status {
     COMMITTED,

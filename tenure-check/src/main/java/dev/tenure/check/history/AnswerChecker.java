@@ -103,11 +103,38 @@ final class AnswerChecker {
         && (statuses.contains(Status.COMMITTED) || statuses.contains(Status.REJECTED))) {
       report(Promise.ONE_OUTCOME, "a key gave an outcome to other arguments", request);
     }
+    if (request.idempotencyKey() != null && statuses.size() > 1) {
+      statuses.remove(Status.REFUSED);
+      if (request.answers().stream().anyMatch(answer -> isContradictedRefusal(request, answer))) {
+        report(Promise.ONE_OUTCOME, "a refusal contradicts the key's outcome", request);
+      }
+    }
     long resultCount =
         request.answers().stream().map(Answer::result).filter(Objects::nonNull).distinct().count();
     if (statuses.size() > 1 || resultCount > 1) {
       report(Promise.ONE_OUTCOME, "the answers disagree", request);
     }
+  }
+
+  /**
+   * Returns whether {@code answer} is a refusal that the other outcome of its key contradicts:
+   * because no call was left to run the event, or because that outcome was known before.
+   */
+  private static boolean isContradictedRefusal(Request request, Answer answer) {
+    if (answer.status() != Status.REFUSED || request.isKeyReused()) {
+      return false;
+    }
+    // A client gives a call the answer to a pending one with its key, which may be older.
+    long startUs =
+        request.answers().stream()
+            .filter(other -> other.status() == Status.REFUSED || other.status() == Status.UNKNOWN)
+            .filter(other -> other.httpNode() == answer.httpNode())
+            .filter(other -> other.interval().overlaps(answer.interval()))
+            .mapToLong(other -> other.interval().startUs())
+            .min()
+            .orElse(answer.interval().startUs());
+    return request.computeInterval().endUs() < startUs
+        || request.answers().stream().noneMatch(call -> call.mayRunAfter(startUs));
   }
 
   private void report(Promise promise, String problem, Request request) {

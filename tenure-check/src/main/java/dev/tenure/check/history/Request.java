@@ -27,10 +27,18 @@ public record Request(
     return answers.stream().map(Answer::result).filter(Objects::nonNull).findFirst();
   }
 
-  /** Returns the time from the first send to the first commit or rejection that was heard. */
+  /**
+   * Returns the time from the first send to the first commit or rejection that was heard. A refused
+   * call counts as a send only if there is no other.
+   */
   public Interval computeInterval() {
+    boolean hasUnrefusedCall = answers.stream().anyMatch(answer -> answer.mayRunAfter(0));
     return new Interval(
-        answers.stream().mapToLong(answer -> answer.interval().startUs()).min().orElseThrow(),
+        answers.stream()
+            .filter(answer -> !hasUnrefusedCall || answer.status() != Status.REFUSED)
+            .mapToLong(answer -> answer.interval().startUs())
+            .min()
+            .orElseThrow(),
         answers.stream()
             .filter(
                 answer -> answer.status() == Status.COMMITTED || answer.status() == Status.REJECTED)

@@ -185,6 +185,37 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsCommitOfRefusedKeyOnlyByALaterCall() {
+    Answer refusal = createAnswer(2, 3, REFUSED);
+    Answer commit = createAnswer(4, 5, COMMITTED, 0);
+    setKeyedWrite(refusal, commit);
+    assertValid();
+    setKeyedWrite(refusal, commit, createAnswer(6, 7, REFUSED));
+    assertBroken(Promise.ONE_OUTCOME);
+    Answer lookUp =
+        new Answer(
+            commit.interval(), Answer.JAVA_CLIENT, true, COMMITTED, commit.result(), "", null);
+    setKeyedWrite(refusal, lookUp);
+    assertBroken(Promise.ONE_OUTCOME);
+    addOutage(Fault.KILL, 0, 1);
+    setKeyedWrite(createAnswer(0, 1, UNKNOWN), refusal, lookUp);
+    assertBroken(Promise.ONE_OUTCOME);
+  }
+
+  @Test
+  void detectsEffectOfRefusedCallWhoseKeyLaterCommits() {
+    setKeyedWrite(createAnswer(0, 1, REFUSED), createAnswer(4, 5, COMMITTED, 0));
+    addRequest(READ_X).add(createAnswer(2, 3, COMMITTED, 9));
+    assertBroken(Promise.SERIALIZABILITY);
+  }
+
+  private void setKeyedWrite(Answer... answers) {
+    requests.clear();
+    Command write = new Command(9, List.of(WRITE_X), Action.NONE, 0, 0);
+    requests.add(new Request(write, "key", false, List.of(answers)));
+  }
+
+  @Test
   void detectsOutcomeOfReusedKey() {
     Command write = new Command(9, List.of(WRITE_X), Action.NONE, 0, 0);
     requests.add(new Request(write, "key", true, List.of(createAnswer(0, 1, KEY_MISMATCH))));

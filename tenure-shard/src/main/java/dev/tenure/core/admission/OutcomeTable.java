@@ -5,7 +5,9 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.OutcomeKeys;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.request.SubmissionTime;
@@ -32,12 +34,19 @@ import org.jspecify.annotations.Nullable;
  * repeated call renews the outcome, and the absence of an outcome proves less for a keyed id. A
  * renewal writes the unit of the key's session, so the outcome keeps the epoch in which its request
  * was admitted.
+ *
+ * <p>A key has a sequence of <em>tries</em>, each with its own outcome unit. A try is admitted only
+ * if every earlier one is stored as refused, so at most the last one commits. The tries expire
+ * together, from the last to the first.
  */
 final class OutcomeTable {
   /**
    * A request's epoch may be two old when it is sent, so this keeps its outcome for five epochs.
    */
   private static final int RETAINED_EPOCHS = 7;
+
+  /** Bounds the outcomes of one key. The refusal of its last try is repeated. */
+  private static final int MAX_TRY_COUNT = 1000;
 
   /** A call that waits in its client gets the epoch of up to this long after its submission. */
   private static final long MAX_DATING_DELAY_NS = 10_000_000_000L;
@@ -108,6 +117,37 @@ final class OutcomeTable {
     return time == null ? request : request.withEpoch(history.computeMinEpoch(time));
   }
 
+  /**
+   * Returns the key of the outcome that answers {@code request}: with an idempotency key, that of
+   * the first try which is not stored as a refusal of the same call.
+   */
+  byte[] selectOutcomeKey(Request request) {
+    byte[] key = OutcomeKeys.createKey(request.id());
+    return request.id().isKeyed() && request.kind() != Request.Kind.PROBE
+        ? skipRefusedTries(key, request.id().fingerprint())
+        : key;
+  }
+
+  private byte[] skipRefusedTries(byte[] firstKey, KeyFingerprints call) {
+    byte[] key = firstKey;
+    for (int index = 1; index < MAX_TRY_COUNT; index++) {
+      EventOutcome stored = findOutcome(key);
+      if (stored == null
+          || stored.status() != Reply.Status.REFUSED
+          || !call.matchesCall(stored.fingerprint())) {
+        break;
+      }
+      key = OutcomeKeys.createTryKey(firstKey, index);
+    }
+    return key;
+  }
+
+  /** Returns the outcome of the try before that at {@code key}, or null for a first try. */
+  @Nullable EventOutcome findPreviousRefusal(byte[] key) {
+    int index = OutcomeKeys.readTryIndex(key, 0);
+    return index == 0 ? null : findOutcome(OutcomeKeys.createTryKey(key, index - 1));
+  }
+
   boolean isExpired(RequestId id, byte[] key) {
     return id.epoch() < getWatermark() || id.sequence() < readFloor(key);
   }
@@ -120,12 +160,30 @@ final class OutcomeTable {
     return mayHaveDeletedKeyBy(id, epoch);
   }
 
+  /** Like {@link #mayHaveDeletedKey}, for the try at {@code key}, which has no outcome. */
+  boolean mayHaveLostOutcome(RequestId id, byte[] key) {
+    return mayHaveDeletedKey(id)
+        && (OutcomeKeys.readTryIndex(key, 0) == 0 || mayHaveReplacedOutcome(id, key));
+  }
+
   /**
-   * Returns whether the outcome at {@code key} may have replaced a deleted one that the call {@code
-   * id} was promised.
+   * Returns whether the outcome at {@code key} would tell a look-up of {@code id} that its call
+   * took no effect, although the call may have repeated a commit that was deleted before the key
+   * was used again.
    */
-  boolean mayHaveReplacedOutcome(RequestId id, byte[] key) {
-    return mayHaveDeletedKeyBy(id, readUnitEpoch(key, key.length));
+  boolean mayHideEarlierCommit(RequestId id, byte[] key) {
+    EventOutcome stored = mayHaveReplacedOutcome(id, key) ? findOutcome(key) : null;
+    return stored != null
+        && (stored.status() != Reply.Status.COMMITTED
+            || !id.matchesFingerprint(stored.fingerprint()));
+  }
+
+  /**
+   * Returns whether the first try of {@code key} may have replaced a deleted outcome that the call
+   * {@code id} was promised.
+   */
+  private boolean mayHaveReplacedOutcome(RequestId id, byte[] key) {
+    return mayHaveDeletedKeyBy(id, readUnitEpoch(OutcomeKeys.createTryKey(key, 0), key.length));
   }
 
   private static boolean mayHaveDeletedKeyBy(RequestId id, long laterEpoch) {
@@ -134,19 +192,28 @@ final class OutcomeTable {
   }
 
   /**
-   * Keeps the stored {@code outcome} at {@code key} for as long as {@code request} was promised it.
+   * Returns the outcome at {@code key}, if any, and keeps it and the earlier tries for as long as
+   * {@code request} was promised. A caller that gets no answer may repeat its key through any
+   * client.
    */
-  void renewOutcome(Request request, byte[] key, EventOutcome outcome) {
+  @Nullable EventOutcome renewOutcome(Request request, byte[] key) {
     RequestId id = request.id();
+    EventOutcome stored = findOutcome(key);
+    if (!id.isKeyed()) {
+      return stored;
+    }
+    boolean hasOutcomeOfCall =
+        stored == null
+            ? OutcomeKeys.readTryIndex(key, 0) > 0
+            : id.matchesFingerprint(stored.fingerprint());
     long callEpoch =
         request.kind() == Request.Kind.LOOK_UP
             ? Math.min(id.epoch(), epoch)
             : computeRenewalEpoch();
-    if (id.isKeyed()
-        && id.matchesFingerprint(outcome.fingerprint())
-        && Math.max(readUnitEpoch(key, key.length), readRenewalEpoch(key)) < callEpoch) {
+    if (hasOutcomeOfCall && readRetentionEpoch(key) < callEpoch) {
       writeSession(OutcomeKeys.getSessionKey(key), callEpoch, /* floor= */ 0);
     }
+    return stored;
   }
 
   @Nullable EventOutcome findOutcome(byte[] key) {
@@ -157,7 +224,9 @@ final class OutcomeTable {
   void storeOutcome(
       byte[] keyData, int keyOffset, int keyLength, byte[] outcome, long admissionEpoch) {
     boolean isKeyed = OutcomeKeys.isKeyed(keyData, keyOffset);
-    if (isKeyed && computeRenewalEpoch() > admissionEpoch) {
+    if (isKeyed
+        && (computeRenewalEpoch() > admissionEpoch
+            || OutcomeKeys.readTryIndex(keyData, keyOffset) > 0)) {
       writeSession(
           Arrays.copyOfRange(keyData, keyOffset, keyOffset + OutcomeKeys.SESSION_KEY_LENGTH),
           computeRenewalEpoch(),
@@ -220,11 +289,11 @@ final class OutcomeTable {
         : 0;
   }
 
-  /** Returns 0 unless the unit at {@code key} is a keyed outcome that has been renewed. */
-  private long readRenewalEpoch(byte[] key) {
-    return key.length > OutcomeKeys.SESSION_KEY_LENGTH && OutcomeKeys.isKeyed(key, 0)
-        ? readUnitEpoch(key, OutcomeKeys.SESSION_KEY_LENGTH)
-        : 0;
+  /** Returns the epoch from which all tries of the idempotency key of {@code key} are retained. */
+  private long readRetentionEpoch(byte[] key) {
+    return Math.max(
+        readUnitEpoch(OutcomeKeys.createTryKey(key, 0), key.length),
+        readUnitEpoch(key, OutcomeKeys.SESSION_KEY_LENGTH));
   }
 
   /** Returns a reader of what follows the epoch in the value that {@link #row} has selected. */
@@ -304,16 +373,42 @@ final class OutcomeTable {
   private void sweepExpired(byte[] from) {
     List<Unit> units = scanUnits(from, UnitKeys.MAX, SWEEP_UNITS);
     for (Unit unit : units) {
-      if (new ByteReader(unit.value()).readVarLong() < getWatermark()
-          && readRenewalEpoch(unit.key()) < getWatermark()) {
-        leader.incrementCounter("outcome.expired_units");
-        writeUnit(unit.key(), null);
+      byte[] key = unit.key();
+      if (new ByteReader(unit.value()).readVarLong() >= getWatermark()) {
+        continue;
+      }
+      if (key.length <= OutcomeKeys.SESSION_KEY_LENGTH || !OutcomeKeys.isKeyed(key, 0)) {
+        deleteExpiredUnit(key);
+      } else if (OutcomeKeys.readTryIndex(key, 0) == 0
+          && readRetentionEpoch(key) < getWatermark()) {
+        expireTries(key);
       }
     }
     if (!units.isEmpty()) {
       byte[] next = UnitKeys.getSuccessor(units.getLast().key());
       leader.scheduleTask(SWEEP_PAUSE_NS, () -> sweepExpired(next));
     }
+  }
+
+  private void expireTries(byte[] firstKey) {
+    byte[] lastKey = skipRefusedTries(firstKey, RequestId.NO_FINGERPRINT);
+    int lastIndex = OutcomeKeys.readTryIndex(lastKey, 0);
+    if (lastIndex > 0 && leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, lastKey)) {
+      // A prepared try may commit, and only the refusals before it lead a later call to it.
+      writeSession(OutcomeKeys.getSessionKey(firstKey), epoch, /* floor= */ 0);
+      return;
+    }
+    for (int index = lastIndex; index >= 0; index--) {
+      byte[] key = OutcomeKeys.createTryKey(firstKey, index);
+      if (row.findUnit(key, 0, key.length)) {
+        deleteExpiredUnit(key);
+      }
+    }
+  }
+
+  private void deleteExpiredUnit(byte[] key) {
+    leader.incrementCounter("outcome.expired_units");
+    writeUnit(key, null);
   }
 
   private byte @Nullable [] readUnit(byte[] key) {

@@ -1,11 +1,16 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.access.HashChains;
+import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.RetryTimer;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.EventTrace;
+import dev.tenure.core.environment.Network;
+import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.flow.AdmissionQueue;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ContextKey;
@@ -110,8 +115,43 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
     copies.addAll(other.copies);
   }
 
+  /** Answers each copy with {@code outcome}, or with a mismatch if that belongs to another call. */
+  void sendReplies(
+      LeaderTerm leader, EventOutcome outcome, boolean isLogged, long epoch, int homeShard) {
+    for (int index = 0; index < copies.size(); index++) {
+      if (isLogged && RequestAdmission.isLarge(outcome) && isRepeatedCopy(index)) {
+        continue;
+      }
+      PendingRequest.Copy copy = copies.get(index);
+      boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
+      // No encoded result is empty, so a caller that expects another type cannot misread it.
+      boolean isReadable =
+          outcome.status() != Reply.Status.COMMITTED
+              || copy.id().matchesResultType(outcome.fingerprint());
+      Reply.Status status = isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH;
+      byte[] body = isSameCall && isReadable ? outcome.body() : new byte[0];
+      Reply reply =
+          new Reply(
+              status,
+              copy.id(),
+              copy.number(),
+              isLogged,
+              isResultDiscarded,
+              leader.getTicker().wasLatelySaturated(),
+              epoch,
+              outcome.shardCount(),
+              homeShard,
+              body);
+      Network network = leader.getEnvironment().network();
+      if (status == Reply.Status.COMMITTED && body.length > Reply.MAX_UNANNOUNCED_BYTES) {
+        network.send(copy.client(), Channel.CLIENT, reply.createAnnouncement());
+      }
+      network.send(copy.client(), Channel.CLIENT, reply);
+    }
+  }
+
   /** Returns whether an earlier copy than that at {@code index} has the same client and id. */
-  boolean isRepeatedCopy(int index) {
+  private boolean isRepeatedCopy(int index) {
     Copy copy = copies.get(index);
     for (int earlier = 0; earlier < index; earlier++) {
       if (copies.get(earlier).client().equals(copy.client())

@@ -3,6 +3,7 @@ package dev.tenure.core.admission;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.HashChains;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
@@ -14,7 +15,6 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace.Phase;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
 import dev.tenure.core.event.EventOutcome;
@@ -70,6 +70,11 @@ public final class RequestAdmission {
   private static final EventOutcome DEADLINE_REFUSAL =
       EventOutcome.createRefusal(
           RefusalCause.DEADLINE.createRefusal("deadline exceeded before the request was decided"));
+
+  private static final EventOutcome LOOK_UP_REFUSAL =
+      EventOutcome.createRefusal(
+          RefusalCause.ABORTED.createRefusal(
+              "the request had not committed when it was looked up"));
 
   /** Stored in place of a large result that wrote nothing. It only has to stop the other copies. */
   private static final EventOutcome DISCARDED_RESULT =
@@ -129,16 +134,16 @@ public final class RequestAdmission {
     // Replies report whether the ticks are late.
     leader.requestTick();
     Request request = outcomes.resolveSubmissionTime(received);
+    byte[] outcomeKey = outcomes.selectOutcomeKey(request);
     PendingRequest pending =
-        new PendingRequest(
-            client, received.id(), request, OutcomeKeys.createKey(request.id()), leader.getNowNs());
+        new PendingRequest(client, received.id(), request, outcomeKey, leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       sendStatus(pending, Reply.Status.READY);
       return;
     }
     if (request.id().isKeyed() && outcomes.isExpired(request.id(), pending.outcomeKey)) {
       // Any outcome or pending request that the key has now may be that of a new event.
-      renewOutcome(pending);
+      outcomes.renewOutcome(pending.request, pending.outcomeKey);
       sendStatus(pending, Reply.Status.EXPIRED);
       return;
     }
@@ -147,13 +152,16 @@ public final class RequestAdmission {
     if (versionRefusal != null) {
       // Final for this copy, but not the key's outcome: its sender repeats the key with the current
       // application, by which it then decodes any stored outcome.
-      renewOutcome(pending);
+      outcomes.renewOutcome(pending.request, pending.outcomeKey);
       sendReply(pending, EventOutcome.createRefusal(versionRefusal), true, -1);
+      return;
+    }
+    if (request.id().isKeyed() && redirectToOpenTry(pending)) {
       return;
     }
     PendingRequest running = findRequest(pending.outcomeKey, 0, pending.outcomeKey.length);
     if (request.kind() == Request.Kind.LOOK_UP && outcomes.mayHaveDeletedKey(request.id())) {
-      if (mayHideEarlierCommit(pending)) {
+      if (outcomes.mayHideEarlierCommit(request.id(), outcomeKey)) {
         sendStatus(pending, Reply.Status.EXPIRED);
         return;
       } else if (running != null) {
@@ -265,30 +273,28 @@ public final class RequestAdmission {
   }
 
   /**
-   * Returns whether the stored outcome would tell {@code lookUp} that its call took no effect,
-   * although the call may have repeated a commit that was deleted before the key was used again.
+   * Answers a keyed copy that could run the event but names another try than the open one, and
+   * returns false for any other copy. Only its client knows whether the call is still pending.
    */
-  private boolean mayHideEarlierCommit(PendingRequest lookUp) {
-    RequestId id = lookUp.request.id();
-    EventOutcome stored =
-        outcomes.mayHaveReplacedOutcome(id, lookUp.outcomeKey)
-            ? outcomes.findOutcome(lookUp.outcomeKey)
-            : null;
-    return stored != null
-        && (stored.status() != Reply.Status.COMMITTED
-            || !id.matchesFingerprint(stored.fingerprint()));
-  }
-
-  /**
-   * Renews and returns the stored outcome of {@code pending}, if any. A caller that does not get
-   * the outcome now may repeat its key through any client.
-   */
-  private @Nullable EventOutcome renewOutcome(PendingRequest pending) {
-    EventOutcome stored = outcomes.findOutcome(pending.outcomeKey);
-    if (stored != null) {
-      outcomes.renewOutcome(pending.request, pending.outcomeKey, stored);
+  private boolean redirectToOpenTry(PendingRequest pending) {
+    Request request = pending.request;
+    int openIndex = OutcomeKeys.readTryIndex(pending.outcomeKey, 0);
+    if (openIndex > 0) {
+      outcomes.renewOutcome(request, pending.outcomeKey);
     }
-    return stored;
+    if (request.kind() != Request.Kind.RETRY
+        || request.acknowledgedBelow() == openIndex
+        || outcomes.findOutcome(pending.outcomeKey) != null) {
+      return false;
+    }
+    byte[] body = new ByteWriter().writeVarInt(openIndex).toByteArray();
+    // A later try than the open one means that the refusals which the client knows were deleted.
+    EventOutcome answer =
+        request.acknowledgedBelow() < openIndex
+            ? new EventOutcome(Reply.Status.NEXT_TRY, 0, body)
+            : EventOutcome.ofStatus(Reply.Status.EXPIRED);
+    leader.getLog().runAfterCommit(() -> sendReply(pending, answer, false, -1));
+    return true;
   }
 
   private void enqueueRequest(PendingRequest pending) {
@@ -313,19 +319,15 @@ public final class RequestAdmission {
 
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
-    if (outcomes.mayHaveDeletedKey(request.id())) {
+    if (outcomes.mayHaveLostOutcome(request.id(), pending.outcomeKey)) {
       expireRequest(pending);
     } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
       reportMissingOutcome(pending);
     } else if (request.id().isKeyed() && isKeyRefused(pending)) {
       refuseKey(pending);
     } else if (request.kind() == Request.Kind.LOOK_UP) {
-      settleRequest(
-          pending,
-          EventOutcome.createRefusal(
-              RefusalCause.ABORTED.createRefusal(
-                  "the request had not committed when it was looked up")),
-          -1);
+      EventOutcome previous = outcomes.findPreviousRefusal(pending.outcomeKey);
+      settleRequest(pending, previous == null ? LOOK_UP_REFUSAL : previous, -1);
     } else if (request.kind() == Request.Kind.TIMED_OUT) {
       settleRequest(pending, DEADLINE_REFUSAL, -1);
     } else if (request.kind() == Request.Kind.SHED) {
@@ -387,7 +389,7 @@ public final class RequestAdmission {
     return leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, pending.outcomeKey);
   }
 
-  private static boolean isLarge(EventOutcome outcome) {
+  static boolean isLarge(EventOutcome outcome) {
     return outcome.body().length > TermMemory.SMALL_RESULT_BYTES;
   }
 
@@ -525,7 +527,7 @@ public final class RequestAdmission {
    * Answers a request that has a stored outcome or has expired, and returns false for any other.
    */
   private boolean answerFromTable(PendingRequest pending) {
-    EventOutcome stored = renewOutcome(pending);
+    EventOutcome stored = outcomes.renewOutcome(pending.request, pending.outcomeKey);
     if (stored != null && isLarge(stored) && !hasRoomForReply(pending, stored.body().length)) {
       awaitRoomForReply(pending, stored.body().length);
     } else if (stored != null) {
@@ -600,36 +602,7 @@ public final class RequestAdmission {
   private void sendReply(
       PendingRequest pending, EventOutcome outcome, boolean isLogged, int homeShard) {
     replyCounters.get(outcome.status().ordinal()).increment();
-    for (int index = 0; index < pending.copies.size(); index++) {
-      if (isLogged && isLarge(outcome) && pending.isRepeatedCopy(index)) {
-        continue;
-      }
-      PendingRequest.Copy copy = pending.copies.get(index);
-      boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
-      // No encoded result is empty, so a caller that expects another type cannot misread it.
-      boolean isReadable =
-          outcome.status() != Reply.Status.COMMITTED
-              || copy.id().matchesResultType(outcome.fingerprint());
-      Reply.Status status = isSameCall ? outcome.status() : Reply.Status.KEY_MISMATCH;
-      byte[] body = isSameCall && isReadable ? outcome.body() : new byte[0];
-      Reply reply =
-          new Reply(
-              status,
-              copy.id(),
-              copy.number(),
-              isLogged,
-              pending.isResultDiscarded,
-              leader.getTicker().wasLatelySaturated(),
-              outcomes.getEpoch(),
-              outcome.shardCount(),
-              homeShard,
-              body);
-      Network network = leader.getEnvironment().network();
-      if (status == Reply.Status.COMMITTED && body.length > Reply.MAX_UNANNOUNCED_BYTES) {
-        network.send(copy.client(), Channel.CLIENT, reply.createAnnouncement());
-      }
-      network.send(copy.client(), Channel.CLIENT, reply);
-    }
+    pending.sendReplies(leader, outcome, isLogged, outcomes.getEpoch(), homeShard);
   }
 
   /** Logs an outcome by itself. It waits for any prepared attempt that holds the outcome unit. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryRecorder<C> {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryRecorder.class);
   private static final double IDEMPOTENCY_KEY_SHARE = 0.05;
+  private static final int MAX_RETRY_COUNT = 2;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -72,9 +74,21 @@ final class HistoryRecorder<C> {
       return;
     }
     C command = commands.next();
+    TenureClient client = pickAdmission(pickClient());
+    String key =
+        random.nextDouble() < IDEMPOTENCY_KEY_SHARE ? "key-" + idempotencyKeyCount++ : null;
+    sendCommand(command, client, key, MAX_RETRY_COUNT, () -> sendNextCommand(commands));
+  }
+
+  /**
+   * Retries a refused {@code key} from any client. The history has only the last call, so an effect
+   * of a refused one is a duplicate or has no commit.
+   */
+  private void sendCommand(
+      C command, TenureClient client, @Nullable String key, int retryCount, Runnable onDone) {
     long sentNs = simulation.getNowNs();
     CompletableFuture<? extends Outcome<?>> future =
-        workload.submitCommand(pickOptions(pickClient()), command);
+        workload.submitCommand(key == null ? client : client.withIdempotencyKey(key), command);
     // Continuing in a task of its own lets exceptions propagate, which a dependent future would
     // hide.
     var _ =
@@ -83,12 +97,16 @@ final class HistoryRecorder<C> {
                 0,
                 () -> {
                   Outcome<?> outcome = future.join();
+                  if (key != null && retryCount > 0 && outcome instanceof Outcome.Refused<?>) {
+                    sendCommand(command, pickAdmission(pickClient()), key, retryCount - 1, onDone);
+                    return;
+                  }
                   if (outcome instanceof Outcome.Unknown<?> unknown) {
                     unknownByIndex.put(history.size(), unknown);
                   }
                   history.add(createOperation(command, sentNs, simulation.getNowNs(), outcome));
                   LOG.debug("{}", history.getLast());
-                  simulation.schedule(1, () -> sendNextCommand(commands));
+                  simulation.schedule(1, onDone);
                 }));
   }
 
@@ -96,12 +114,8 @@ final class HistoryRecorder<C> {
     return new TenureClient(cluster.getClients().get(random.nextInt(cluster.getClients().size())));
   }
 
-  private TenureClient pickOptions(TenureClient client) {
-    TenureClient admitted =
-        random.nextDouble() < exclusiveShare ? client.withExclusiveAdmission() : client;
-    return random.nextDouble() < IDEMPOTENCY_KEY_SHARE
-        ? admitted.withIdempotencyKey("key-" + idempotencyKeyCount++)
-        : admitted;
+  private TenureClient pickAdmission(TenureClient client) {
+    return random.nextDouble() < exclusiveShare ? client.withExclusiveAdmission() : client;
   }
 
   private Operation<C> createOperation(

@@ -59,7 +59,8 @@ public record AdminResult(Status status, byte[] body) {
       case REJECTED ->
           ofFailure(String.valueOf(ExceptionCodec.readSummary(reply.body()).message()));
       case REFUSED -> ofFailure(Refusal.decode(reply.body()).reason());
-      case NOT_LEADER, EXPIRED, READY, KEY_MISMATCH, NO_OUTCOME, RESULT_FOLLOWS -> ofNotLeader();
+      case NOT_LEADER, EXPIRED, READY, KEY_MISMATCH, NO_OUTCOME, RESULT_FOLLOWS, NEXT_TRY ->
+          ofNotLeader();
     };
   }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy is <em>live</em> from when it is sent until it is answered; no timeout ends that. A
  * request with an <em>external</em> id (an idempotency key or a look-up) may have copies that this
  * object did not send, so it always counts as having a live one.
+ *
+ * <p>The copies of a keyed call name one <em>try</em> of the key. Only a call that is still pending
+ * moves to a later try, so no copy of a call that was reported as refused can run.
  */
 final class PendingRequest {
   /** How long after submission the coordinator may still commit the event. */
@@ -35,7 +38,7 @@ final class PendingRequest {
 
   static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(500);
 
-  private static final int MAX_COPY_COUNT = Long.SIZE;
+  static final int MAX_COPY_COUNT = Long.SIZE;
   private static final long MAX_RETAINED_BYTES = 8 << 20;
   private static final byte[] NO_PAYLOAD = new byte[0];
 
@@ -72,6 +75,15 @@ final class PendingRequest {
   private @Nullable Completion deferredOutcome;
 
   private int copyCount;
+
+  /** Added to its copies' numbers, so that they differ from those of earlier calls with its key. */
+  private int copyOffset;
+
+  private int tryIndex;
+
+  /** How many of its copies named an earlier try than {@link #tryIndex}. */
+  private int supersededCopyCount;
+
   private long liveCopyMask;
   private boolean wasAdmitted;
   private long backoffNs = MIN_BACKOFF_NS;
@@ -126,6 +138,23 @@ final class PendingRequest {
     id = Objects.requireNonNull(id).withEpoch(epoch);
   }
 
+  /** Call this before the first copy of a request with an external id. */
+  void setCopyOffset(int offset) {
+    copyOffset = offset;
+  }
+
+  /** Returns whether {@code copy} is one that this request has sent for its current try. */
+  boolean isCurrentCopy(int copy) {
+    return copy - copyOffset >= supersededCopyCount && copy - copyOffset < copyCount;
+  }
+
+  /** Makes later copies name the try {@code index}, and returns whether one may still be sent. */
+  boolean startTry(int index) {
+    tryIndex = index;
+    supersededCopyCount = copyCount;
+    return copyCount < MAX_COPY_COUNT;
+  }
+
   /** Makes this keyed call one of the retries that {@code keys} tracks. */
   PendingRequest trackKey(UnresolvedKeys keys, Scheduler scheduler) {
     clock = scheduler;
@@ -164,12 +193,18 @@ final class PendingRequest {
       payload = submission == null ? payload : submission.payload();
     }
     resendNs = nowNs + backoffNs;
-    long acknowledgedBelow = session == null ? 0 : session.getAcknowledgedBelow();
+    long acknowledgedBelow = session == null ? tryIndex : session.getAcknowledgedBelow();
     int timeoutMs =
         (int) Math.max(1, NANOSECONDS.toMillis(COORDINATOR_TIMEOUT_NS - getAgeNs(nowNs)));
     boolean isExclusive = submission != null && submission.isExclusive();
     return new Request(
-        kind, Objects.requireNonNull(id), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
+        kind,
+        Objects.requireNonNull(id),
+        copyOffset + copy,
+        acknowledgedBelow,
+        timeoutMs,
+        isExclusive,
+        payload);
   }
 
   private Request.Kind selectKind(long nowNs) {
@@ -188,7 +223,7 @@ final class PendingRequest {
 
   /** Records that {@code copy} was answered without a log entry, so that it cannot take effect. */
   void endCopy(int copy, boolean wasCopyAdmitted) {
-    if (copy < copyCount) {
+    if (copy < copyCount && !hasExternalId()) {
       liveCopyMask &= ~(1L << copy);
     }
     wasAdmitted |= wasCopyAdmitted;
@@ -254,7 +289,7 @@ final class PendingRequest {
   }
 
   boolean hasSeveralCopies() {
-    return copyCount > 1;
+    return copyCount - supersededCopyCount > 1;
   }
 
   boolean isVersionQuery() {
@@ -266,7 +301,7 @@ final class PendingRequest {
   }
 
   boolean isLatestCopy(int copy) {
-    return copy == copyCount - 1;
+    return copy - copyOffset == copyCount - 1;
   }
 
   /**

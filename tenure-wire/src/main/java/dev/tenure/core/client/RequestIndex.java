@@ -30,6 +30,7 @@ final class RequestIndex {
   private final SequencedMap<RequestId, Long> unsentSubmittedNs = new LinkedHashMap<>();
 
   private Session session;
+  private int nextCopyOffset;
 
   RequestIndex(int shard, RandomGenerator random) {
     this.shard = shard;
@@ -48,7 +49,14 @@ final class RequestIndex {
       request.setEpoch(computeLookUpEpoch(Objects.requireNonNull(request.getId()), epoch, nowNs));
     }
     request.assignId(session, epoch);
-    return request.hasExternalId() ? addExternalRequest(request) : null;
+    if (!request.hasExternalId()) {
+      return null;
+    }
+    if (Objects.requireNonNull(request.getId()).isKeyed()) {
+      request.setCopyOffset(nextCopyOffset);
+      nextCopyOffset = (nextCopyOffset + PendingRequest.MAX_COPY_COUNT) & Integer.MAX_VALUE;
+    }
+    return addExternalRequest(request);
   }
 
   /** Adds {@code request} unless another has its external id, which is then returned. */

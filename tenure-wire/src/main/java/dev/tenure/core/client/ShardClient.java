@@ -1,5 +1,6 @@
 package dev.tenure.core.client;
 
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Network;
@@ -106,6 +107,7 @@ final class ShardClient {
       case EXPIRED -> completeRequest(reply.id(), Completion.createExpiry(reply.id()));
       case KEY_MISMATCH -> completeRequest(reply.id(), Completion.createKeyMismatch());
       case NO_OUTCOME -> handleMissingOutcome(reply.id(), nowNs);
+      case NEXT_TRY -> handleNextTry(reply, nowNs);
       case RESULT_FOLLOWS -> handleAnnouncement(reply);
       case COMMITTED -> handleOutcome(reply, Completion.Status.COMMITTED, nowNs);
       case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
@@ -284,6 +286,16 @@ final class ShardClient {
     }
   }
 
+  private void handleNextTry(Reply reply, long nowNs) {
+    PendingRequest request = index.findRequest(reply.id());
+    if (request != null
+        && request.isCurrentCopy(reply.copy())
+        && request.startTry(new ByteReader(reply.body()).readVarInt())
+        && !request.isPastClientTimeout(nowNs)) {
+      sendCopy(request, nowNs);
+    }
+  }
+
   /** If the result is too late, a write is committed without it, and a read is refused. */
   private void handleAnnouncement(Reply reply) {
     PendingRequest request = index.findRequest(reply.id());
@@ -314,6 +326,9 @@ final class ShardClient {
       limiter.acknowledgeUpTo(request.sendSequence, nowNs);
     }
     if (reply.id().isKeyed() && refusal != null) {
+      if (!request.isCurrentCopy(reply.copy())) {
+        return; // It refuses an earlier try or call, and the current try may commit.
+      }
       VersionPin current = VersionPin.findInRefusal(refusal);
       if (current != null) {
         handleVersionRefusal(request, current, reply, nowNs);

@@ -57,7 +57,7 @@ public record KeyFingerprints(
     return shortHashes == 0;
   }
 
-  boolean matchesCall(KeyFingerprints other) {
+  public boolean matchesCall(KeyFingerprints other) {
     if (isAbsent() || other.isAbsent()) {
       return true;
     } else if (callHash == 0 || other.callHash == 0) {

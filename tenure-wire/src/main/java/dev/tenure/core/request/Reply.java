@@ -53,7 +53,12 @@ public record Reply(
     /** The answer to a keyed version query whose key has no outcome. Nothing was stored. */
     NO_OUTCOME,
     /** The event committed, and its large result follows in another reply. */
-    RESULT_FOLLOWS
+    RESULT_FOLLOWS,
+    /**
+     * The try of the idempotency key that this copy names was refused earlier. The body has the
+     * index of the first try without an outcome, as a variable-length integer.
+     */
+    NEXT_TRY
   }
 
   public Reply(

@@ -9,7 +9,9 @@ import dev.tenure.core.environment.Message;
  *
  * @param copy numbers the messages sent for this request; the reply repeats it
  * @param acknowledgedBelow the client has the final outcome of every request of this session to
- *     this shard with a lower sequence number, and will not ask about them again
+ *     this shard with a lower sequence number, and will not ask about them again. With an
+ *     idempotency key, the index of the try that this copy may run, since all earlier ones are
+ *     refused
  * @param timeoutMs how long the coordinator may try before it refuses the event
  * @param isExclusive whether to use exclusive admission from the start
  */
