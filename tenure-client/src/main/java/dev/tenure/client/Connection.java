@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -72,6 +74,22 @@ public interface Connection {
   /** Runs {@code task}, which calls a subscriber's handler, without delaying any request. */
   default void runHandler(Runnable task) {
     task.run();
+  }
+
+  /** Probes every shard's leader, and calls {@code callback} exactly once. */
+  default void checkHealth(Consumer<ClusterHealth> callback) {
+    callback.accept(new ClusterHealth(getShardCount(), getShardCount(), /* problem= */ null));
+  }
+
+  /** Returns the time of the monotonic clock by which {@link #scheduleRetry} waits. */
+  default long getNowNs() {
+    return System.nanoTime();
+  }
+
+  /** Runs {@code task} after a random delay between {@code minDelayNs} and twice that. */
+  default void scheduleRetry(long minDelayNs, Runnable task) {
+    long delayNs = ThreadLocalRandom.current().nextLong(minDelayNs, 2 * minDelayNs);
+    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS).execute(task);
   }
 
   /** Returns the number of shards of the cluster. */

@@ -120,11 +120,7 @@ final class OutcomeDecoder<R extends @Nullable Object> {
         }
         yield new Outcome.Rejected<>(exception, completion.shardCount());
       }
-      case REFUSED -> {
-        Refusal refusal = completion.getRefusal();
-        yield new Outcome.Refused<>(
-            refusal.getCode(), refusal.reason(), Duration.ofMillis(refusal.retryAfterMs()));
-      }
+      case REFUSED -> convertRefusal(completion.getRefusal());
       case KEY_MISMATCH ->
           new Outcome.Rejected<>(new IdempotencyKeyException(completion.getReason()), 0);
       case UNKNOWN, EXPIRED ->
@@ -134,5 +130,10 @@ final class OutcomeDecoder<R extends @Nullable Object> {
               completion.status() == Completion.Status.EXPIRED,
               this);
     };
+  }
+
+  static <R> Outcome.Refused<R> convertRefusal(Refusal refusal) {
+    return new Outcome.Refused<>(
+        refusal.getCode(), refusal.reason(), Duration.ofMillis(refusal.retryAfterMs()));
   }
 }

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,9 +38,12 @@ final class SocketConnection implements Connection {
   /** A wait in a callback throws once it would leave none of this many threads free. */
   private static final int MAX_CALLBACK_THREADS = 256;
 
+  private static final long HEALTH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final EventLoop loop = new EventLoop("tenure-client", this::handleLoopFailure);
 
   private final SubmissionQueue submissions = new SubmissionQueue(loop);
+  private final StartupQueue startupQueue = new StartupQueue(loop);
   private final KeyedBackpressure keyedBackpressure = new KeyedBackpressure();
   private final BackgroundTasks backgroundTasks = new BackgroundTasks(loop::execute);
 
@@ -60,7 +64,7 @@ final class SocketConnection implements Connection {
           /* keepAliveTime= */ 10,
           TimeUnit.SECONDS);
 
-  /** Complete by the time that {@link #open} returns. */
+  /** Completes on the loop, once a seed has sent the cluster's map. */
   private final CompletableFuture<ClientProtocol> protocol = new CompletableFuture<>();
 
   private volatile boolean isClosed;
@@ -93,8 +97,16 @@ final class SocketConnection implements Connection {
       boolean probesShards)
       throws IOException {
     SocketConnection connection = new SocketConnection();
-    connection.loop.execute(
-        () -> connection.connectToSeeds(seeds, clusterId, credentials, probesShards));
+    connection.loop.execute(() -> {
+      ClusterDialer dialer =
+          connection.connectToSeeds(
+              seeds, clusterId, credentials, probesShards, connection::failToConnect);
+      var timeout =
+          connection.loop.schedule(
+              TimeUnit.SECONDS.toNanos(ClusterDialer.TIMEOUT_SECONDS),
+              () -> connection.failToConnect(dialer.describeFailure()));
+      dialer.getRouter().runWhenReady(timeout::cancel);
+    });
     try {
       connection.protocol.join();
       return connection;
@@ -109,6 +121,16 @@ final class SocketConnection implements Connection {
     }
   }
 
+  /** Returns at once, and keeps trying to connect until it is closed. */
+  static SocketConnection openLazily(List<Address> seeds, long clusterId, Credentials credentials) {
+    SocketConnection connection = new SocketConnection();
+    StartupQueue queue = connection.startupQueue;
+    connection.loop.execute(() ->
+        connection.connectToSeeds(
+            seeds, clusterId, credentials, /* probesShards= */ false, queue::recordRejection));
+    return connection;
+  }
+
   @Override
   public void submit(Submission submission, Consumer<Completion> callback) {
     submit(submission, System.nanoTime(), callback);
@@ -121,19 +143,54 @@ final class SocketConnection implements Connection {
             ? callback
             : keyedBackpressure.admitCall(
                 callback,
-                protocol.resultNow().getBlockedCount(),
+                isConnected() ? protocol.resultNow().getBlockedCount() : startupQueue.getSize(),
                 /* mayPause= */ !loop.isCurrentThread());
     queueRequest(
         submission.payload().length,
+        startNs,
         () -> protocol.resultNow().submit(submission, startNs, onCompletion),
         refusal ->
             onCompletion.accept(
-                protocol.resultNow().createUnsentCompletion(submission, startNs, refusal)));
+                isConnected()
+                    ? protocol.resultNow().createUnsentCompletion(submission, startNs, refusal)
+                    : ClientProtocol.createUnconnectedCompletion(submission, refusal)));
   }
 
   @Override
   public int getShardCount() {
+    if (!isConnected()) {
+      requireBlockingAllowed();
+      CompletableFuture<@Nullable Refusal> wait = new CompletableFuture<>();
+      queueRequest(
+          /* payloadBytes= */ 0, System.nanoTime(), () -> wait.complete(null), wait::complete);
+      Refusal refusal = await(wait);
+      if (refusal != null) {
+        throw new RefusedException(OutcomeDecoder.convertRefusal(refusal));
+      }
+    }
     return protocol.resultNow().getShardCount();
+  }
+
+  @Override
+  public void checkHealth(Consumer<ClusterHealth> callback) {
+    long startNs = System.nanoTime() - StartupQueue.TIMEOUT_NS + HEALTH_TIMEOUT_NS;
+    queueRequest(
+        /* payloadBytes= */ 0,
+        startNs,
+        () -> {
+          ClientProtocol connected = protocol.resultNow();
+          CompletableFuture<ClusterHealth> health = new CompletableFuture<>();
+          connected.probeShards(() -> health.complete(ClusterHealth.of(connected)));
+          // A loop that is closed meanwhile runs no timer.
+          var _ =
+              health
+                  .completeOnTimeout(
+                      new ClusterHealth(connected.getShardCount(), 0, "the probes timed out"),
+                      2 * HEALTH_TIMEOUT_NS,
+                      TimeUnit.NANOSECONDS)
+                  .thenAccept(callback);
+        },
+        refusal -> callback.accept(new ClusterHealth(0, 0, refusal.reason())));
   }
 
   @Override
@@ -145,14 +202,17 @@ final class SocketConnection implements Connection {
   public void lookUpOutcome(RequestId id, long startNs, Consumer<Completion> callback) {
     queueRequest(
         /* payloadBytes= */ 0,
+        startNs,
         () -> protocol.resultNow().lookUpOutcome(id, startNs, callback),
         refusal -> callback.accept(Completion.createUnknown(id, refusal.reason())));
   }
 
   @Override
   public void useTopicClient(Consumer<TopicClient> task) {
+    var _ = getShardCount(); // Waits for the connection.
     queueRequest(
         /* payloadBytes= */ 0,
+        System.nanoTime(),
         () -> task.accept(protocol.resultNow().getTopicClient()),
         _ -> {
           // The queue is full of events, or is being drained after a failure of the loop.
@@ -201,7 +261,7 @@ final class SocketConnection implements Connection {
         CompletableFuture.runAsync(
                 () -> {
                   submissions.close();
-                  protocol.resultNow().close();
+                  closeProtocol();
                 },
                 loop::execute)
             // A second task, so that the refusals which the protocol has queued are delivered
@@ -218,22 +278,32 @@ final class SocketConnection implements Connection {
     }
   }
 
-  private void connectToSeeds(
-      List<Address> seeds, long clusterId, Credentials credentials, boolean probesShards) {
+  private boolean isConnected() {
+    return protocol.state() == Future.State.SUCCESS;
+  }
+
+  private void closeProtocol() {
+    startupQueue.refuseAll(RefusalCause.CLOSED.createRefusal("closed: the client was closed"));
+    if (isConnected()) {
+      protocol.resultNow().close();
+    }
+  }
+
+  private ClusterDialer connectToSeeds(
+      List<Address> seeds,
+      long clusterId,
+      Credentials credentials,
+      boolean probesShards,
+      Consumer<String> onRejection) {
     // Session ids must not collide among all clients that ever connect.
     RandomGenerator random = new SecureRandom();
     Counters counters = new Counters();
     TcpNetwork network = TcpNetwork.createForClient(loop, credentials, counters);
     ClientRelayNetwork relays = new ClientRelayNetwork(loop, network);
     ClusterDialer dialer =
-        new ClusterDialer(network, relays, random, seeds, clusterId, this::failToConnect);
-    var timeout =
-        loop.schedule(
-            TimeUnit.SECONDS.toNanos(ClusterDialer.TIMEOUT_SECONDS),
-            () -> failToConnect(dialer.describeFailure()));
+        new ClusterDialer(network, relays, random, seeds, clusterId, onRejection);
     ClusterRouter router = dialer.getRouter();
     router.runWhenReady(() -> {
-      timeout.cancel();
       relays.attachRouter(router);
       ClientProtocol created =
           new ClientProtocol(
@@ -242,8 +312,10 @@ final class SocketConnection implements Connection {
         created.probeShards(() -> protocol.complete(created));
       } else {
         protocol.complete(created);
+        startupQueue.runAll();
       }
     });
+    return dialer;
   }
 
   private void failToConnect(String reason) {
@@ -251,11 +323,14 @@ final class SocketConnection implements Connection {
   }
 
   /** Runs {@code request} on the loop, or else passes the reason to {@code onUnsent}. */
-  private void queueRequest(int payloadBytes, Runnable request, Consumer<Refusal> onUnsent) {
+  private void queueRequest(
+      int payloadBytes, long startNs, Runnable request, Consumer<Refusal> onUnsent) {
     Runnable task =
         () -> {
-          if (loopFailure == null) {
+          if (loopFailure == null && isConnected()) {
             request.run();
+          } else if (loopFailure == null) {
+            startupQueue.addRequest(payloadBytes, startNs, request, onUnsent);
           } else {
             onUnsent.accept(
                 RefusalCause.CLOSED.createRefusal("closed: the client failed with " + loopFailure));
@@ -286,7 +361,7 @@ final class SocketConnection implements Connection {
   private void handleLoopFailure(Throwable failure) {
     markClosed(failure);
     protocol.completeExceptionally(failure);
-    var _ = protocol.thenAccept(ClientProtocol::close);
+    closeProtocol();
     submissions.close();
     backgroundTasks.close();
     loop.close();

@@ -116,6 +116,11 @@ public final class Subscriptions {
   }
 
   private int getPartitionCount() {
-    return Topics.getPartitionCount(connection.getShardCount());
+    try {
+      return Topics.getPartitionCount(connection.getShardCount());
+    } catch (RefusedException e) {
+      throw new SubscriptionException(
+          String.valueOf(e.getMessage()), /* isSubscriptionMissing= */ false);
+    }
   }
 }

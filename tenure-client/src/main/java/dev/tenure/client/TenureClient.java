@@ -12,6 +12,7 @@ import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.value.StoredNames;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,10 +38,12 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   private final @Nullable String idempotencyKey;
   private final @Nullable Integer shard;
   private final Executor callbackExecutor;
+  private final Duration retryTimeout;
+  private final @Nullable RequestListener listener;
 
   /** Creates a client on any {@code connection}. Applications call {@link #connect} instead. */
   public TenureClient(Connection connection) {
-    this(connection, false, null, null, connection.getCallbackExecutor());
+    this(connection, false, null, null, connection.getCallbackExecutor(), Duration.ZERO, null);
   }
 
   private TenureClient(
@@ -48,12 +51,16 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
       boolean isExclusive,
       @Nullable String idempotencyKey,
       @Nullable Integer shard,
-      Executor callbackExecutor) {
+      Executor callbackExecutor,
+      Duration retryTimeout,
+      @Nullable RequestListener listener) {
     this.connection = connection;
     this.isExclusive = isExclusive;
     this.idempotencyKey = idempotencyKey;
     this.shard = shard;
     this.callbackExecutor = callbackExecutor;
+    this.retryTimeout = retryTimeout;
+    this.listener = listener;
   }
 
   /**
@@ -67,6 +74,11 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     return new TenureClient(SocketConnection.open(descriptorFile));
   }
 
+  /** Returns a builder of a client that connects in the background, so also during an outage. */
+  public static ClientBuilder builder() {
+    return new ClientBuilder();
+  }
+
   /**
    * Returns a placeholder to pass where a method takes a context. The event receives the context
    * that {@code ref} names. The placeholder has no state, so do not call its methods.
@@ -78,7 +90,8 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
 
   /** Returns a view of this client whose events queue at their dominator and run one at a time. */
   public TenureClient withExclusiveAdmission() {
-    return new TenureClient(connection, true, idempotencyKey, shard, callbackExecutor);
+    return new TenureClient(
+        connection, true, idempotencyKey, shard, callbackExecutor, retryTimeout, listener);
   }
 
   /**
@@ -91,9 +104,49 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     if (key.isEmpty()) {
       throw new IllegalArgumentException("the idempotency key must not be empty");
     }
-    return new TenureClient(connection, isExclusive, key, shard, callbackExecutor);
+    return new TenureClient(
+        connection, isExclusive, key, shard, callbackExecutor, retryTimeout, listener);
   }
 
+  /**
+   * Returns a view of this client that submits an event again after a retryable refusal, and with
+   * an idempotency key also after an unknown outcome. It still takes effect at most once. The last
+   * retry starts within {@code timeout} of the call, and takes up to 10 seconds.
+   */
+  public TenureClient withRetries(Duration timeout) {
+    if (timeout.isNegative() || timeout.compareTo(RetryingCall.MAX_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "the timeout of retries must be from 0 to 4 minutes, but is " + timeout);
+    }
+    return new TenureClient(
+        connection, isExclusive, idempotencyKey, shard, callbackExecutor, timeout, listener);
+  }
+
+  /** Returns a view of this client that reports each call's outcome to {@code newListener}. */
+  public TenureClient withListener(RequestListener newListener) {
+    return new TenureClient(
+        connection,
+        isExclusive,
+        idempotencyKey,
+        shard,
+        callbackExecutor,
+        retryTimeout,
+        newListener);
+  }
+
+  /** Probes the leader of every shard. It blocks for about two seconds if one does not answer. */
+  public ClusterHealth checkHealth() {
+    connection.requireBlockingAllowed();
+    CompletableFuture<ClusterHealth> health = new CompletableFuture<>();
+    connection.checkHealth(health::complete);
+    return connection.await(health);
+  }
+
+  /**
+   * Returns the number of shards.
+   *
+   * @throws RefusedException if the client has never reached its cluster, and cannot now
+   */
   public int getShardCount() {
     return connection.getShardCount();
   }
@@ -114,7 +167,13 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   public TenureClient withShard(int coordinatorShard) {
     Objects.checkIndex(coordinatorShard, getShardCount());
     return new TenureClient(
-        connection, isExclusive, idempotencyKey, coordinatorShard, callbackExecutor);
+        connection,
+        isExclusive,
+        idempotencyKey,
+        coordinatorShard,
+        callbackExecutor,
+        retryTimeout,
+        listener);
   }
 
   /**
@@ -122,7 +181,8 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * thread switch. Their dependent stages must not block, or every request of the client stalls.
    */
   public TenureClient withDirectCallbacks() {
-    return new TenureClient(connection, isExclusive, idempotencyKey, shard, Runnable::run);
+    return new TenureClient(
+        connection, isExclusive, idempotencyKey, shard, Runnable::run, retryTimeout, listener);
   }
 
   /**
@@ -229,15 +289,32 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
       Invocation invocation, MethodModel model) {
     RequestFuture<R> outcome =
         new RequestFuture<>(connection, callbackExecutor, OutcomeDecoder.forMethod(model));
-    connection.submit(
+    Submission submission =
         new Submission(
             invocation.findRoutingContext(),
             (idempotencyKey == null ? invocation : invocation.withResultTypeHash(model)).encode(),
             isExclusive,
             idempotencyKey,
-            shard),
-        outcome);
+            shard);
+    if (listener != null) {
+      reportOutcome(outcome, model, listener);
+    }
+    if (retryTimeout.isZero()) {
+      connection.submit(submission, outcome);
+    } else {
+      connection.submit(
+          submission, new RetryingCall(connection, submission, retryTimeout, outcome));
+    }
     return outcome;
+  }
+
+  private <R> void reportOutcome(
+      CompletableFuture<Outcome<R>> future, MethodModel model, RequestListener receiver) {
+    long startNs = connection.getNowNs();
+    var _ =
+        future.thenAccept(outcome ->
+            receiver.onOutcome(
+                model.getExecutable(), outcome, Duration.ofNanos(connection.getNowNs() - startNs)));
   }
 
   private <R> CompletableFuture<Outcome<R>> lookUpAndDecode(

@@ -1,5 +1,6 @@
 package dev.tenure.testkit;
 
+import dev.tenure.client.ClusterHealth;
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
@@ -25,6 +26,7 @@ public final class SimulatedClient implements Connection {
   private final SimulatedCluster cluster;
   private final Address address;
   private final SimulatedProcess process;
+  private final RandomGenerator random;
   private final ClusterRouter router;
   private final AdminClient admin;
   private final ClientProtocol protocol;
@@ -37,7 +39,7 @@ public final class SimulatedClient implements Connection {
     ClientRelayNetwork endpoint =
         new ClientRelayNetwork(
             process, cluster.getNetwork().attachProcess(process, address).network());
-    RandomGenerator random = cluster.getSimulation().splitRandom();
+    random = cluster.getSimulation().splitRandom();
     router = ClusterRouter.connectToSeeds(process, endpoint, random, seeds);
     admin = new AdminClient(process, endpoint, random);
     cluster.runUntil(router::isReady, "the client has the cluster map");
@@ -69,6 +71,21 @@ public final class SimulatedClient implements Connection {
   @Override
   public void useTopicClient(Consumer<TopicClient> task) {
     process.execute(() -> task.accept(protocol.getTopicClient()));
+  }
+
+  @Override
+  public void checkHealth(Consumer<ClusterHealth> callback) {
+    process.execute(() -> protocol.probeShards(() -> callback.accept(ClusterHealth.of(protocol))));
+  }
+
+  @Override
+  public long getNowNs() {
+    return process.getNowNs();
+  }
+
+  @Override
+  public void scheduleRetry(long minDelayNs, Runnable task) {
+    process.schedule(random.nextLong(minDelayNs, 2 * minDelayNs), task);
   }
 
   /** Runs the simulation until {@code future} is complete. */

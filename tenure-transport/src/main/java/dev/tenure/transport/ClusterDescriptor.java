@@ -100,10 +100,7 @@ public record ClusterDescriptor(List<NodeEntry> nodes, Path credentialsDirectory
 
   /** Returns the client's credentials, or the administrator's if the directory has only those. */
   public Credentials loadEventCredentials() {
-    boolean hasOnlyAdminToken =
-        Files.notExists(credentialsDirectory.resolve(Role.CLIENT.getTokenFileName()))
-            && Files.exists(credentialsDirectory.resolve(Role.ADMIN.getTokenFileName()));
-    return loadCredentials(hasOnlyAdminToken ? Role.ADMIN : Role.CLIENT);
+    return Credentials.loadForEvents(credentialsDirectory);
   }
 
   /** Replaces {@code file} atomically. */

@@ -83,6 +83,38 @@ public final class Credentials {
     return credentials;
   }
 
+  /** Loads the client's credentials, or the administrator's if the directory has only those. */
+  public static Credentials loadForEvents(Path directory) {
+    boolean hasOnlyAdminToken =
+        Files.notExists(directory.resolve(Role.CLIENT.getTokenFileName()))
+            && Files.exists(directory.resolve(Role.ADMIN.getTokenFileName()));
+    return load(directory, hasOnlyAdminToken ? Role.ADMIN : Role.CLIENT);
+  }
+
+  /**
+   * Creates a client's credentials, which use TLS if there is a {@code caCertificate}.
+   *
+   * @throws IllegalArgumentException if the token is too short, or the certificate is unreadable
+   */
+  public static Credentials createForClient(String token, @Nullable Path caCertificate) {
+    if (token.strip().length() < MIN_TOKEN_LENGTH) {
+      throw new IllegalArgumentException(
+          "the token must be the content of client.token, which has at least "
+              + MIN_TOKEN_LENGTH
+              + " characters");
+    }
+    Credentials credentials = new Credentials(Role.CLIENT);
+    credentials.tokens.put(Role.CLIENT, token.strip().getBytes(StandardCharsets.UTF_8));
+    if (caCertificate != null) {
+      try {
+        credentials.initiatorTls = buildContext(createInitiator(), caCertificate.toFile());
+      } catch (SSLException e) {
+        throw new IllegalArgumentException("cannot use the certificate " + caCertificate, e);
+      }
+    }
+    return credentials;
+  }
+
   public Role getRole() {
     return role;
   }
@@ -170,8 +202,7 @@ public final class Credentials {
 
   private void loadCertificates(Path directory) throws SSLException {
     File authority = directory.resolve(CA_CERTIFICATE_FILE).toFile();
-    SslContextBuilder initiator =
-        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    SslContextBuilder initiator = createInitiator();
     if (role == Role.NODE) {
       File certificate = directory.resolve(NODE_CERTIFICATE_FILE).toFile();
       File key = directory.resolve(NODE_KEY_FILE).toFile();
@@ -182,6 +213,10 @@ public final class Credentials {
       acceptorTls = buildContext(acceptor, authority);
     }
     initiatorTls = buildContext(initiator, authority);
+  }
+
+  private static SslContextBuilder createInitiator() {
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
   }
 
   private static SslContext buildContext(SslContextBuilder builder, File authority)

@@ -13,6 +13,7 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -20,6 +21,7 @@ import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.unit.Digests;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientProtocol {
   /** Keeps one unavailable shard from using up {@link #MAX_PENDING_COUNT}. */
   static final int MAX_PENDING_COUNT_PER_SHARD = 1 << 15;
+
+  /** The shard in the id of a keyed call whose client did not know the number of shards. */
+  private static final int UNSELECTED_SHARD = Integer.MAX_VALUE;
 
   private static final int MAX_PENDING_COUNT = 1 << 18;
   private static final long MAX_PENDING_BYTES = 256L << 20;
@@ -103,6 +108,11 @@ public final class ClientProtocol {
       shard.getContact().discoverLeader(nowNs);
     }
     pollContacts(contacts, nowNs + PROBE_TIMEOUT_NS, onDone);
+  }
+
+  /** Returns how many shards have a leader that answered the latest probe. */
+  public int countAnsweringShards() {
+    return (int) Arrays.stream(shards).filter(shard -> shard.getContact().isConfirmed()).count();
   }
 
   /** Unlike the other methods, any thread may call this. */
@@ -178,6 +188,12 @@ public final class ClientProtocol {
 
   /** Resolves an unknown outcome, with a timeout that runs from {@code submittedNs}. */
   public void lookUpOutcome(RequestId id, long submittedNs, Consumer<Completion> callback) {
+    if (id.shard() == UNSELECTED_SHARD && id.isKeyed()) {
+      RequestId routed =
+          new RequestId(selectShard(id.session()), id.session(), 0, id.epoch(), id.fingerprint());
+      lookUpOutcome(routed, submittedNs, callback);
+      return;
+    }
     if (id.shard() < 0 || id.shard() >= shards.length) {
       String reason =
           "invalid request id: it names shard "
@@ -225,10 +241,30 @@ public final class ClientProtocol {
         firstEpoch == null ? id : id.withEpoch(firstEpoch), refusal.reason());
   }
 
-  private RequestId createKeyedId(String key, byte[] payload) {
+  /** Like {@link #createUnsentCompletion}, for a client that has never reached its cluster. */
+  public static Completion createUnconnectedCompletion(Submission submission, Refusal refusal) {
+    String key = submission.idempotencyKey();
+    if (key == null) {
+      return Completion.createRefusal(null, refusal);
+    }
+    KeyFingerprints fingerprint = CallFingerprint.computeFingerprint(submission.payload());
+    return Completion.createUnknown(
+        new RequestId(UNSELECTED_SHARD, hashKey(key), 0, /* epoch= */ 0, fingerprint),
+        refusal.reason());
+  }
+
+  private static UUID hashKey(String key) {
     ByteReader digest = new ByteReader(Digests.digestValue(Wtf8.encode(key)));
-    UUID keyHash = new UUID(digest.readLong(), digest.readLong());
-    int shard = Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+    return new UUID(digest.readLong(), digest.readLong());
+  }
+
+  private int selectShard(UUID keyHash) {
+    return Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+  }
+
+  private RequestId createKeyedId(String key, byte[] payload) {
+    UUID keyHash = hashKey(key);
+    int shard = selectShard(keyHash);
     // A request that is never sent keeps this epoch, which is a lower bound.
     long epoch = shards[shard].getContact().getEpoch();
     return new RequestId(shard, keyHash, 0, epoch, CallFingerprint.computeFingerprint(payload));
