@@ -1,25 +1,9 @@
 package dev.tenure.client;
 
-import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
+import dev.tenure.core.value.ClassFiles;
 import dev.tenure.core.value.ContextReads;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.classfile.ClassBuilder;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -30,6 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Generates the subclass of a context class that {@link Placeholders} instantiates. Its methods
@@ -40,21 +31,19 @@ import org.jspecify.annotations.Nullable;
 final class PlaceholderClasses {
   static final String IDENTITY_FIELD = "placeholder$identity";
 
-  private record Signature(String name, MethodTypeDesc type) {
+  private record Signature(String name, String descriptor) {
     static Signature of(Method method) {
-      return new Signature(
-          method.getName(),
-          MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-              .describeConstable()
-              .orElseThrow());
+      return new Signature(method.getName(), Type.getMethodDescriptor(method));
     }
   }
 
+  private static final String OBJECT_DESCRIPTOR = Object.class.descriptorString();
+
   private static final Set<Signature> IDENTITY_METHODS =
       Set.of(
-          new Signature("equals", MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)Z")),
-          new Signature("hashCode", MethodTypeDesc.ofDescriptor("()I")),
-          new Signature("toString", MethodTypeDesc.of(CD_String)));
+          new Signature("equals", "(Ljava/lang/Object;)Z"),
+          new Signature("hashCode", "()I"),
+          new Signature("toString", "()Ljava/lang/String;"));
 
   /** Racing threads may each define a subclass, so each gets its own name. */
   private static final AtomicInteger CLASS_COUNT = new AtomicInteger();
@@ -87,66 +76,60 @@ final class PlaceholderClasses {
   }
 
   static Class<?> defineSubclass(Class<?> type, Field idField) {
-    ClassDesc name = ClassDesc.of(type.getName() + "$Placeholder" + CLASS_COUNT.incrementAndGet());
-    Map<Signature, Method> methods = listStatefulMethods(type, idField);
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                name,
-                builder -> {
-                  builder.withSuperclass(ClassDesc.of(type.getName()));
-                  builder.withField(IDENTITY_FIELD, CD_Object, ClassFile.ACC_PRIVATE);
-                  overrideMethods(builder, name, methods);
-                });
-    try {
-      return MethodHandles.privateLookupIn(type, MethodHandles.lookup()).defineClass(classFile);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot define a subclass of " + type.getName(), e);
-    }
+    String name = Type.getInternalName(type) + "$Placeholder" + CLASS_COUNT.incrementAndGet();
+    return ClassFiles.defineSubclass(
+        type,
+        name,
+        writer -> {
+          writer.visitField(Opcodes.ACC_PRIVATE, IDENTITY_FIELD, OBJECT_DESCRIPTOR, null, null);
+          overrideMethods(writer, name, listStatefulMethods(type, idField));
+        });
   }
 
   private static void overrideMethods(
-      ClassBuilder builder, ClassDesc name, Map<Signature, Method> methods) {
+      ClassWriter writer, String name, Map<Signature, Method> methods) {
     for (Signature signature : IDENTITY_METHODS) {
       Method method = methods.get(signature);
       if (method == null || !Modifier.isFinal(method.getModifiers())) {
-        builder.withMethodBody(
-            signature.name(),
-            signature.type(),
-            ClassFile.ACC_PUBLIC,
-            code -> emitDelegation(code, name, signature));
+        emitDelegation(startMethod(writer, signature), name, signature);
       }
     }
     methods.forEach((signature, method) -> {
       if (!IDENTITY_METHODS.contains(signature) && !Modifier.isFinal(method.getModifiers())) {
-        builder.withMethodBody(
-            signature.name(),
-            signature.type(),
-            ClassFile.ACC_PUBLIC,
-            code -> emitThrow(code, method));
+        emitThrow(startMethod(writer, signature), method);
       }
     });
   }
 
-  private static void emitDelegation(CodeBuilder code, ClassDesc name, Signature signature) {
-    code.aload(0).getfield(name, IDENTITY_FIELD, CD_Object);
-    if (signature.type().parameterCount() > 0) {
-      code.aload(1);
-    }
-    code.invokevirtual(CD_Object, signature.name(), signature.type())
-        .return_(TypeKind.from(signature.type().returnType()));
+  private static MethodVisitor startMethod(ClassWriter writer, Signature signature) {
+    return writer.visitMethod(
+        Opcodes.ACC_PUBLIC, signature.name(), signature.descriptor(), null, null);
   }
 
-  private static void emitThrow(CodeBuilder code, Method method) {
-    ClassDesc exception = ClassDesc.of(IllegalStateException.class.getName());
+  private static void emitDelegation(MethodVisitor code, String name, Signature signature) {
+    code.visitVarInsn(Opcodes.ALOAD, 0);
+    code.visitFieldInsn(Opcodes.GETFIELD, name, IDENTITY_FIELD, OBJECT_DESCRIPTOR);
+    if (Type.getArgumentTypes(signature.descriptor()).length > 0) {
+      code.visitVarInsn(Opcodes.ALOAD, 1);
+    }
+    code.visitMethodInsn(
+        Opcodes.INVOKEVIRTUAL, "java/lang/Object", signature.name(), signature.descriptor(), false);
+    code.visitInsn(Type.getReturnType(signature.descriptor()).getOpcode(Opcodes.IRETURN));
+    code.visitMaxs(0, 0);
+  }
+
+  private static void emitThrow(MethodVisitor code, Method method) {
+    String exception = Type.getInternalName(IllegalStateException.class);
     String className = method.getDeclaringClass().getSimpleName();
-    code.new_(exception)
-        .dup()
-        .loadConstant(
-            "this %s is a placeholder without state; use client.call(ref, %s::%s)"
-                .formatted(className, className, method.getName()))
-        .invokespecial(exception, INIT_NAME, MethodTypeDesc.of(CD_void, CD_String))
-        .athrow();
+    code.visitTypeInsn(Opcodes.NEW, exception);
+    code.visitInsn(Opcodes.DUP);
+    code.visitLdcInsn(
+        "this %s is a placeholder without state; use client.call(ref, %s::%s)"
+            .formatted(className, className, method.getName()));
+    code.visitMethodInsn(
+        Opcodes.INVOKESPECIAL, exception, INIT_NAME, "(Ljava/lang/String;)V", false);
+    code.visitInsn(Opcodes.ATHROW);
+    code.visitMaxs(0, 0);
   }
 
   /**
@@ -169,33 +152,12 @@ final class PlaceholderClasses {
     if (method.getReturnType() != String.class || method.getParameterCount() > 0) {
       return false;
     }
-    List<Instruction> code = readInstructions(method);
+    MethodNode node = ClassFiles.findMethod(method);
+    List<AbstractInsnNode> code = node == null ? List.of() : ClassFiles.listInstructions(node);
     return code.size() == 3
-        && code.get(0).opcode() == Opcode.ALOAD_0
-        && code.get(1) instanceof FieldInstruction read
-        && read.opcode() == Opcode.GETFIELD
-        && read.name().equalsString(idField.getName());
-  }
-
-  private static List<Instruction> readInstructions(Method method) {
-    Class<?> owner = method.getDeclaringClass();
-    String resourceName = "/" + owner.getName().replace('.', '/') + ".class";
-    try (InputStream input = owner.getResourceAsStream(resourceName)) {
-      if (input == null) {
-        return List.of();
-      }
-      Signature signature = Signature.of(method);
-      return ClassFile.of().parse(input.readAllBytes()).methods().stream()
-          .filter(model ->
-              signature.equals(
-                  new Signature(model.methodName().stringValue(), model.methodTypeSymbol())))
-          .flatMap(model -> model.code().stream())
-          .flatMap(code -> code.elementStream())
-          .filter(Instruction.class::isInstance)
-          .map(Instruction.class::cast)
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + resourceName, e);
-    }
+        && code.get(0).getOpcode() == Opcodes.ALOAD
+        && code.get(1) instanceof FieldInsnNode read
+        && read.getOpcode() == Opcodes.GETFIELD
+        && read.name.equals(idField.getName());
   }
 }

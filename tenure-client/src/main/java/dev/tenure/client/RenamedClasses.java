@@ -1,10 +1,8 @@
 package dev.tenure.client;
 
 import dev.tenure.StoredAs;
+import dev.tenure.core.value.ClassFiles;
 import java.io.IOException;
-import java.lang.classfile.AnnotationValue;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -12,9 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Finds a client's classes by their {@link StoredAs} names, which a node of any version sends. The
@@ -68,15 +69,12 @@ final class RenamedClasses {
     Map<String, String> classNames = new HashMap<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-        var model = ClassFile.of().parse(Files.readAllBytes(file));
-        model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
-            .flatMap(attribute -> attribute.annotations().stream())
-            .filter(annotation ->
-                annotation.className().equalsString(StoredAs.class.descriptorString()))
-            .map(annotation -> (AnnotationValue.OfString) annotation.elements().getFirst().value())
-            .forEach(name ->
-                classNames.put(
-                    name.stringValue(), model.thisClass().asInternalName().replace('/', '.')));
+        ClassNode model = ClassFiles.parseClass(Files.readAllBytes(file), ClassReader.SKIP_CODE);
+        Stream.ofNullable(model.visibleAnnotations)
+            .flatMap(List::stream)
+            .filter(annotation -> annotation.desc.equals(StoredAs.class.descriptorString()))
+            .forEach(annotation ->
+                classNames.put((String) annotation.values.get(1), model.name.replace('/', '.')));
       }
     }
     return classNames;

@@ -4,15 +4,16 @@ import dev.tenure.core.schema.SchemaException;
 import dev.tenure.core.value.MessageOverrides;
 import dev.tenure.core.value.ReachableCode;
 import dev.tenure.core.value.StoredNames;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Refuses an exception class that a Java client could not instantiate with the node's message: its
@@ -54,7 +55,7 @@ final class ExceptionMessageCheck {
 
   private boolean needsNodeState(Class<?> exceptionClass) {
     return new ReachableCode(
-            ClassDesc.of(exceptionClass.getName()),
+            Type.getInternalName(exceptionClass),
             "getMessage",
             "()Ljava/lang/String;",
             internalName -> classFiles.get(internalName.replace('/', '.')),
@@ -65,22 +66,21 @@ final class ExceptionMessageCheck {
   }
 
   /** The overrides in other exception classes do not run for {@code exceptionClass}. */
-  private List<ClassDesc> listReceivers(ClassDesc supertype, Class<?> exceptionClass) {
+  private List<String> listReceivers(String supertype, Class<?> exceptionClass) {
     return classes.stream()
-        .filter(type -> CodeSurvey.isSubtypeOf(type, supertype))
+        .filter(type -> CodeSurvey.isSubtypeOf(type, ClassDesc.ofInternalName(supertype)))
         .filter(type -> type == exceptionClass || !Throwable.class.isAssignableFrom(type))
-        .map(type -> ClassDesc.of(type.getName()))
+        .map(Type::getInternalName)
         .toList();
   }
 
-  private boolean usesNodeState(Instruction instruction) {
+  private boolean usesNodeState(AbstractInsnNode instruction) {
     return switch (instruction) {
-      case FieldInstruction access ->
-          contextTypes.contains(access.owner().asSymbol())
-              || contextTypes.contains(access.typeSymbol());
-      case InvokeInstruction call ->
-          call.name().equalsString("getCause")
-              && call.type().equalsString("()Ljava/lang/Throwable;");
+      case FieldInsnNode access ->
+          contextTypes.contains(ClassDesc.ofInternalName(access.owner))
+              || contextTypes.contains(ClassDesc.ofDescriptor(access.desc));
+      case MethodInsnNode call ->
+          call.name.equals("getCause") && call.desc.equals("()Ljava/lang/Throwable;");
       default -> false;
     };
   }

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 
 /**
  * Finds the methods in which parameters may have changed positions between the running version and
@@ -176,16 +177,16 @@ final class ParameterOrderCheck {
         executable instanceof Method method ? method.getReturnType() : void.class;
     List<Class<?>> classes = application.code().getClasses();
     return new ReachableCode(
-            ClassDesc.of(target.getName()),
+            Type.getInternalName(target),
             executable instanceof Method ? executable.getName() : ConstantDescs.INIT_NAME,
             MethodType.methodType(resultClass, executable.getParameterTypes()).descriptorString(),
             internalName -> classFiles.get(internalName.replace('/', '.')),
             supertype ->
                 classes.stream()
-                    .filter(type -> CodeSurvey.isSubtypeOf(type, supertype))
-                    .map(Class::getName)
+                    .filter(
+                        type -> CodeSurvey.isSubtypeOf(type, ClassDesc.ofInternalName(supertype)))
+                    .map(Type::getInternalName)
                     .sorted()
-                    .map(ClassDesc::of)
                     .toList())
         .computeHash();
   }

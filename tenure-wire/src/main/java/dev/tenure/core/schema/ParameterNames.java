@@ -1,22 +1,15 @@
 package dev.tenure.core.schema;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.LocalVariable;
-import java.lang.constant.ConstantDescs;
-import java.lang.invoke.MethodType;
+import dev.tenure.core.value.ClassFiles;
 import java.lang.reflect.Executable;
-import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Finds the parameter names that {@code javac -parameters} or {@code javac -g} has recorded. */
 final class ParameterNames {
@@ -37,35 +30,16 @@ final class ParameterNames {
         return List.of();
       }
       names.add(name);
-      slot += TypeKind.from(parameter.getType()).slotSize();
+      slot += Type.getType(parameter.getType()).getSize();
     }
     return names;
   }
 
   private static Map<Integer, String> readLocalVariables(Executable executable) {
-    Class<?> owner = executable.getDeclaringClass();
-    String name = executable instanceof Method ? executable.getName() : ConstantDescs.INIT_NAME;
-    String descriptor =
-        MethodType.methodType(
-                executable instanceof Method method ? method.getReturnType() : void.class,
-                executable.getParameterTypes())
-            .descriptorString();
+    MethodNode method = ClassFiles.findMethod(executable);
     Map<Integer, String> namesBySlot = new HashMap<>();
-    try (InputStream classFile =
-        owner.getResourceAsStream("/" + owner.getName().replace('.', '/') + ".class")) {
-      if (classFile != null) {
-        ClassFile.of().parse(classFile.readAllBytes()).methods().stream()
-            .filter(method ->
-                method.methodName().equalsString(name)
-                    && method.methodType().equalsString(descriptor))
-            .flatMap(method -> method.code().stream())
-            .flatMap(CodeModel::elementStream)
-            .filter(LocalVariable.class::isInstance)
-            .map(LocalVariable.class::cast)
-            .forEach(variable -> namesBySlot.put(variable.slot(), variable.name().stringValue()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the class file of " + owner.getName(), e);
+    if (method != null && method.localVariables != null) {
+      method.localVariables.forEach(variable -> namesBySlot.put(variable.index, variable.name));
     }
     return namesBySlot;
   }

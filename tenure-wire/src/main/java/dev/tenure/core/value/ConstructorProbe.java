@@ -3,11 +3,6 @@ package dev.tenure.core.value;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.unit.Digests;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
@@ -15,6 +10,12 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Tells a node what a client's constructor does to its own output. The original arguments are gone,
@@ -130,20 +131,22 @@ final class ConstructorProbe {
                 List.of(ReachableCode.MethodName.of(constructor)),
                 _ -> true)
             .getMethods();
-    List<Instruction> code = methods.size() == 1 ? methods.getFirst().instructions() : List.of();
+    List<AbstractInsnNode> code =
+        methods.size() == 1 ? methods.getFirst().instructions() : List.of();
     Parameter[] parameters = constructor.getParameters();
-    if (code.size() != 3 + 3 * parameters.length || !(code.get(1) instanceof InvokeInstruction)) {
+    if (code.size() != 3 + 3 * parameters.length || !(code.get(1) instanceof MethodInsnNode)) {
       return false;
     }
     int slot = 1;
     for (int index = 0; index < parameters.length; index++) {
-      if (!(code.get(3 + 3 * index) instanceof LoadInstruction load
-          && load.slot() == slot
-          && code.get(4 + 3 * index) instanceof FieldInstruction write
-          && write.name().equalsString(parameters[index].getName()))) {
+      if (!(code.get(3 + 3 * index) instanceof VarInsnNode load
+          && load.getOpcode() <= Opcodes.ALOAD
+          && load.var == slot
+          && code.get(4 + 3 * index) instanceof FieldInsnNode write
+          && write.name.equals(parameters[index].getName()))) {
         return false;
       }
-      slot += TypeKind.from(parameters[index].getType()).slotSize();
+      slot += Type.getType(parameters[index].getType()).getSize();
     }
     return true;
   }

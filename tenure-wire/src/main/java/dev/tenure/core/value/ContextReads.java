@@ -2,16 +2,7 @@ package dev.tenure.core.value;
 
 import dev.tenure.Id;
 import dev.tenure.core.value.ReachableCode.MethodName;
-import java.lang.classfile.AccessFlags;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -21,6 +12,12 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Finds the fields of contexts, other than ids, that code in a client reads directly. Such a read
@@ -81,34 +78,27 @@ public final class ContextReads {
   }
 
   private Stream<MethodName> streamEntryPoints(Class<?> type) {
-    byte[] classFile = ReachableCode.readClassFile(type, type.getName().replace('.', '/'));
+    byte[] classFile = ClassFiles.readClassFile(type, Type.getInternalName(type));
     if (classFile == null) {
       return Stream.empty();
     }
-    ClassModel model = ClassFile.of().parse(classFile);
-    return model.methods().stream()
+    ClassNode model = ClassFiles.parseClass(classFile, ClassReader.SKIP_CODE);
+    return model.methods.stream()
         .filter(method -> !isContextClass.test(type) || isStaticEntryPoint(method, model))
-        .map(method ->
-            new MethodName(
-                model.thisClass().asSymbol(),
-                method.methodName().stringValue(),
-                method.methodType().stringValue()));
+        .map(method -> new MethodName(model.name, method.name, method.desc));
   }
 
   /** The static initializer counts if a field can expose one of its lambdas. */
-  private static boolean isStaticEntryPoint(MethodModel method, ClassModel owner) {
-    return method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
-        ? owner.fields().stream()
-            .anyMatch(field ->
-                isAccessibleStatic(field.flags())
-                    && field.findAttribute(Attributes.constantValue()).isEmpty())
-        : isAccessibleStatic(method.flags());
+  private static boolean isStaticEntryPoint(MethodNode method, ClassNode owner) {
+    return method.name.equals(ConstantDescs.CLASS_INIT_NAME)
+        ? owner.fields.stream()
+            .anyMatch(field -> isAccessibleStatic(field.access) && field.value == null)
+        : isAccessibleStatic(method.access);
   }
 
-  private static boolean isAccessibleStatic(AccessFlags flags) {
-    return flags.has(AccessFlag.STATIC)
-        && !flags.has(AccessFlag.PRIVATE)
-        && !flags.has(AccessFlag.SYNTHETIC);
+  private static boolean isAccessibleStatic(int access) {
+    return (access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE | Opcodes.ACC_SYNTHETIC))
+        == Opcodes.ACC_STATIC;
   }
 
   private Stream<Field> streamReadFields(List<MethodName> entryPoints) {
@@ -116,12 +106,12 @@ public final class ContextReads {
         .getMethods()
         .stream()
         .flatMap(method -> method.instructions().stream())
-        .filter(instruction -> instruction.opcode() == Opcode.GETFIELD)
-        .map(FieldInstruction.class::cast)
+        .filter(instruction -> instruction.getOpcode() == Opcodes.GETFIELD)
+        .map(FieldInsnNode.class::cast)
         .flatMap(read ->
-            streamContextHierarchy(loadClass(read.owner().asSymbol()))
+            streamContextHierarchy(loadClass(read.owner))
                 .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
-                .filter(field -> read.name().equalsString(field.getName()))
+                .filter(field -> read.name.equals(field.getName()))
                 .limit(1))
         .filter(field -> !field.isAnnotationPresent(Id.class));
   }
@@ -146,13 +136,12 @@ public final class ContextReads {
   }
 
   /** Returns {@code Object} for an array, and for a class that the client lacks and cannot run. */
-  private Class<?> loadClass(ClassDesc type) {
-    String descriptor = type.descriptorString();
+  private Class<?> loadClass(String internalName) {
+    if (internalName.startsWith("[")) {
+      return Object.class;
+    }
     try {
-      return Class.forName(
-          descriptor.substring(1, descriptor.length() - 1).replace('/', '.'),
-          false,
-          referrer.getClassLoader());
+      return Class.forName(internalName.replace('/', '.'), false, referrer.getClassLoader());
     } catch (ClassNotFoundException | NoClassDefFoundError _) {
       return Object.class;
     }

@@ -1,14 +1,11 @@
 package dev.tenure.core.value;
 
-import static java.lang.constant.ConstantDescs.CD_String;
-
-import java.lang.classfile.ClassFile;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Modifier;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /**
  * Generates exception subclasses whose {@code getMessage} returns a given text, for a client that
@@ -52,29 +49,20 @@ public final class MessageOverrides {
   }
 
   private static Class<?> defineSubclass(Class<?> type) {
-    ClassDesc name = ClassDesc.of(type.getName() + "$Remote" + CLASS_COUNT.incrementAndGet());
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                name,
-                builder ->
-                    builder
-                        .withFlags(ClassFile.ACC_PUBLIC)
-                        .withSuperclass(ClassDesc.of(type.getName()))
-                        .withField(
-                            MESSAGE_FIELD,
-                            CD_String,
-                            ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC)
-                        .withMethodBody(
-                            "getMessage",
-                            MethodTypeDesc.of(CD_String),
-                            ClassFile.ACC_PUBLIC,
-                            code ->
-                                code.aload(0).getfield(name, MESSAGE_FIELD, CD_String).areturn()));
-    try {
-      return MethodHandles.privateLookupIn(type, MethodHandles.lookup()).defineClass(classFile);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot define a subclass of " + type.getName(), e);
-    }
+    String name = Type.getInternalName(type) + "$Remote" + CLASS_COUNT.incrementAndGet();
+    String text = String.class.descriptorString();
+    return ClassFiles.defineSubclass(
+        type,
+        name,
+        writer -> {
+          writer.visitField(
+              Opcodes.ACC_PUBLIC | Opcodes.ACC_SYNTHETIC, MESSAGE_FIELD, text, null, null);
+          MethodVisitor code =
+              writer.visitMethod(Opcodes.ACC_PUBLIC, "getMessage", "()" + text, null, null);
+          code.visitVarInsn(Opcodes.ALOAD, 0);
+          code.visitFieldInsn(Opcodes.GETFIELD, name, MESSAGE_FIELD, text);
+          code.visitInsn(Opcodes.ARETURN);
+          code.visitMaxs(0, 0);
+        });
   }
 }

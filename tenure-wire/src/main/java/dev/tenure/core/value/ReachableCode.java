@@ -1,42 +1,13 @@
 package dev.tenure.core.value;
 
 import dev.tenure.Ref;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.attribute.CodeAttribute;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.ExceptionCatch;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.classfile.instruction.SwitchCase;
-import java.lang.classfile.instruction.TableSwitchInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,22 +18,42 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * The instructions of one method, and of the application's methods and static initializers that it
- * names, directly or not.
+ * names, directly or not. Classes have their internal names.
  */
 public final class ReachableCode {
   /** The code of one method. */
-  public record MethodCode(List<Instruction> instructions) {}
+  public record MethodCode(List<AbstractInsnNode> instructions) {}
 
   /** A method as an instruction names it, which a class can inherit or override. */
-  record MethodName(ClassDesc owner, String name, String descriptor) {
+  record MethodName(String owner, String name, String descriptor) {
     static MethodName of(Executable executable) {
       Class<?> resultClass =
           executable instanceof Method method ? method.getReturnType() : void.class;
       return new MethodName(
-          ClassDesc.of(executable.getDeclaringClass().getName()),
+          Type.getInternalName(executable.getDeclaringClass()),
           executable instanceof Method ? executable.getName() : ConstantDescs.INIT_NAME,
           MethodType.methodType(resultClass, executable.getParameterTypes()).descriptorString());
     }
@@ -72,8 +63,11 @@ public final class ReachableCode {
     }
   }
 
+  private static final String API_PACKAGE_PREFIX =
+      Ref.class.getPackageName().replace('.', '/') + "/";
+
   private final Function<String, byte @Nullable []> classFileFinder;
-  private final Function<ClassDesc, List<ClassDesc>> subtypeFinder;
+  private final Function<String, List<String>> subtypeFinder;
   private final Predicate<MethodName> isCallFollowed;
   private final Set<MethodName> visitedMethods = new HashSet<>();
   private final Deque<MethodName> pendingMethods = new ArrayDeque<>();
@@ -87,11 +81,11 @@ public final class ReachableCode {
    * @param subtypeFinder returns the subtypes of a class whose overrides count as reachable
    */
   public ReachableCode(
-      ClassDesc owner,
+      String owner,
       String name,
       String descriptor,
       Function<String, byte @Nullable []> classFileFinder,
-      Function<ClassDesc, List<ClassDesc>> subtypeFinder) {
+      Function<String, List<String>> subtypeFinder) {
     this(
         List.of(new MethodName(owner, name, descriptor)),
         classFileFinder,
@@ -102,7 +96,7 @@ public final class ReachableCode {
   private ReachableCode(
       List<MethodName> entryPoints,
       Function<String, byte @Nullable []> classFileFinder,
-      Function<ClassDesc, List<ClassDesc>> subtypeFinder,
+      Function<String, List<String>> subtypeFinder,
       Predicate<MethodName> isCallFollowed) {
     this.classFileFinder = classFileFinder;
     this.subtypeFinder = subtypeFinder;
@@ -121,22 +115,22 @@ public final class ReachableCode {
    */
   static ReachableCode of(
       Class<?> referrer, List<MethodName> entryPoints, Predicate<MethodName> isCallFollowed) {
-    Function<String, byte @Nullable []> classFileFinder = name -> readClassFile(referrer, name);
+    Function<String, byte @Nullable []> classFileFinder =
+        name -> ClassFiles.readClassFile(referrer, name);
     return new ReachableCode(
         entryPoints,
         classFileFinder,
         type ->
             Stream.ofNullable(findApplicationClass(type, classFileFinder))
-                .map(ClassFile.of()::parse)
                 .flatMap(ReachableCode::streamPermittedSubclasses)
                 .toList(),
         isCallFollowed);
   }
 
-  private static Stream<ClassDesc> streamPermittedSubclasses(ClassModel model) {
-    return model.findAttribute(Attributes.permittedSubclasses()).stream()
-        .flatMap(attribute -> attribute.permittedSubclasses().stream())
-        .map(ClassEntry::asSymbol);
+  private static Stream<String> streamPermittedSubclasses(byte[] classFile) {
+    return Stream.ofNullable(
+            ClassFiles.parseClass(classFile, ClassReader.SKIP_CODE).permittedSubclasses)
+        .flatMap(List::stream);
   }
 
   /** Returns the starting method first, or no method if its class file is missing. */
@@ -147,14 +141,6 @@ public final class ReachableCode {
   /** Returns a hash that is independent of constant pools and debug information. */
   public int computeHash() {
     return StoredNames.computeId(text.toString());
-  }
-
-  static byte @Nullable [] readClassFile(Class<?> referrer, String internalName) {
-    try (InputStream input = referrer.getResourceAsStream("/" + internalName + ".class")) {
-      return input == null ? null : input.readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the class file of " + internalName, e);
-    }
   }
 
   private MethodName addCall(MethodName target) {
@@ -170,14 +156,14 @@ public final class ReachableCode {
 
   /** Returns null for an array, and for a class of the JDK, SLF4J or the API. */
   private static byte @Nullable [] findApplicationClass(
-      ClassDesc type, Function<String, byte @Nullable []> classFileFinder) {
-    String descriptor = type.descriptorString();
-    return type.isArray()
-            || descriptor.startsWith("Ljava/")
-            || descriptor.startsWith("Lorg/slf4j/")
-            || type.packageName().equals(Ref.class.getPackageName())
+      String internalName, Function<String, byte @Nullable []> classFileFinder) {
+    String packagePrefix = internalName.substring(0, internalName.lastIndexOf('/') + 1);
+    return internalName.startsWith("[")
+            || packagePrefix.startsWith("java/")
+            || packagePrefix.startsWith("org/slf4j/")
+            || packagePrefix.equals(API_PACKAGE_PREFIX)
         ? null
-        : classFileFinder.apply(descriptor.substring(1, descriptor.length() - 1));
+        : classFileFinder.apply(internalName);
   }
 
   private void appendMethod(MethodName target) {
@@ -190,89 +176,77 @@ public final class ReachableCode {
           .apply(target.owner())
           .forEach(subtype -> addCall(new MethodName(subtype, target.name(), target.descriptor())));
     }
-    ClassModel type =
-        ClassFile.of(
-                ClassFile.DebugElementsOption.DROP_DEBUG,
-                ClassFile.LineNumbersOption.DROP_LINE_NUMBERS)
-            .parse(classFile);
-    for (MethodModel method : type.methods()) {
-      if (method.methodName().equalsString(target.name())
-          && method.methodType().equalsString(target.descriptor())) {
-        method.findAttribute(Attributes.code()).ifPresent(this::appendCode);
-        return;
-      }
+    ClassNode type = ClassFiles.parseClass(classFile, ClassReader.SKIP_DEBUG);
+    MethodNode method = ClassFiles.findMethod(type, target);
+    if (method == null) {
+      Stream.concat(Stream.ofNullable(type.superName), type.interfaces.stream())
+          .forEach(supertype ->
+              addMethod(new MethodName(supertype, target.name(), target.descriptor())));
+    } else if (method.instructions.size() > 0) {
+      appendCode(method);
     }
-    Stream.concat(type.superclass().stream(), type.interfaces().stream())
-        .forEach(supertype ->
-            addMethod(new MethodName(supertype.asSymbol(), target.name(), target.descriptor())));
   }
 
-  private void appendCode(CodeAttribute code) {
-    List<Instruction> instructions = new ArrayList<>();
-    Map<Label, Integer> labelIndexes = new HashMap<>();
-    for (CodeElement element : code) {
-      if (element instanceof LabelTarget target) {
-        labelIndexes.put(target.label(), instructions.size());
-      } else if (element instanceof Instruction instruction) {
-        instructions.add(instruction);
+  private void appendCode(MethodNode method) {
+    List<AbstractInsnNode> instructions = new ArrayList<>();
+    Map<LabelNode, Integer> labelIndexes = new HashMap<>();
+    for (AbstractInsnNode node : method.instructions) {
+      if (node instanceof LabelNode label) {
+        labelIndexes.put(label, instructions.size());
+      } else {
+        instructions.add(node);
       }
     }
     methods.add(new MethodCode(instructions));
-    for (Instruction instruction : instructions) {
-      Opcode opcode = instruction.opcode();
-      text.append(opcode == Opcode.LDC_W ? Opcode.LDC : opcode)
-          .append(resolveOperands(instruction, labelIndexes));
+    Function<List<LabelNode>, List<Integer>> locator =
+        labels -> labels.stream().map(labelIndexes::get).toList();
+    for (AbstractInsnNode instruction : instructions) {
+      text.append(instruction.getOpcode()).append(resolveOperands(instruction, locator));
     }
-    for (ExceptionCatch handler : code.exceptionHandlers()) {
-      text.append(handler.catchType().map(ClassEntry::asInternalName))
-          .append(
-              Stream.of(handler.tryStart(), handler.tryEnd(), handler.handler())
-                  .map(labelIndexes::get)
-                  .toList());
+    for (TryCatchBlockNode handler : method.tryCatchBlocks) {
+      text.append(handler.type)
+          .append(locator.apply(List.of(handler.start, handler.end, handler.handler)));
     }
   }
 
   /** Returns operands that are independent of the constant pool, and adds the methods they name. */
-  private List<?> resolveOperands(Instruction instruction, Map<Label, Integer> labelIndexes) {
+  private List<?> resolveOperands(
+      AbstractInsnNode instruction, Function<List<LabelNode>, List<Integer>> locator) {
     return switch (instruction) {
-      case LoadInstruction load -> List.of(load.slot());
-      case StoreInstruction store -> List.of(store.slot());
-      case IncrementInstruction increment -> List.of(increment.slot(), increment.constant());
-      case ConstantInstruction constant -> List.of(constant.constantValue());
-      case TypeCheckInstruction check -> List.of(check.type().asInternalName());
-      case BranchInstruction branch -> describeTargets(List.of(), branch.target(), labelIndexes);
-      case TableSwitchInstruction table ->
-          describeTargets(table.cases(), table.defaultTarget(), labelIndexes);
-      case LookupSwitchInstruction lookup ->
-          describeTargets(lookup.cases(), lookup.defaultTarget(), labelIndexes);
-      case InvokeInstruction call -> {
-        MethodName target =
-            new MethodName(
-                call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue());
-        yield List.of(call.opcode() == Opcode.INVOKESPECIAL ? addMethod(target) : addCall(target));
+      case VarInsnNode access -> List.of(access.var);
+      case IincInsnNode increment -> List.of(increment.var, increment.incr);
+      case IntInsnNode constant -> List.of(constant.operand);
+      case LdcInsnNode constant -> List.of(constant.cst);
+      case TypeInsnNode check when isTypeCheck(check) -> List.of(check.desc);
+      case JumpInsnNode branch -> locator.apply(List.of(branch.label));
+      case TableSwitchInsnNode table ->
+          List.of(table.min, locator.apply(table.labels), locator.apply(List.of(table.dflt)));
+      case LookupSwitchInsnNode lookup ->
+          List.of(lookup.keys, locator.apply(lookup.labels), locator.apply(List.of(lookup.dflt)));
+      case MethodInsnNode call -> {
+        MethodName target = new MethodName(call.owner, call.name, call.desc);
+        yield List.of(
+            call.getOpcode() == Opcodes.INVOKESPECIAL ? addMethod(target) : addCall(target));
       }
-      case InvokeDynamicInstruction call ->
-          call.bootstrapArgs().stream().map(this::resolveArgument).toList();
-      case FieldInstruction read when read.opcode() == Opcode.GETSTATIC ->
+      case InvokeDynamicInsnNode call ->
+          Arrays.stream(call.bsmArgs).map(this::resolveArgument).toList();
+      case FieldInsnNode read when read.getOpcode() == Opcodes.GETSTATIC ->
           List.of(
-              read.name().stringValue(),
-              addMethod(
-                  new MethodName(read.owner().asSymbol(), ConstantDescs.CLASS_INIT_NAME, "()V")));
-      case FieldInstruction access -> List.of(access.name().stringValue());
+              read.name,
+              addMethod(new MethodName(read.owner, ConstantDescs.CLASS_INIT_NAME, "()V")));
+      case FieldInsnNode access -> List.of(access.name);
       default -> List.of();
     };
   }
 
-  private Object resolveArgument(ConstantDesc argument) {
-    return argument instanceof DirectMethodHandleDesc target
-        ? addCall(new MethodName(target.owner(), target.methodName(), target.lookupDescriptor()))
-        : argument;
+  private static boolean isTypeCheck(TypeInsnNode instruction) {
+    return instruction.getOpcode() == Opcodes.CHECKCAST
+        || instruction.getOpcode() == Opcodes.INSTANCEOF;
   }
 
-  private static List<String> describeTargets(
-      List<SwitchCase> cases, Label defaultTarget, Map<Label, Integer> labelIndexes) {
-    return Stream.concat(cases.stream(), Stream.of(SwitchCase.of(0, defaultTarget)))
-        .map(branch -> branch.caseValue() + ":" + labelIndexes.get(branch.target()))
-        .toList();
+  private Object resolveArgument(Object argument) {
+    return argument instanceof Handle target
+        ? addCall(new MethodName(target.getOwner(), target.getName(), target.getDesc()))
+        : argument;
   }
 }
