@@ -37,6 +37,9 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- For the API, the client and the modules that they use. Their tests use Java 25. -->
+    <client.java.release>21</client.java.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- How many test classes of a module run at once. scripts/test scales it to the machine. -->

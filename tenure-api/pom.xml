@@ -12,4 +12,8 @@
 
   <artifactId>tenure-api</artifactId>
   <description>The annotations and types that application code compiles against.</description>
+
+  <properties>
+    <maven.compiler.release>${client.java.release}</maven.compiler.release>
+  </properties>
 </project>

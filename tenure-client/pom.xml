@@ -13,6 +13,10 @@
   <artifactId>tenure-client</artifactId>
   <description>The typed Java client.</description>
 
+  <properties>
+    <maven.compiler.release>${client.java.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

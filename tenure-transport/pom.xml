@@ -13,6 +13,10 @@
   <artifactId>tenure-transport</artifactId>
   <description>The event loop and the TCP network that nodes and clients share.</description>
 
+  <properties>
+    <maven.compiler.release>${client.java.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

@@ -13,6 +13,10 @@
   <artifactId>tenure-wire</artifactId>
   <description>Ids, values, messages, the cluster map and the client protocol: all that a client needs.</description>
 
+  <properties>
+    <maven.compiler.release>${client.java.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

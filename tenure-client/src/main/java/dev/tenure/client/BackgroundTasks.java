@@ -28,14 +28,15 @@ final class BackgroundTasks {
     CompletableFuture<T> result = CompletableFuture.supplyAsync(task, pool);
     Runnable delivery =
         () -> {
-          var _ = result.handle((_, _) -> true).join();
+          var unused = result.handle((unused2, unused3) -> true).join();
           callback.accept(result);
         };
     pendingDeliveries.add(delivery);
     if (isClosed) {
       deliverResult(delivery);
     } else {
-      var _ = result.whenCompleteAsync((_, _) -> deliverResult(delivery), networkThread);
+      var unused4 =
+          result.whenCompleteAsync((unused5, unused6) -> deliverResult(delivery), networkThread);
     }
   }
 

@@ -118,10 +118,10 @@ public interface Connection {
   default <T> T await(CompletableFuture<T> future) {
     try {
       return future.join();
-    } catch (RejectedExecutionException _) {
+    } catch (RejectedExecutionException unused) {
       // This thread's ForkJoinPool cannot add a thread. The event may commit, so wait without one.
       Semaphore completionPermit = new Semaphore(0);
-      var _ = future.whenComplete((_, _) -> completionPermit.release());
+      var unused2 = future.whenComplete((unused3, unused4) -> completionPermit.release());
       completionPermit.acquireUninterruptibly();
       return future.join();
     }

@@ -27,7 +27,8 @@ final class OutcomeDecoder<R extends @Nullable Object> {
    */
   static final OutcomeDecoder<Void> UNTYPED =
       new OutcomeDecoder<>(
-          _ -> null, body -> new RuntimeException(ExceptionCodec.readSummary(body).toString()));
+          unused -> null,
+          body -> new RuntimeException(ExceptionCodec.readSummary(body).toString()));
 
   /** By declaring class, so that the cache does not keep a class loader alive. */
   private static final ClassValue<Map<Executable, OutcomeDecoder<?>>> DECODERS =
@@ -102,7 +103,7 @@ final class OutcomeDecoder<R extends @Nullable Object> {
   private static String readClassName(byte[] exception) {
     try {
       return ExceptionCodec.readSummary(exception).classNames().getFirst();
-    } catch (MalformedDataException _) {
+    } catch (MalformedDataException unused) {
       return ""; // Decoding fails too, and completes only this request's future exceptionally.
     }
   }

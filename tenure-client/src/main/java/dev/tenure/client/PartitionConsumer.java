@@ -81,7 +81,7 @@ final class PartitionConsumer {
   void stopPolling() {
     if (state == State.POLLING) {
       state = State.STOPPED;
-      sendReceipt(Receipt.ofLease(leaseId), false, _ -> subscription.countStoppedConsumer());
+      sendReceipt(Receipt.ofLease(leaseId), false, unused -> subscription.countStoppedConsumer());
     }
   }
 
@@ -169,7 +169,7 @@ final class PartitionConsumer {
           } else {
             state = State.POLLING;
             leaseId = client.createId();
-            var _ = client.getScheduler().schedule(backoffNs, this::pollPartition);
+            var unused = client.getScheduler().schedule(backoffNs, this::pollPartition);
           }
         });
   }

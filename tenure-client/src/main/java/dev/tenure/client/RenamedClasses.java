@@ -40,7 +40,7 @@ final class RenamedClasses {
     String name = CLASS_NAMES.get(member).get(storedName);
     try {
       return name == null ? null : Class.forName(name, false, member.getClassLoader());
-    } catch (ClassNotFoundException _) {
+    } catch (ClassNotFoundException unused) {
       return null;
     }
   }
@@ -59,7 +59,7 @@ final class RenamedClasses {
       try (FileSystem jar = FileSystems.newFileSystem(location)) {
         return readClassFiles(jar.getPath("/"));
       }
-    } catch (IOException | URISyntaxException _) {
+    } catch (IOException | URISyntaxException unused) {
       // The outcome then decodes as that of a class which the client lacks.
       return Map.of();
     }

@@ -35,7 +35,7 @@ final class RequestFuture<R extends @Nullable Object> extends OutcomeFuture<Outc
       connection.runInBackground(
           () -> decoder.decode(received),
           decoded -> {
-            var _ = completeAsync(decoded::join, callbackExecutor);
+            var unused = completeAsync(decoded::join, callbackExecutor);
           });
     }
   }

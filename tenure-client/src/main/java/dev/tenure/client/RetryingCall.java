@@ -65,7 +65,7 @@ final class RetryingCall implements Consumer<Completion> {
     }
     try {
       connection.submit(submission, this);
-    } catch (IllegalStateException _) {
+    } catch (IllegalStateException unused) {
       callback.accept(previous); // The client was closed meanwhile.
     }
   }

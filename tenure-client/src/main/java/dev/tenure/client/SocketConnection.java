@@ -182,7 +182,7 @@ final class SocketConnection implements Connection {
           CompletableFuture<ClusterHealth> health = new CompletableFuture<>();
           connected.probeShards(() -> health.complete(ClusterHealth.of(connected)));
           // A loop that is closed meanwhile runs no timer.
-          var _ =
+          var unused =
               health
                   .completeOnTimeout(
                       new ClusterHealth(connected.getShardCount(), 0, "the probes timed out"),
@@ -209,12 +209,12 @@ final class SocketConnection implements Connection {
 
   @Override
   public void useTopicClient(Consumer<TopicClient> task) {
-    var _ = getShardCount(); // Waits for the connection.
+    var unused = getShardCount(); // Waits for the connection.
     queueRequest(
         /* payloadBytes= */ 0,
         System.nanoTime(),
         () -> task.accept(protocol.resultNow().getTopicClient()),
-        _ -> {
+        unused2 -> {
           // The queue is full of events, or is being drained after a failure of the loop.
           if (loopFailure == null) {
             loop.execute(() -> task.accept(protocol.resultNow().getTopicClient()));
@@ -267,7 +267,7 @@ final class SocketConnection implements Connection {
             // A second task, so that the refusals which the protocol has queued are delivered
             // first.
             .thenComposeAsync(
-                _ -> {
+                unused -> {
                   backgroundTasks.close();
                   loop.close();
                   return CompletableFuture.runAsync(() -> {}, callbackPool);

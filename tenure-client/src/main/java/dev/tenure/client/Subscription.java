@@ -64,7 +64,7 @@ public final class Subscription implements AutoCloseable {
    * was closed, and with a {@link SubscriptionException} if the subscription was deleted.
    */
   public CompletableFuture<@Nullable Void> getTermination() {
-    return termination.thenApplyAsync(_ -> null, connection.getCallbackExecutor());
+    return termination.thenApplyAsync(unused -> null, connection.getCallbackExecutor());
   }
 
   /**
@@ -75,13 +75,13 @@ public final class Subscription implements AutoCloseable {
   public void close() {
     isStopping = true;
     try {
-      connection.useTopicClient(_ -> stopConsumers());
-    } catch (IllegalStateException _) {
+      connection.useTopicClient(unused -> stopConsumers());
+    } catch (IllegalStateException unused2) {
       return; // The client is closed, which has stopped the consumers.
     }
     if (!isInHandler.get()) {
       connection.requireBlockingAllowed();
-      var _ = connection.await(termination.handle((_, _) -> true));
+      var unused3 = connection.await(termination.handle((unused4, unused5) -> true));
     }
   }
 
@@ -133,7 +133,8 @@ public final class Subscription implements AutoCloseable {
           stopConsumers();
           completeTermination();
         };
-    var _ = termination.whenComplete((_, _) -> client.removeCloseListener(closeListener));
+    var unused =
+        termination.whenComplete((unused2, unused3) -> client.removeCloseListener(closeListener));
     client.addCloseListener(closeListener);
     consumers.forEach(PartitionConsumer::pollPartition);
   }

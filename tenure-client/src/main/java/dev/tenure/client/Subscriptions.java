@@ -58,7 +58,7 @@ public final class Subscriptions {
           subscription + " does not exist", /* isSubscriptionMissing= */ true);
     }
     for (long creationId : creationIds) {
-      sendToAll(_ -> new TopicRequest.Delete(subscription, creationId));
+      sendToAll(unused -> new TopicRequest.Delete(subscription, creationId));
     }
   }
 
@@ -81,7 +81,7 @@ public final class Subscriptions {
   }
 
   private List<PartitionBacklog> listPartitionBacklogs() {
-    return sendToAll(_ -> new TopicRequest.ListBacklogs()).stream()
+    return sendToAll(unused -> new TopicRequest.ListBacklogs()).stream()
         .flatMap(response -> ((TopicResponse.Backlogs) response).backlogs().stream())
         .toList();
   }

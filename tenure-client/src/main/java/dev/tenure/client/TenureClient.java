@@ -281,7 +281,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   }
 
   private ContextLister createLister(Class<?> type, boolean isUnownedOnly) {
-    var _ = Ref.of(type, ""); // Rejects a class that is not a context class.
+    var unused = Ref.of(type, ""); // Rejects a class that is not a context class.
     return ContextLister.of(connection, ContextFilter.of(type, isUnownedOnly));
   }
 
@@ -311,7 +311,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   private <R> void reportOutcome(
       CompletableFuture<Outcome<R>> future, MethodModel model, RequestListener receiver) {
     long startNs = connection.getNowNs();
-    var _ =
+    var unused =
         future.thenAccept(outcome ->
             receiver.onOutcome(
                 model.getExecutable(), outcome, Duration.ofNanos(connection.getNowNs() - startNs)));

@@ -89,7 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter
     this.handshake =
         new Handshake(network.getCredentials(), network.getLocalAddress(), network.getClusterId());
     this.handshakeTimer = network.getLoop().schedule(HANDSHAKE_TIMEOUT_NS, this::close);
-    socket.closeFuture().addListener(_ -> handleClose());
+    socket.closeFuture().addListener(unused -> handleClose());
   }
 
   /** See {@link SocketWriter#writeBytes}. */
@@ -321,14 +321,14 @@ final class Connection extends ChannelInboundHandlerAdapter
   private static boolean hasRemoteCertificate(SslHandler tls) {
     try {
       return tls.engine().getSession().getPeerCertificates().length > 0;
-    } catch (SSLPeerUnverifiedException _) {
+    } catch (SSLPeerUnverifiedException unused) {
       return false;
     }
   }
 
   private void writeControlFrame(int type, byte[] payload) {
     writer.writeBytes(
-        new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), _ -> {});
+        new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), unused -> {});
   }
 
   private void closeWithError(String reason) {

@@ -91,7 +91,7 @@ final class Connector {
         node,
         address -> {
           ChannelFuture attempt = openSocket(address, handler);
-          attempt.addListener(_ -> {
+          attempt.addListener(unused -> {
             network.getLoop().execute(() -> callback.accept(attempt.isSuccess()));
             if (attempt.isSuccess()) {
               attempt.channel().close();
@@ -124,7 +124,8 @@ final class Connector {
     reportedIpAddresses.clear();
     for (Member member : members) {
       if (!member.ipAddress().isEmpty()) {
-        reportedIpAddresses.put(member.address(), InetAddress.ofLiteral(member.ipAddress()));
+        reportedIpAddresses.put(
+            member.address(), NetUtil.createInetAddressFromIpAddressString(member.ipAddress()));
       }
     }
   }
@@ -168,7 +169,7 @@ final class Connector {
     Connection connection = new Connection(network, socket, destination);
     socket.pipeline().addLast(connection);
     connections.add(connection);
-    socket.closeFuture().addListener(_ -> connections.remove(connection));
+    socket.closeFuture().addListener(unused -> connections.remove(connection));
   }
 
   private void connectResolved(Peer peer, InetSocketAddress address, Runnable onClose) {
@@ -178,9 +179,9 @@ final class Connector {
       return;
     }
     ChannelFuture attempt = openSocket(address, new SocketInitializer(peer));
-    attempt.addListener(_ -> {
+    attempt.addListener(unused -> {
       if (attempt.isSuccess()) {
-        attempt.channel().closeFuture().addListener(_ -> onClose.run());
+        attempt.channel().closeFuture().addListener(unused2 -> onClose.run());
       } else {
         // A failure to create the socket is reported on another thread.
         network.getLoop().execute(onClose);

@@ -93,7 +93,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   public void execute(Runnable task) {
     try {
       nettyLoop.execute(() -> runGuarded(task));
-    } catch (RejectedExecutionException _) {
+    } catch (RejectedExecutionException unused) {
       // The loop is closed, and a closed loop discards its tasks.
     }
     pacer.wakeLoop();

@@ -24,7 +24,7 @@ final class FragmentAssembler {
       throw new MalformedDataException(
           "reply of %d bytes exceeds the limit of %d".formatted(length, Network.MAX_MESSAGE_BYTES));
     }
-    ByteWriter reply = incompleteReplies.computeIfAbsent(number, _ -> new ByteWriter(length));
+    ByteWriter reply = incompleteReplies.computeIfAbsent(number, unused -> new ByteWriter(length));
     reply.writeRaw(fragment.getBuffer(), fragment.getPosition(), fragment.getRemaining());
     if (reply.getSize() < length) {
       return null;

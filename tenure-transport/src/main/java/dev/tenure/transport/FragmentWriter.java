@@ -114,7 +114,7 @@ final class FragmentWriter {
     }
     isWritePending = true;
     network.countWrite(frame.getSize());
-    connection.writeMessages(frame, _ -> handleWriteCompletion());
+    connection.writeMessages(frame, unused -> handleWriteCompletion());
   }
 
   private void handleWriteCompletion() {

@@ -82,12 +82,12 @@ final class LoopDispatcher extends ChannelInboundHandlerAdapter {
     socket.config().setAutoRead(false);
     socket
         .deregister()
-        .addListener(_ ->
+        .addListener(unused ->
             destination
                 .getLoop()
                 .getNettyLoop()
                 .register(socket)
-                .addListener(_ -> {
+                .addListener(unused2 -> {
                   if (socket.isRegistered()) {
                     socket.config().setAutoRead(true);
                     destination.getConnector().adoptSocket(socket, copy);

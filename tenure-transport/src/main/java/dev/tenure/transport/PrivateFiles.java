@@ -44,7 +44,7 @@ public final class PrivateFiles {
     try {
       Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
       return true;
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException unused) {
       return false;
     }
   }

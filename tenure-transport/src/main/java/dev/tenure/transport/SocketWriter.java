@@ -50,7 +50,7 @@ final class SocketWriter {
     queuedWriteCount++;
     socket
         .writeAndFlush(rest)
-        .addListener(_ -> {
+        .addListener(unused -> {
           queuedWriteCount--;
           onCompletion.accept(size);
         });
@@ -68,7 +68,7 @@ final class SocketWriter {
     }
     try {
       return descriptor.write(transferBuffer.put(0, bytes.getBuffer(), 0, size), 0, size);
-    } catch (IOException _) {
+    } catch (IOException unused) {
       socket.close();
       return size;
     }

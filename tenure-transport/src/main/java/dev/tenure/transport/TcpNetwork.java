@@ -62,7 +62,7 @@ public final class TcpNetwork implements Network {
   private final Counter writes;
   private final Counter writtenBytes;
   private final Counter connectionErrors;
-  private BiConsumer<Address, String> rejectionListener = (_, _) -> {};
+  private BiConsumer<Address, String> rejectionListener = (unused, unused2) -> {};
   private long clusterId = ClusterMap.NO_CLUSTER;
   private byte[] readBuffer = new byte[0];
   private long nodeBacklogBytes;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient {
   /** The arguments of a command that takes none. */
-  public static final Message NO_ARGUMENTS = _ -> {};
+  public static final Message NO_ARGUMENTS = unused -> {};
 
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(1);

@@ -106,7 +106,7 @@ public final class ClusterClock {
   public boolean recordReading(Address sender, Reading reading) {
     long nowUs = getMonotonicUs();
     boolean needsEcho = !reading.hasEcho() || !peers.containsKey(sender);
-    Peer peer = peers.computeIfAbsent(sender, _ -> new Peer(nowUs));
+    Peer peer = peers.computeIfAbsent(sender, unused -> new Peer(nowUs));
     peer.monotonicOffsetUs = reading.monotonicUs() - nowUs;
     if (reading.hasEcho() && Math.abs(nowUs - reading.echoUs()) <= MAX_ROUND_TRIP_US) {
       peer.wallClockOffsetUs = reading.wallClockUs() - nowUs;

@@ -35,7 +35,7 @@ public final class Counters {
 
   /** Returns the counter with {@code name}, which has the form {@code area.snake_case}. */
   public Counter getCounter(String name) {
-    return counters.computeIfAbsent(name, _ -> new Counter());
+    return counters.computeIfAbsent(name, unused -> new Counter());
   }
 
   public void increment(String name) {

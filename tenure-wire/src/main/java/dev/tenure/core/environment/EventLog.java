@@ -37,7 +37,7 @@ public final class EventLog {
   }
 
   public static EventLog createDisabled() {
-    return new EventLog(Duration.ZERO, _ -> {});
+    return new EventLog(Duration.ZERO, unused -> {});
   }
 
   public boolean isSlow(long durationNs) {
@@ -77,6 +77,7 @@ public final class EventLog {
         ? limiter
         : limiters.computeIfAbsent(
             topic,
-            _ -> new Limiter(new TokenBucket(BURST_LINE_COUNT, LINE_INTERVAL_NS), new LongAdder()));
+            unused ->
+                new Limiter(new TokenBucket(BURST_LINE_COUNT, LINE_INTERVAL_NS), new LongAdder()));
   }
 }

@@ -3,7 +3,7 @@ package dev.tenure.core.environment;
 /** Samples events and records their phases. Event loop only. */
 @FunctionalInterface
 public interface Tracer {
-  Tracer DISABLED = _ -> EventTrace.UNSAMPLED;
+  Tracer DISABLED = unused -> EventTrace.UNSAMPLED;
 
   /**
    * Returns the trace of an event that starts now, or {@link EventTrace#UNSAMPLED}.

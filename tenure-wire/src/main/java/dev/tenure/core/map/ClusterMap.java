@@ -274,9 +274,9 @@ public record ClusterMap(
     long version = reader.readVarLong();
     PlacementPolicy policy = reader.readEnum(POLICIES);
     int replicationFactor = reader.readVarInt();
-    List<Member> members = reader.readList(_ -> Member.readFrom(reader, formatVersion));
+    List<Member> members = reader.readList(unused -> Member.readFrom(reader, formatVersion));
     List<Assignment> assignments =
-        reader.readList(_ ->
+        reader.readList(unused2 ->
             new Assignment(
                 readNodes(reader, members),
                 readNodes(reader, members),
@@ -295,11 +295,11 @@ public record ClusterMap(
   private static void writeNodes(
       List<Address> nodes, Map<Address, Integer> indexes, ByteWriter writer) {
     writer.writeList(
-        nodes, (node, _) -> writer.writeVarInt(Objects.requireNonNull(indexes.get(node))));
+        nodes, (node, unused) -> writer.writeVarInt(Objects.requireNonNull(indexes.get(node))));
   }
 
   private static List<Address> readNodes(ByteReader reader, List<Member> members) {
-    return reader.readList(_ -> {
+    return reader.readList(unused -> {
       int index = reader.readVarInt();
       if (index >= members.size()) {
         throw new MalformedDataException(

@@ -112,7 +112,7 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
       usedRelays.remove(node);
     } else {
       routes.put(node, new Route(sender, scheduler.getNowNs()));
-      usedRelays.computeIfAbsent(node, _ -> new HashSet<>()).add(sender);
+      usedRelays.computeIfAbsent(node, unused -> new HashSet<>()).add(sender);
     }
   }
 }

@@ -140,7 +140,7 @@ public final class ClientRelayService extends ForwardingNetwork {
       try {
         handler.handleMessage(
             createRelayedAddress(message.peer(), member), new ByteReader(message.payload()));
-      } catch (MalformedDataException _) {
+      } catch (MalformedDataException unused) {
         // The payload is the client's, so the connection to its relay must stay open.
         counters.increment("network.dropped_messages");
       }

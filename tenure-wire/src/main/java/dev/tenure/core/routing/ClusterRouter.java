@@ -98,7 +98,7 @@ public final class ClusterRouter implements ShardRouter {
   private final List<Runnable> readyCallbacks = new ArrayList<>();
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final HandshakeFailures handshakeFailures;
-  private Consumer<Address> suspicionListener = _ -> {};
+  private Consumer<Address> suspicionListener = unused -> {};
   private @Nullable BiConsumer<Address, Address> relayProber;
   private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;

@@ -41,9 +41,9 @@ public final class RoutingService {
   private final ClusterRouter router;
   private final Map<Integer, Long> leaderTerms = new HashMap<>();
   private final SequencedMap<DeniedQuery, Long> denialTimesNs = new LinkedHashMap<>();
-  private IntConsumer leaderSearchListener = _ -> {};
-  private Consumer<Address> unreachableNodeListener = _ -> {};
-  private IntPredicate majorityWaitPredicate = _ -> false;
+  private IntConsumer leaderSearchListener = unused -> {};
+  private Consumer<Address> unreachableNodeListener = unused2 -> {};
+  private IntPredicate majorityWaitPredicate = unused3 -> false;
 
   /** Registers the handler of {@link Channel#ROUTING}, which is silent until there is a map. */
   public RoutingService(Environment environment) {
@@ -132,8 +132,8 @@ public final class RoutingService {
           unreachableNodeListener.accept(node);
         }
       }
-      case MapReply _, LeaderReply _ -> {
-        // Clients share this channel, and must not be able to redirect a node's traffic.
+      default -> {
+        // A reply. Clients share this channel, and must not be able to redirect a node's traffic.
         if (map.findMember(sender) != null) {
           router.handleReply(sender, message);
         }

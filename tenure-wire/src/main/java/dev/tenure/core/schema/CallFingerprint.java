@@ -24,7 +24,7 @@ public final class CallFingerprint {
           hashCall(call, CanonicalValues.canonicalizeValues(call.arguments())),
           call.resultTypeHash(),
           Fingerprints.getShortResultTypeHash(call.fingerprint()));
-    } catch (MalformedDataException _) {
+    } catch (MalformedDataException unused) {
       // The run rejects this payload, and that outcome is stored too.
       long hash = new ByteReader(Digests.digestValue(payload)).readLong();
       return combineHashes(payload, hash, hash, 0, 0);

@@ -131,7 +131,7 @@ public record Invocation(
       reader.skipBytes(Integer.BYTES); // The target's class and id.
       reader.skipBytes(reader.readVarInt());
       return kind == Kind.SYSTEM_EVENT ? 0 : reader.readInt();
-    } catch (MalformedDataException _) {
+    } catch (MalformedDataException unused) {
       return 0;
     }
   }

@@ -189,7 +189,7 @@ public final class MethodModel {
   /** Does the setup of the first {@link #invoke} in advance. */
   public void prepareInvoker() {
     try {
-      var _ = getInvoker();
+      var unused = getInvoker();
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("cannot access " + this, e);
     }

@@ -46,7 +46,7 @@ final class PublicMethods {
     Map<Signature, List<Method>> groups = new LinkedHashMap<>();
     resolveSignatures(type)
         .forEach((method, signature) ->
-            groups.computeIfAbsent(signature, _ -> new ArrayList<>()).add(method));
+            groups.computeIfAbsent(signature, unused -> new ArrayList<>()).add(method));
     return groups.values();
   }
 

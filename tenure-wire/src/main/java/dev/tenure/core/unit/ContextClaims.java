@@ -53,16 +53,16 @@ public final class ContextClaims extends ClaimSummary {
 
   /** Encodes {@code claims}, which must not change. */
   public ContextClaims(int shard, ContextKey context, long level, List<Claim> claims) {
-    ByteWriter writer = new ByteWriter();
-    for (Claim claim : claims) {
-      ClaimCodec.writeClaim(writer, claim);
-    }
-    this(shard, context, level, writer.getBuffer(), 0, writer.getSize(), new ClaimCursor());
+    this(shard, context, level, encodeClaims(claims));
     for (Claim claim : claims) {
       if (claim.guard() instanceof Guard.Digest digest && digest.source() != null) {
         addLargeDigest(digest);
       }
     }
+  }
+
+  private ContextClaims(int shard, ContextKey context, long level, ByteWriter encoded) {
+    this(shard, context, level, encoded.getBuffer(), 0, encoded.getSize(), new ClaimCursor());
   }
 
   private ContextClaims(int shard, ContextKey context, long level, byte[] data, int start) {
@@ -71,6 +71,14 @@ public final class ContextClaims extends ClaimSummary {
     this.level = level;
     this.data = data;
     this.start = start;
+  }
+
+  private static ByteWriter encodeClaims(List<Claim> claims) {
+    ByteWriter writer = new ByteWriter();
+    for (Claim claim : claims) {
+      ClaimCodec.writeClaim(writer, claim);
+    }
+    return writer;
   }
 
   /** Reads what {@link #writeTo} wrote. The result refers to the reader's buffer. */

@@ -78,11 +78,11 @@ public final class BuiltInClasses {
   static Class<?> getStoredClass(Object value) {
     return switch (value) {
       case Enum<?> constant -> constant.getDeclaringClass();
-      case Map<?, ?> _ -> Map.class;
-      case Set<?> _ -> Set.class;
-      case Deque<?> _ -> Deque.class;
-      case Collection<?> _ -> List.class;
-      case ZoneId _ -> ZoneId.class;
+      case Map<?, ?> unused -> Map.class;
+      case Set<?> unused2 -> Set.class;
+      case Deque<?> unused3 -> Deque.class;
+      case Collection<?> unused4 -> List.class;
+      case ZoneId unused5 -> ZoneId.class;
       default -> value.getClass();
     };
   }

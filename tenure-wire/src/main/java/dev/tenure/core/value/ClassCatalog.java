@@ -34,7 +34,7 @@ public sealed interface ClassCatalog {
 
   /** Returns the catalog of a caller that only encodes. */
   static ClassCatalog ofCodeSource(Class<?> contextClass) {
-    return ofCodeSource(contextClass, (_, _) -> null);
+    return ofCodeSource(contextClass, (unused, unused2) -> null);
   }
 
   public static boolean isJdkClass(Class<?> type) {

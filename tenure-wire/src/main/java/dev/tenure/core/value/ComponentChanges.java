@@ -68,7 +68,7 @@ final class ComponentChanges {
     try {
       return CanonicalValues.canonicalizeOrdered(
           member.codec().encode(values[member.index()], new CopyResolver(resolver)));
-    } catch (InvalidValueException _) {
+    } catch (InvalidValueException unused) {
       return NOT_ENCODABLE;
     }
   }

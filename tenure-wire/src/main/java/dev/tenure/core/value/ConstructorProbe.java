@@ -67,8 +67,8 @@ final class ConstructorProbe {
       } catch (RuntimeException | AssertionError e) {
         return hashFailure(e);
       }
-      return hashChanges(changes.revertChanges(output, _ -> true));
-    } catch (RuntimeException | AssertionError _) {
+      return hashChanges(changes.revertChanges(output, unused -> true));
+    } catch (RuntimeException | AssertionError unused2) {
       return NO_KNOWN_CHANGES;
     }
   }
@@ -129,7 +129,7 @@ final class ConstructorProbe {
         ReachableCode.of(
                 constructor.getDeclaringClass(),
                 List.of(ReachableCode.MethodName.of(constructor)),
-                _ -> true)
+                unused -> true)
             .getMethods();
     List<AbstractInsnNode> code =
         methods.size() == 1 ? methods.getFirst().instructions() : List.of();

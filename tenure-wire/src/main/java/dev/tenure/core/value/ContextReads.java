@@ -142,7 +142,7 @@ public final class ContextReads {
     }
     try {
       return Class.forName(internalName.replace('/', '.'), false, referrer.getClassLoader());
-    } catch (ClassNotFoundException | NoClassDefFoundError _) {
+    } catch (ClassNotFoundException | NoClassDefFoundError unused) {
       return Object.class;
     }
   }

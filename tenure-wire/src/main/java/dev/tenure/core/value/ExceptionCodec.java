@@ -268,7 +268,7 @@ public final class ExceptionCodec {
     try {
       return !computesMessage(exception.getClass())
           || Objects.equals(truncateMessage(exception.getMessage()), expectedMessage);
-    } catch (RuntimeException _) {
+    } catch (RuntimeException unused) {
       return false;
     }
   }
@@ -303,7 +303,7 @@ public final class ExceptionCodec {
   StructMembers getMembers(Class<?> exceptionClass) {
     return membersByClass.computeIfAbsent(
         exceptionClass,
-        _ -> {
+        unused -> {
           SequencedMap<Field, ValueCodec> fields = new LinkedHashMap<>();
           ValueType.of(exceptionClass)
               .listFields()

@@ -77,7 +77,7 @@ final class JdkExceptionFields {
   static @Nullable Class<?> findJdkClass(String name) {
     try {
       return Class.forName(name, false, ClassLoader.getPlatformClassLoader());
-    } catch (ClassNotFoundException _) {
+    } catch (ClassNotFoundException unused) {
       return null;
     }
   }

@@ -42,7 +42,7 @@ final class LibraryConstants {
     instances.values().removeIf(isCached);
     instances.forEach((path, value) ->
         constantsByContent
-            .computeIfAbsent(getContent(value), _ -> new ArrayList<>())
+            .computeIfAbsent(getContent(value), unused -> new ArrayList<>())
             .add(new Constant(value, StoredNames.computeId(path), builtInPaths.contains(path))));
   }
 

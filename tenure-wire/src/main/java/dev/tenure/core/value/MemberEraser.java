@@ -47,24 +47,29 @@ public final class MemberEraser {
     }
     int tag = input.getBuffer()[input.getPosition()];
     boolean isStruct = tag == Tag.STRUCT || tag == Tag.COMPUTED_RECORD;
+    boolean isContainer = codec instanceof ContainerCodec || codec instanceof ArrayCodec;
+    boolean hasElements =
+        codec instanceof CollectionCodec
+            || codec instanceof ArrayCodec
+            || codec instanceof OptionalCodec;
     switch (codec) {
-      case PolymorphicCodec _ when tag == Tag.CLASS_ID -> {
+      case PolymorphicCodec unused when tag == Tag.CLASS_ID -> {
         output.writeByte(input.readByte());
         int classId = input.readInt();
         output.writeInt(classId);
         Class<?> subtype = codecs.findClass(classId);
         copyValue(subtype == null ? null : findExactCodec(ValueType.of(subtype)), output);
       }
-      case PolymorphicCodec _ when isStruct -> copyValue(findExactCodec(codec.getType()), output);
+      case PolymorphicCodec unused2 when isStruct ->
+          copyValue(findExactCodec(codec.getType()), output);
       case StructCodec struct when isStruct -> copyStruct(struct, output);
-      case ContainerCodec _, ArrayCodec _ when tag == Tag.SHAPE -> {
+      case ValueCodec unused3 when isContainer && tag == Tag.SHAPE -> {
         output.writeByte(input.readByte()).writeBytes(input.readBytes());
         copyValue(codec, output);
       }
-      case CollectionCodec _, ArrayCodec _, OptionalCodec _
-          when tag >= Tag.LIST && tag <= Tag.SORTED_SET ->
+      case ValueCodec unused4 when hasElements && tag >= Tag.LIST && tag <= Tag.SORTED_SET ->
           copyElements(output, getArgumentCodec(codec, 0));
-      case MapCodec _ when tag >= Tag.UNORDERED_MAP && tag <= Tag.SORTED_MAP ->
+      case MapCodec unused5 when tag >= Tag.UNORDERED_MAP && tag <= Tag.SORTED_MAP ->
           copyElements(output, getArgumentCodec(codec, 0), getArgumentCodec(codec, 1));
       default -> copyUnchanged(output);
     }
@@ -127,7 +132,7 @@ public final class MemberEraser {
         struct.getMembers();
       }
       return codec;
-    } catch (InvalidValueException _) {
+    } catch (InvalidValueException unused) {
       return null;
     }
   }

@@ -65,7 +65,7 @@ public final class Members {
 
   /** Like {@link #disownMembers}, but also changes the key of a collection's entry. */
   public static Unit disownMembersInKeyAndValue(Unit unit, Set<ContextKey> members) {
-    return disownContexts(unit, _ -> false, members);
+    return disownContexts(unit, unused -> false, members);
   }
 
   private static Unit disownContexts(Unit unit, IntPredicate isDropped, Set<ContextKey> members) {
@@ -80,7 +80,7 @@ public final class Members {
 
   /** Returns {@code unit} with a {@code Ref} in place of each of {@code members} in its value. */
   public static Unit disownMembers(Unit unit, Set<ContextKey> members) {
-    return new Unit(unit.key(), disownContexts(unit.value(), 0, _ -> false, members));
+    return new Unit(unit.key(), disownContexts(unit.value(), 0, unused -> false, members));
   }
 
   private static byte[] disownContexts(
@@ -125,7 +125,7 @@ public final class Members {
   }
 
   static void skipValue(ByteReader reader) {
-    scanValue(reader, _ -> {}, false, 0);
+    scanValue(reader, unused -> {}, false, 0);
   }
 
   private static void scanValues(byte[] values, Consumer<ContextKey> action, boolean includesRefs) {

@@ -100,7 +100,8 @@ public final class ObjectIdentities {
    */
   Object internScalar(int id, Object scalar) {
     Class<?> type = scalar instanceof Ref<?> ref ? ref.getType() : scalar.getClass();
-    Object interned = scalarsByIdAndContent.computeIfAbsent(List.of(id, type, scalar), _ -> scalar);
+    Object interned =
+        scalarsByIdAndContent.computeIfAbsent(List.of(id, type, scalar), unused -> scalar);
     idsByObject.put(interned, 1L << Integer.SIZE | Integer.toUnsignedLong(id));
     return interned;
   }
@@ -118,7 +119,7 @@ public final class ObjectIdentities {
 
   /** Returns the run's object with {@code id}, which is {@code object} if it has none yet. */
   Object internObject(long id, Object object) {
-    Object interned = objectsById.computeIfAbsent(id, _ -> object);
+    Object interned = objectsById.computeIfAbsent(id, unused -> object);
     idsByObject.put(interned, id);
     return interned;
   }

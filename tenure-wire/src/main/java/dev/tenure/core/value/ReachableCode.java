@@ -90,7 +90,7 @@ public final class ReachableCode {
         List.of(new MethodName(owner, name, descriptor)),
         classFileFinder,
         subtypeFinder,
-        _ -> true);
+        unused -> true);
   }
 
   private ReachableCode(

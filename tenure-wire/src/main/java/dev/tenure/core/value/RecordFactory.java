@@ -127,7 +127,7 @@ public final class RecordFactory {
   private @Nullable Object tryConstruct(@Nullable Object[] values) {
     try {
       return construct(values);
-    } catch (RuntimeException | AssertionError _) {
+    } catch (RuntimeException | AssertionError unused) {
       return null;
     }
   }

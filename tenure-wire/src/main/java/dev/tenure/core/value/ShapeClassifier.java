@@ -61,7 +61,7 @@ public final class ShapeClassifier {
         hash.withWrapper(Wrapper.MAP, true),
         Map.of().getClass(),
         Map.of(1, 1).getClass(),
-        Stream.empty().collect(Collectors.partitioningBy(_ -> true)).getClass());
+        Stream.empty().collect(Collectors.partitioningBy(unused -> true)).getClass());
     addClasses(
         Implementation.ARRAY_LIST.getShape().withWrapper(Wrapper.LIST, true),
         List.of().getClass(),
@@ -204,15 +204,16 @@ public final class ShapeClassifier {
       return null;
     }
     return switch (root) {
-      case LinkedHashMap<?, ?> _ ->
+      case LinkedHashMap<?, ?> unused ->
           (Boolean) SerialFields.requireField(LinkedHashMap.class, "accessOrder", root)
               ? Implementation.ACCESS_ORDER.getShape()
               : Implementation.INSERTION_ORDER.getShape();
-      case TreeMap<?, ?> _, TreeSet<?> _ -> classifyByInterface(root, null);
+      case TreeMap<?, ?> unused2 -> classifyByInterface(root, null);
+      case TreeSet<?> unused3 -> classifyByInterface(root, null);
       case PriorityQueue<?> queue ->
           ContainerShape.ofComparator(
               Implementation.PRIORITY_QUEUE, SortedResults.resolveComparator(queue.comparator()));
-      case EnumMap<?, ?> _ ->
+      case EnumMap<?, ?> unused4 ->
           ContainerShape.ofEnum(
               (Class<?>) SerialFields.requireField(EnumMap.class, "keyType", root));
       case EnumSet<?> set -> classifyEnumSet(set);
@@ -251,12 +252,12 @@ public final class ShapeClassifier {
       case SortedSet<?> set ->
           ContainerShape.ofComparator(
               Implementation.TREE, SortedResults.resolveComparator(set.comparator()));
-      case Map<?, ?> _, Set<?> _ ->
+      case Object other when other instanceof Map || other instanceof Set ->
           (isUnordered ? Implementation.HASH : Implementation.INSERTION_ORDER).getShape();
-      case List<?> _ ->
+      case List<?> unused ->
           (content instanceof Deque ? Implementation.LINKED_LIST : Implementation.ARRAY_LIST)
               .getShape();
-      case Deque<?> _ -> Implementation.ARRAY_DEQUE.getShape();
+      case Deque<?> unused2 -> Implementation.ARRAY_DEQUE.getShape();
       default -> Implementation.ARRAY_LIST.getShape();
     };
   }

@@ -113,7 +113,7 @@ public final class StackTraces {
       cause.setStackTrace(link.frames.toArray(NO_FRAMES));
       try {
         effect.initCause(cause);
-      } catch (IllegalStateException _) {
+      } catch (IllegalStateException unused) {
         // The constructor that created the client's instance has fixed its cause.
         effect.addSuppressed(cause);
       }

@@ -157,7 +157,7 @@ final class StaticConstants {
               && Arrays.equals(
                   CanonicalValues.canonicalizeValues(firstBytes),
                   CanonicalValues.canonicalizeValues(secondBytes)));
-    } catch (InvalidValueException | IllegalStateException _) {
+    } catch (InvalidValueException | IllegalStateException unused) {
       // The constant's part is no value, or the decoded part holds a context.
       return false;
     }

@@ -136,7 +136,7 @@ public record StoredConstant(String className, String path, long contentHash, lo
           path,
           computeHash(CanonicalValues.canonicalizeValues(codec.encode(value, Trees.NO_CONTEXTS))),
           computeHash(codec.encode(value, new FieldResolver(new ObjectIdentities(0)))));
-    } catch (InvalidValueException _) {
+    } catch (InvalidValueException unused) {
       return null;
     }
   }

@@ -94,21 +94,21 @@ final class TiedHashMap extends LinkedHashMap<@Nullable Object, @Nullable Object
   @Override
   public @Nullable Object computeIfAbsent(
       @Nullable Object key, Function<? super @Nullable Object, ?> function) {
-    return super.computeIfAbsent(wrapKey(key), _ -> function.apply(key));
+    return super.computeIfAbsent(wrapKey(key), unused -> function.apply(key));
   }
 
   @Override
   public @Nullable Object computeIfPresent(
       @Nullable Object key,
       BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> function) {
-    return super.computeIfPresent(wrapKey(key), (_, value) -> function.apply(key, value));
+    return super.computeIfPresent(wrapKey(key), (unused, value) -> function.apply(key, value));
   }
 
   @Override
   public @Nullable Object compute(
       @Nullable Object key,
       BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> function) {
-    return super.compute(wrapKey(key), (_, value) -> function.apply(key, value));
+    return super.compute(wrapKey(key), (unused, value) -> function.apply(key, value));
   }
 
   @Override

@@ -93,19 +93,21 @@ public final class TreeDecoder {
     ValueType type = codec.getType();
     boolean hasElements = tag >= Tag.LIST && tag <= Tag.SORTED_SET;
     switch (codec) {
-      case OptionalCodec _ when hasElements -> copyOptional(type, reader);
-      case ArrayCodec _, CollectionCodec _ when hasElements -> copyElements(type, reader);
-      case MapCodec _ when tag >= Tag.UNORDERED_MAP && tag <= Tag.SORTED_MAP ->
+      case OptionalCodec unused when hasElements -> copyOptional(type, reader);
+      case ArrayCodec unused2 when hasElements -> copyElements(type, reader);
+      case CollectionCodec unused3 when hasElements -> copyElements(type, reader);
+      case MapCodec unused4 when tag >= Tag.UNORDERED_MAP && tag <= Tag.SORTED_MAP ->
           copyEntries(type, reader);
       case StructCodec struct when tag == Tag.STRUCT -> {
         output.beginMap();
         copyMembers(struct.getType().rawClass(), struct.getMembers(), reader);
         output.endMap();
       }
-      case ContextCodec _, PolymorphicCodec _ when tag == Tag.CONTEXT ->
+      case ContextCodec unused5 when tag == Tag.CONTEXT -> copyContextKey(type.rawClass(), reader);
+      case PolymorphicCodec unused6 when tag == Tag.CONTEXT ->
           copyContextKey(type.rawClass(), reader);
-      case RefCodec _ -> copyRef(codec, tag, reader);
-      case PolymorphicCodec _ -> copySubtype(type, tag, reader);
+      case RefCodec unused7 -> copyRef(codec, tag, reader);
+      case PolymorphicCodec unused8 -> copySubtype(type, tag, reader);
       // A scalar, an enum constant, or a tag that the codec rejects.
       default -> output.writeScalar(readScalar(codec, tag, reader));
     }
@@ -265,7 +267,7 @@ public final class TreeDecoder {
     output.writeName(Trees.TYPE_MEMBER);
     output.writeScalar(
         typeNames.computeIfAbsent(
-            List.of(declaredClass, type), _ -> selectName(declaredClass, type)));
+            List.of(declaredClass, type), unused -> selectName(declaredClass, type)));
   }
 
   /** Returns the shortest name that selects {@code type} in an argument of the same type. */

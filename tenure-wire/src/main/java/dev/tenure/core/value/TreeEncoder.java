@@ -121,16 +121,17 @@ public final class TreeEncoder {
       return;
     }
     switch (codec) {
-      case OptionalCodec _ -> {
+      case OptionalCodec unused -> {
         writer.output.writeByte(Tag.LIST).writeVarInt(1);
         writeTree(getArgumentCodec(codec, 0), type.getArgument(0), tree);
       }
-      case ArrayCodec _ when type.rawClass() != byte[].class -> writeElements(codec, type, tree);
-      case CollectionCodec _ -> writeElements(codec, type, tree);
-      case MapCodec _ -> writeEntries(codec, type, tree);
+      case ArrayCodec unused2 when type.rawClass() != byte[].class ->
+          writeElements(codec, type, tree);
+      case CollectionCodec unused3 -> writeElements(codec, type, tree);
+      case MapCodec unused4 -> writeEntries(codec, type, tree);
       case StructCodec struct -> writeMembers(struct, type, requireMap(tree));
-      case ContextCodec _ -> writeContextKey(Tag.CONTEXT, type.rawClass(), tree);
-      case RefCodec _ -> writeContextKey(Tag.REF, Trees.getReferencedClass(type), tree);
+      case ContextCodec unused5 -> writeContextKey(Tag.CONTEXT, type.rawClass(), tree);
+      case RefCodec unused6 -> writeContextKey(Tag.REF, Trees.getReferencedClass(type), tree);
       case EnumCodec constants -> writer.writeValue(codec, findConstant(constants, tree));
       default -> writer.writeValue(codec, parseScalar(codec, tree));
     }
@@ -399,7 +400,7 @@ public final class TreeEncoder {
 
   private Class<?> findSubtype(Class<?> declaredClass, Map<?, ?> tree) {
     return subtypesByName
-        .computeIfAbsent(declaredClass, _ -> new HashMap<>())
+        .computeIfAbsent(declaredClass, unused -> new HashMap<>())
         .computeIfAbsent(tree.get(Trees.TYPE_MEMBER), name -> searchSubtype(declaredClass, name));
   }
 

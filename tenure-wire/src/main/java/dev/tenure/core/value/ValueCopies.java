@@ -39,7 +39,7 @@ public final class ValueCopies {
           && Arrays.equals(
               CanonicalValues.canonicalizeValues(codec.encode(first, resolver)),
               CanonicalValues.canonicalizeValues(codec.encode(second, resolver)));
-    } catch (InvalidValueException _) {
+    } catch (InvalidValueException unused) {
       // No event can have stored it.
       return false;
     }

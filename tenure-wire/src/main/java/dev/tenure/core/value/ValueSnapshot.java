@@ -172,7 +172,7 @@ final class ValueSnapshot {
     } else if (holder instanceof List<?> list && list.size() == content.length) {
       // The list may have a fixed size.
       Iterator<@Nullable Object> elements = Arrays.asList(content).iterator();
-      ((List<@Nullable Object>) list).replaceAll(_ -> elements.next());
+      ((List<@Nullable Object>) list).replaceAll(unused -> elements.next());
     } else if (holder instanceof Collection<?> collection) {
       collection.clear();
       Collections.addAll((Collection<@Nullable Object>) collection, content);

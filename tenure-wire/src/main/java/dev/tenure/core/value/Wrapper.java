@@ -58,17 +58,17 @@ public enum Wrapper {
   /** Returns the wrapper that has the most specific interface of {@code container}. */
   public static Wrapper findByInterface(Object container) {
     return switch (container) {
-      case NavigableMap<?, ?> _ -> NAVIGABLE_MAP;
-      case SortedMap<?, ?> _ -> SORTED_MAP;
-      case SequencedMap<?, ?> _ -> SEQUENCED_MAP;
-      case Map<?, ?> _ -> MAP;
-      case NavigableSet<?> _ -> NAVIGABLE_SET;
-      case SortedSet<?> _ -> SORTED_SET;
-      case SequencedSet<?> _ -> SEQUENCED_SET;
-      case Set<?> _ -> SET;
-      case List<?> _ -> LIST;
-      case Queue<?> _ -> NONE;
-      case SequencedCollection<?> _ -> SEQUENCED_COLLECTION;
+      case NavigableMap<?, ?> unused -> NAVIGABLE_MAP;
+      case SortedMap<?, ?> unused2 -> SORTED_MAP;
+      case SequencedMap<?, ?> unused3 -> SEQUENCED_MAP;
+      case Map<?, ?> unused4 -> MAP;
+      case NavigableSet<?> unused5 -> NAVIGABLE_SET;
+      case SortedSet<?> unused6 -> SORTED_SET;
+      case SequencedSet<?> unused7 -> SEQUENCED_SET;
+      case Set<?> unused8 -> SET;
+      case List<?> unused9 -> LIST;
+      case Queue<?> unused10 -> NONE;
+      case SequencedCollection<?> unused11 -> SEQUENCED_COLLECTION;
       default -> COLLECTION;
     };
   }
