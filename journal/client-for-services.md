@@ -25,3 +25,8 @@ Four things needed a later Java.
 
 **Wrong guess:** that the change would be mechanical. The class-file API was most of it.
 `ReachableCode`'s hash changed with the library. It is only compared between two jars in one process, and never stored.
+
+## OpenAPI
+Generating the document by reflection with a library would describe what Jackson does with a class, and HTTP does not use Jackson's mapping. `TreeSchemas` walks the codecs that convert the values instead.
+A class has separate schemas for input and output: an argument may omit members, has resolved type variables and rejects unknown members, and annotations hide a field in one direction.
+Every reference type is nullable, which is true and makes generated clients less convenient. The tests parse the document with Swagger's parser, and check with a JSON Schema validator that it accepts the same requests as the node, and the node's responses.

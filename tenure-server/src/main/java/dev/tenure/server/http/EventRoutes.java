@@ -60,6 +60,7 @@ public final class EventRoutes {
   public static void addRoutes(
       HttpEndpoint endpoint, SchemaCache schemas, ConnectionOpener opener) {
     EventRoutes routes = new EventRoutes(schemas, new LazyConnection(opener));
+    endpoint.addRoute("GET", "/v1/openapi.json", Access.CLIENT, routes::describeApplication);
     endpoint.addRoute("GET", "/v1/contexts", Access.CLIENT, routes::listClasses);
     endpoint.addRoute("GET", "/v1/contexts/{class}", Access.CLIENT, routes::listContexts);
     endpoint.addRoute("POST", "/v1/contexts/{class}", Access.CLIENT, routes::createContext);
@@ -69,6 +70,11 @@ public final class EventRoutes {
     new TopicRoutes(
             routes.connection, (request, shard) -> routes.confirmSchema(request, shard).schema())
         .addRoutes(endpoint);
+  }
+
+  private RouteResponse describeApplication(RouteRequest request) {
+    return RouteResponse.ofJson(
+        HttpStatus.OK, OpenApiDocument.describeApplication(confirmSchema(request, 0).schema()));
   }
 
   private RouteResponse listClasses(RouteRequest request) {

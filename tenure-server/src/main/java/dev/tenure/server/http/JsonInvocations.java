@@ -114,12 +114,12 @@ public final class JsonInvocations {
     return model;
   }
 
-  private static boolean isPrivate(Class<?> type) {
+  static boolean isPrivate(Class<?> type) {
     Class<?> outer = type.getEnclosingClass();
     return Modifier.isPrivate(type.getModifiers()) || (outer != null && isPrivate(outer));
   }
 
-  private static Stream<MethodModel> listMethods(ClassModel model) {
+  static Stream<MethodModel> listMethods(ClassModel model) {
     return model.getMethods().stream().filter(method -> !method.isInternal());
   }
 
@@ -152,7 +152,7 @@ public final class JsonInvocations {
   }
 
   /** The context is of a concrete class, so the subclasses of an abstract one have to agree. */
-  private List<ValueType> findParameterTypes(ClassModel model, MethodModel method) {
+  List<ValueType> findParameterTypes(ClassModel model, MethodModel method) {
     Class<?> type = model.getType();
     if (method.getDeclaringClass().getTypeParameters().length == 0
         || !Modifier.isAbstract(type.getModifiers())) {
@@ -181,13 +181,13 @@ public final class JsonInvocations {
     return method.getName() + formatParameterClasses(method);
   }
 
-  private static String formatParameterClasses(MethodModel method) {
+  static String formatParameterClasses(MethodModel method) {
     return Arrays.stream(method.getExecutable().getParameterTypes())
         .map(Class::getSimpleName)
         .collect(Collectors.joining(",", "(", ")"));
   }
 
-  private static String formatDeclaration(ClassModel model, MethodModel method) {
+  static String formatDeclaration(ClassModel model, MethodModel method) {
     List<ValueType> types = method.resolveParameterTypes(model.getType());
     List<String> names = JsonArguments.listParameterNames(method);
     return IntStream.range(0, names.size())

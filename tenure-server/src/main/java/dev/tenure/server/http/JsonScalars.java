@@ -27,6 +27,7 @@ import java.util.Base64;
 import java.util.Currency;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -78,6 +79,24 @@ final class JsonScalars {
           entry(ZoneId.class, ZoneId::of),
           entry(ZoneOffset.class, ZoneOffset::of));
 
+  private static final Set<Class<?>> FRACTION_CLASSES =
+      Set.of(Float.class, Double.class, BigDecimal.class);
+
+  /** The formats of OpenAPI's registry. */
+  private static final Map<Class<?>, String> FORMATS =
+      Map.ofEntries(
+          entry(Byte.class, "int8"),
+          entry(Short.class, "int16"),
+          entry(Integer.class, "int32"),
+          entry(Long.class, "int64"),
+          entry(Float.class, "float"),
+          entry(Double.class, "double"),
+          entry(byte[].class, "byte"),
+          entry(UUID.class, "uuid"),
+          entry(Instant.class, "date-time"),
+          entry(OffsetDateTime.class, "date-time"),
+          entry(LocalDate.class, "date"));
+
   private JsonScalars() {}
 
   /** Returns null unless {@code scalar} denotes a {@code type}. */
@@ -98,6 +117,23 @@ final class JsonScalars {
     } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
       return null;
     }
+  }
+
+  /** Returns the JSON Schema of the form in which a result has a {@code type}. */
+  static Map<String, Object> describeScalar(Class<?> type) {
+    Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
+    Map<String, Object> schema = new TreeMap<>();
+    if (NUMBER_PARSERS.containsKey(boxedType)) {
+      schema.put("type", FRACTION_CLASSES.contains(boxedType) ? "number" : "integer");
+    } else {
+      schema.put("type", boxedType == Boolean.class ? "boolean" : "string");
+    }
+    if (FORMATS.containsKey(boxedType)) {
+      schema.put("format", FORMATS.get(boxedType));
+    } else if (!type.isPrimitive() && type != String.class) {
+      schema.put("description", type.getName());
+    }
+    return schema;
   }
 
   /** The JDK's parser takes quadratic time. */

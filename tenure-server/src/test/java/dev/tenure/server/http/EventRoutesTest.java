@@ -32,6 +32,8 @@ import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -660,6 +662,75 @@ class EventRoutesTest {
         postJson("Echo/e1/" + method, "[" + json + "]"),
         200,
         "{\"outcome\":\"committed\",\"result\":" + json + ",");
+    // A number that is not finite is a string, which the document does not describe.
+    if (!json.contains("Infinity")) {
+      assertDescribedCall(method, "{\"value\":" + json + "}", 200);
+    }
+  }
+
+  @Test
+  void openApiDocumentIsValidAndOmitsWhatIsNotCallable() throws Exception {
+    SwaggerParseResult result = new OpenAPIV3Parser().readContents(fetchOpenApiDocument());
+
+    assertThat(result.getMessages()).isEmpty();
+    assertThat(result.getOpenAPI().getPaths().keySet())
+        .contains("/v1/contexts/Echo", "/v1/contexts/Echo/{id}/getKind(long)")
+        .noneMatch(path -> path.matches(".*(Secret|expireState|resetState).*"));
+    Map<String, ?> userFields =
+        result.getOpenAPI().getComponents().getSchemas().get("User").getProperties();
+    assertThat(userFields.keySet()).containsExactly("user_id", "rank");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          subtract       | {"minuend": 9, "subtrahend": 2}                     | 200
+          subtract       | {"minuend": 9}                                      | 400
+          subtract       | {"minuend": 9, "subtrahend": null}                  | 400
+          getKind(long)  | {"value": 1.5}                                      | 400
+          echoSample     | {"value": {"level": 3}}                             | 200
+          echoSample     | {"value": {"depth": 3}}                             | 400
+          echoUser       | {"user": {"user_id": "u", "password": "", "rank": 1}} | 200
+          echoUser       | {"user": {"password": ""}}                          | 400
+          echoUser       | {"user": {"user_id": "u", "ssn": ""}}               | 400
+          echoSession    | {"session": {"user_name": "u", "other": 1}}         | 200
+          echoShapes     | {"value": [{"@type": "Square"}]}                    | 400
+          echoMap        | {"value": {"7": ["BLUE"]}}                          | 400
+          echoPercentage | {"value": {"value": 101}}                           | 409
+          describeKey    | {"key": 5}                                          | 200
+          describeKey    | {"key": true}                                       | 400
+          describeOption | {"key": {"@type": "Some", "value": 5}}              | 200
+          describeOption | {"key": {"@type": "Some", "value": true}}           | 400
+          """)
+  void openApiDocumentAgreesWithTheNode(String method, String body, int status) throws Exception {
+    assertDescribedCall(method, body, status);
+  }
+
+  @Test
+  void openApiDocumentDescribesResults() throws Exception {
+    String document = fetchOpenApiDocument();
+    OpenApiValidator creation = new OpenApiValidator(document, "/v1/contexts/Echo");
+    OpenApiValidator echo = new OpenApiValidator(document, "/v1/contexts/Echo/{id}/echoUser");
+    String incomplete = "{\"outcome\":\"committed\",\"result\":{\"user_id\":\"u\"}}";
+
+    creation.assertValidResponse(postJson("Echo", "{\"id\":\"e3\"}"));
+    assertThat(echo.findResponseErrors(200, incomplete).toString()).contains("rank");
+  }
+
+  private void assertDescribedCall(String method, String body, int status) throws Exception {
+    OpenApiValidator validator =
+        new OpenApiValidator(fetchOpenApiDocument(), "/v1/contexts/Echo/{id}/" + method);
+    HttpResponse<String> response = postJson("Echo/e1/" + method, body);
+
+    assertResponse(response, status, "");
+    assertThat(validator.findRequestErrors(body).isEmpty()).as(body).isEqualTo(status != 400);
+    validator.assertValidResponse(response);
+  }
+
+  private String fetchOpenApiDocument() throws Exception {
+    return sendRequest(startClientRequest("/v1/openapi.json")).body();
   }
 
   @ParameterizedTest

@@ -21,7 +21,7 @@ public final class TreeDecoder {
   private final byte[] bytes;
   private final TreeWriter output;
 
-  /** The results of {@link #selectName} by its arguments, since it visits every class. */
+  /** The results of {@link Trees#selectName} by its arguments, since it visits every class. */
   private final Map<List<Class<?>>, String> typeNames = new HashMap<>();
 
   private TreeDecoder(
@@ -267,14 +267,7 @@ public final class TreeDecoder {
     output.writeName(Trees.TYPE_MEMBER);
     output.writeScalar(
         typeNames.computeIfAbsent(
-            List.of(declaredClass, type), unused -> selectName(declaredClass, type)));
-  }
-
-  /** Returns the shortest name that selects {@code type} in an argument of the same type. */
-  private String selectName(Class<?> declaredClass, Class<?> type) {
-    List<Class<?>> classes = Trees.listNamedClasses(codecs, declaredClass);
-    boolean isUnique = Trees.selectByName(classes, type.getSimpleName()).equals(List.of(type));
-    return isUnique ? type.getSimpleName() : type.getName();
+            List.of(declaredClass, type), unused -> Trees.selectName(codecs, declaredClass, type)));
   }
 
   private @Nullable Class<?> findClass(String name) {

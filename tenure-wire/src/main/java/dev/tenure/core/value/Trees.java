@@ -73,6 +73,13 @@ final class Trees {
         : matches;
   }
 
+  /** Returns the shortest name that selects {@code type} in an argument of the same type. */
+  static String selectName(ValueCodecs codecs, Class<?> declaredClass, Class<?> type) {
+    List<Class<?>> classes = listNamedClasses(codecs, declaredClass);
+    boolean isUnique = selectByName(classes, type.getSimpleName()).equals(List.of(type));
+    return isUnique ? type.getSimpleName() : type.getName();
+  }
+
   static Class<?> getReferencedClass(ValueType refType) {
     return refType.getArgument(0).rawClass();
   }
