@@ -24,6 +24,8 @@
     <module>tenure-load</module>
     <module>tenure-server</module>
     <module>tenure-testkit</module>
+    <module>tenure-spring-boot-starter</module>
+    <module>tenure-spring-boot4-tests</module>
     <module>examples/registration</module>
     <module>examples/registration-cli</module>
     <module>examples/bank</module>
@@ -41,6 +43,10 @@
     <client.java.release>21</client.java.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <maven.compiler.parameters>true</maven.compiler.parameters>
+    <netty.version>4.2.21.Final</netty.version>
+    <junit.version>6.1.3</junit.version>
+    <boot3.version>3.5.16</boot3.version>
+    <boot4.version>4.2.0</boot4.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- How many test classes of a module run at once. scripts/test scales it to the machine. -->
     <test.fork.count>1</test.fork.count>
@@ -138,14 +144,14 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
-        <version>6.1.3</version>
+        <version>${junit.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -30,3 +30,8 @@ Four things needed a later Java.
 Generating the document by reflection with a library would describe what Jackson does with a class, and HTTP does not use Jackson's mapping. `TreeSchemas` walks the codecs that convert the values instead.
 A class has separate schemas for input and output: an argument may omit members, has resolved type variables and rejects unknown members, and annotations hide a field in one direction.
 Every reference type is nullable, which is true and makes generated clients less convenient. The tests parse the document with Swagger's parser, and check with a JSON Schema validator that it accepts the same requests as the node, and the node's responses.
+
+## One starter for Boot 3.5 and 4
+The two differ in the health indicator's package and in Jackson's. One jar has both variants behind class conditions. It is compiled against 3.5 and Boot 4's health module, and a second module runs the same test sources under Boot 4's dependency management.
+
+Boot 3.5 still needs `netty.version`. Its dependency management overrides ours, so only a relocated copy of Netty would avoid that. That means a second client artifact, renamed native libraries, and duplicate classes beside the test kit, against one line in a build and an error that names it.

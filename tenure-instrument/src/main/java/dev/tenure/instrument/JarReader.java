@@ -32,6 +32,11 @@ final class JarReader {
     Map<String, byte[]> classFiles = new TreeMap<>();
     int remainingBytes = MAX_TOTAL_CLASS_MIB << 20;
     try (JarFile jar = new JarFile(jarFile.toFile(), false, JarFile.OPEN_READ, JAVA_VERSION)) {
+      if (jar.stream().anyMatch(entry -> entry.getName().startsWith("BOOT-INF/"))) {
+        throw new InvalidApplicationException(
+            List.of(
+                "the jar is an executable Spring Boot jar; deploy a plain jar of the contexts: that of their own module, or else target/NAME.jar.original with Maven and build/libs/NAME-plain.jar with Gradle"));
+      }
       for (JarEntry entry : jar.versionedStream().toList()) {
         if (isClassFile(entry.getName())) {
           byte[] classFile = readEntry(jar, entry, remainingBytes);

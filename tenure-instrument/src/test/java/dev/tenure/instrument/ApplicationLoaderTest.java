@@ -108,6 +108,14 @@ class ApplicationLoaderTest {
   }
 
   @Test
+  void namesWhatToDeployInPlaceOfASpringBootJar(@TempDir Path directory) throws IOException {
+    byte[] bootJar = createJar(Map.of("BOOT-INF.classes.app.Subject", new byte[0]));
+
+    assertThatThrownBy(() -> loadJar(directory, bootJar))
+        .hasMessageContainingAll("Spring Boot jar", "NAME.jar.original");
+  }
+
+  @Test
   void rejectsAJarThatIsTruncatedAnywhere(@TempDir Path directory) throws IOException {
     byte[] jar = createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers("")));
 
