@@ -22,7 +22,7 @@ A probe application ran ordinary ways to write a hot counter, a cart, an auction
 ## Bursts
 Neither burst workload reaches its target, and in both the protocol already does little more than it must.
 
-**`batch_jobs`** adds 20,000 events a second to one department. In the simulation, a tenth of them were handed down, and the owner's loop was over 85% busy with prepares and commits.
+**`batch_jobs`** adds 20,000 events a second to one department. In the simulation, a tenth of them were handed down, and the owner's loop was up to 93% busy with prepares and commits.
 By the profiles, a reused run costs the owner about as much as a prepare and its commit, so handing them down would gain nothing. It needs a cheaper prepare, or spreading.
 
 **`cohort_bursts`** sends 80,000 requests a second to a cluster that sustains about 60,000. Its 152,000 stale plans are the four to six simultaneous writes of each student: all but the first run twice.

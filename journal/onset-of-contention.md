@@ -1,7 +1,7 @@
 # The first seconds of a race
 
 ## Problem
-On a fresh cluster of 40 nodes, `last_seats` had 3,000 to 5,000 refusals in its first seconds, and none afterwards. There were four causes.
+On a fresh cluster of 40 nodes, `last_seats` had 3,000 to 5,000 refusals in its first seconds, and none afterwards. Two causes explain that, and the search found two more.
 
 ## 1. The warm-up never ran the code
 Its counters showed it: of 5,000 events, none was handed down, none carried a grant, and none closed a gate. So the busiest loop of the cluster met its first 6,000 events a second in the interpreter,
