@@ -115,6 +115,9 @@ final class HandedRuns {
       long min,
       long max) {
     UnitCache cache = events.nodeState.getCache();
+    // The runs may create one context with different final fields, which only its incarnation
+    // guards.
+    planner.advanceSeed();
     EventInput input = planner.createInput();
     byte[] cached = cache.findValue(claims.shard(), claims.context(), key);
     if (!input.isOnEventLoop() || cached == null) {

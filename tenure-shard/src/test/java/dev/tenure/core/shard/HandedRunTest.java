@@ -97,6 +97,21 @@ class HandedRunTest {
     assertThat(counts).containsExactly(cachedCount, (long) LIMIT, cachedCount, (long) LIMIT);
   }
 
+  /** One run's decision may be cached and then lost, and a resend may commit the other. */
+  @Test
+  void runsOnBothSidesOfTheLimitCreateDifferentIncarnations() {
+    List<Long> incarnations = new ArrayList<>();
+
+    submitEvent(
+            run -> {
+              incarnations.add(run.computeIncarnation());
+              return enroll(run, student);
+            })
+        .awaitResult();
+
+    assertThat(incarnations).hasSize(2).doesNotHaveDuplicates();
+  }
+
   @Test
   void anchorRunsAnEventWhoseOtherReadsAreStale() {
     cluster.submitEvent(ANCHOR, run -> run.assignField(hot, 1, 7)).awaitResult();

@@ -380,7 +380,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     if (workerResult != null) {
       return input.isOnEventLoop() ? RunResult.Incomplete.NEEDS_WORKER : workerResult;
     }
-    ScriptedRun run = new ScriptedRun(view, input.timeUs());
+    ScriptedRun run = new ScriptedRun(view, input.timeUs(), input.randomSeed());
     if (input.origin() == EventInput.Origin.SYSTEM) {
       // Scripted contexts cannot move.
       return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);

@@ -34,11 +34,19 @@ final class ScriptedRun {
 
   private final StateView view;
   private final long timeUs;
+  private final long randomSeed;
   private final Map<ContextKey, Touched> contexts = new LinkedHashMap<>();
 
-  ScriptedRun(StateView view, long timeUs) {
+  ScriptedRun(StateView view, long timeUs, long randomSeed) {
     this.view = view;
     this.timeUs = timeUs;
+    this.randomSeed = randomSeed;
+  }
+
+  /** Returns the incarnation that a context created by this run would have. */
+  long computeIncarnation() {
+    return Header.Resident.ofNewContext(/* classId= */ 1000, /* level= */ 1, timeUs, randomSeed)
+        .incarnation();
   }
 
   long readTimeUs() {
