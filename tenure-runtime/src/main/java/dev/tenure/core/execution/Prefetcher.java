@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Widens the fetch that follows a cache miss. Each miss repeats the run, so an event that missed
  * once per context would take quadratic time. Runs that do not miss pay nothing for this.
  *
- * <p>It asks for every context that the run has a reference to. In a bulk event it also predicts
- * that a collection that the run has read in one context will be read in all others of that class,
- * that their members will be used, and that the ownership check will walk up to their owners.
+ * <p>It asks for every context that the run has a reference to, and predicts that a collection that
+ * the run has read in one context will be read in all others of that class. In a bulk event it also
+ * predicts that their members will be used, and that the ownership check will walk up to their
+ * owners.
  */
 final class Prefetcher {
   /** A run that refers to more contexts than this is taken to be iterating over them. */
@@ -64,6 +65,25 @@ final class Prefetcher {
       for (int index = 0; index < contexts.size() && contexts.size() < maxContextCount; index++) {
         ContextKey context = contexts.get(index);
         requestContents(context, prefixesByClass.getOrDefault(context.getClassId(), Set.of()));
+      }
+    } else {
+      requestSmallCollections();
+    }
+  }
+
+  /** Asks for an absent entry, in whose place a shard sends the whole collection if it is small. */
+  private void requestSmallCollections() {
+    Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
+    for (ContextKey context : contexts) {
+      for (byte[] prefix : prefixesByClass.getOrDefault(context.getClassId(), Set.of())) {
+        try {
+          if (!transaction.isOpen(context)) {
+            view.readUnit(
+                view.locateContext(context), context, UnitKeys.concatenate(prefix, UnitKeys.MAX));
+          }
+        } catch (CacheMissException _) {
+          // The view has noted what to fetch.
+        }
       }
     }
   }

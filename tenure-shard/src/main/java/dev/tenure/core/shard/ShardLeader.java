@@ -4,6 +4,7 @@ import dev.tenure.core.admission.FollowUpScheduler;
 import dev.tenure.core.admission.HandedEvents;
 import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.cache.ReadAhead;
+import dev.tenure.core.cache.RequestedCollections;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.SliceReader;
 import dev.tenure.core.commit.Coordinator;
@@ -67,6 +68,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final Coordinator coordinator;
   private final Fetcher fetcher;
   private final ReadAhead readAhead;
+  private final RequestedCollections requestedCollections;
   private final EventCoordinator events;
   private final HandedEvents handedEvents;
 
@@ -83,6 +85,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     this.participant = new Participant(leader);
     this.coordinator = new Coordinator(leader, participant);
     this.fetcher = new Fetcher(leader, host.nodeState.getCache());
+    this.requestedCollections = new RequestedCollections(log.getStore());
     this.readAhead = new ReadAhead(log.getStore());
     this.censusPublisher =
         new CensusPublisher(leader, host.nodeState.getCache().getMaxWarmContextCount());
@@ -228,7 +231,9 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   }
 
   private Fetched answerFetch(Address sender, Fetch fetch) {
-    SliceReader.Answer answer = SliceReader.answerReads(leader.getStore(), fetch.reads());
+    SliceReader.Answer answer =
+        SliceReader.answerReads(
+            leader.getStore(), requestedCollections.addPredictedReads(fetch.reads()));
     List<Slice> summaries = fetch.acceptsReadAhead() ? readAhead.takeSummaries(sender) : List.of();
     readAhead.recordFetch(sender, answer.slices());
     return new Fetched(fetch.fetchId(), answer.slices(), summaries, answer.remainingReads());

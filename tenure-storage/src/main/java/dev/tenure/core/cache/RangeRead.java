@@ -20,6 +20,10 @@ public record RangeRead(
     return new RangeRead(context, UnitKeys.MIN, UnitKeys.FIELDS, false, SUMMARY_LIMIT);
   }
 
+  boolean isSummary() {
+    return Arrays.equals(from, UnitKeys.MIN) && Arrays.equals(to, UnitKeys.ENTRIES);
+  }
+
   public boolean isGraphSummary() {
     return Arrays.equals(from, UnitKeys.MIN) && Arrays.equals(to, UnitKeys.FIELDS);
   }
