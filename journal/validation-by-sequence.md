@@ -1,5 +1,7 @@
 # Not validating what a run has just read
 
+A read of one shard now [has no plan at all](local-reads.md).
+
 ## The problem
 A run on the event loop reads its own shard's store in place. The coordinator then compared every guard with that same store, in the same task.
 That was about 3% of a leader's CPU for a write, and 9% of the 10 µs of a read that stays on its shard.
