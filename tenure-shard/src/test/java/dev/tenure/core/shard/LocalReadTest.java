@@ -75,6 +75,34 @@ class LocalReadTest {
   }
 
   @Test
+  void duplicateThatOnlyReadsGetsTheOutcomeThatWasStoredDuringItsConfirmation() {
+    ContextKey other = cluster.createContext(0, 1);
+    Gate grant = cluster.holdMessages(1, 0, ShardMessage.Granted.class);
+    ScriptedLeader first = cluster.getLeaderNode(0);
+    Call call =
+        cluster.submitEvent(
+            0,
+            run ->
+                first.equals(cluster.getLeaderNode(0))
+                    ? run.incrementField(own, 0) + run.incrementField(remote, 0)
+                    : run.readField(other, 0));
+    cluster.clock.runFor(10);
+    grant.stopHolding();
+    Gate pin = cluster.holdMessages(0, 1, ShardMessage.Pin.class);
+    cluster.replaceLeader(0, true);
+    cluster.getLeaderNode(0).stallReplication();
+
+    call.sendCopy(Request.Kind.ONLY_COPY);
+    cluster.clock.runFor(10);
+    pin.deliverMessages();
+    cluster.clock.runFor(10);
+    cluster.getLeaderNode(0).resumeReplication();
+
+    assertThat(call.awaitResult()).isEqualTo("2");
+    assertLocalReadCount(1);
+  }
+
+  @Test
   void readIsPlannedWhileADeploymentHoldsTheVersion() {
     Gate commit = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
     cluster.submitEvent(1, run -> run.incrementVersion(0) + run.incrementVersion(1)).awaitResult();
