@@ -46,7 +46,8 @@ public final class RequestedCollections {
       ContextKey context = read.context();
       if (context.isSystem()) {
         continue;
-      } else if (read.from().length >= UnitKeys.ENTRY_PREFIX_LENGTH
+      }
+      if (read.from().length >= UnitKeys.ENTRY_PREFIX_LENGTH
           && UnitKeys.hasPrefix(read.from(), UnitKeys.ENTRIES)
           && isSmallResident(context)) {
         addCredit(context.getClassId(), Arrays.copyOf(read.from(), UnitKeys.ENTRY_PREFIX_LENGTH));
