@@ -28,5 +28,5 @@ The try travels in `acknowledgedBelow`, which a keyed request did not use. Try 0
 The open try is found by reading each refusal, so a key has at most 1,000.
 
 ## Checks
-`RefusedKeyTest` scripts these traps, except the prepared try and the filter. The simulator's workloads retry a refused key twice from any client, and record only the last call, so an effect of a refused one is a duplicate or has no commit.
+`RefusedKeyTest`, `ExactlyOnceTest` and `RestoredKeyTest` script these traps, a late hand-down and a restore. The simulator's workloads retry a refused key twice from any client, and record only the last call, so an effect of a refused one is a duplicate or has no commit.
 `tenure-check` required all final answers of a key to be equal. It now accepts a refusal beside a commit only if the commit was not yet known and a call was left that could run it, and it dates the event from the first call that was not refused.

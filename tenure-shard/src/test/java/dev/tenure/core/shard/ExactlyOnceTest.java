@@ -352,6 +352,51 @@ class ExactlyOnceTest {
         cluster.createCall(0, run -> run.incrementField(remote, 0)), 9, count + 1);
   }
 
+  @Test
+  void lateHandDownOfARefusedTryDoesNotCommitBesideTheNextTry() {
+    int count = makeRemoteUnitContended();
+    Call call = cluster.createKeyedCall(0, run -> run.incrementField(remote, 0));
+    Gate firstHandDown = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
+    call.setTimeoutMs(2_000).sendCopy(Request.Kind.RETRY);
+    cluster.clock.runFor(100);
+    firstHandDown.stopHolding();
+    Gate resentHandDowns = cluster.holdMessages(0, 1, ShardMessage.HandDown.class);
+    cluster.clock.runFor(8_000);
+    assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
+
+    call.setTryIndex(1).sendCopy(Request.Kind.RETRY);
+    cluster.clock.runFor(10);
+    firstHandDown.deliverMessages();
+    cluster.clock.runFor(100);
+    resentHandDowns.deliverMessages();
+
+    assertThat(call.awaitResult()).isEqualTo(String.valueOf(count + 1));
+    cluster.clock.runFor(10_000);
+    assertThat(cluster.readField(remote, 0)).isEqualTo(count + 1);
+  }
+
+  @Test
+  void tryThatStaysPreparedKeepsTheRefusalBeforeIt() {
+    int count = makeRemoteUnitContended();
+    Call call = cluster.createKeyedCall(0, run -> run.incrementField(remote, 0));
+    assertThat(call.sendCopy(Request.Kind.LOOK_UP).awaitReply().status())
+        .isEqualTo(Reply.Status.REFUSED);
+    Gate decision = cluster.holdMessages(1, 0, ShardMessage.Commit.class);
+    call.setTryIndex(1).sendCopy(Request.Kind.RETRY);
+    cluster.clock.runFor(10);
+    cluster.replaceLeader(0, false);
+    cluster.clock.runFor(630_000);
+    decision.deliverMessages();
+    cluster.clock.runFor(10_000);
+    call.replies.clear();
+
+    cluster.callEpoch = 11;
+    call.setEpoch(cluster.callEpoch).setTryIndex(0).sendCopy(Request.Kind.RETRY);
+
+    assertThat(call.awaitResult()).isEqualTo(String.valueOf(count + 1));
+    assertThat(cluster.readField(remote, 0)).isEqualTo(count + 1);
+  }
+
   /** First runs until the shard has had time to delete outcomes. */
   private Call createKeyedCall() {
     cluster.clock.runFor(630_000);

@@ -79,7 +79,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   /** One request and the replies to its copies. */
   final class Call {
     final List<Reply> replies = new ArrayList<>();
-    private final RequestId id;
+    private RequestId id;
     private final Script script;
     private ContextKey dominator;
     private long acknowledgedBelow;
@@ -118,6 +118,17 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
 
     Call acknowledgeEarlierCalls() {
       acknowledgedBelow = id.sequence();
+      return this;
+    }
+
+    Call setEpoch(long epoch) {
+      id = id.withEpoch(epoch);
+      return this;
+    }
+
+    /** Sets the try of its idempotency key that later copies name. */
+    Call setTryIndex(int index) {
+      acknowledgedBelow = index;
       return this;
     }
 
