@@ -16,7 +16,10 @@ def main() -> None:
     parser.add_argument(
         "--hot-share", type=float, default=0.3, help="share of the requests for opening's hot department"
     )
+    parser.add_argument("--read-share", type=float, default=0, help="share of reads in opening and real-shape")
     options = parser.parse_args()
+    if not 0 <= options.read_share <= 1:
+        parser.error(f"--read-share must be between 0 and 1, got {options.read_share}")
     if not 0 <= options.hot_share <= 1:
         parser.error(f"--hot-share must be between 0 and 1, got {options.hot_share}")
     if not options.warmup_seconds >= 0:
@@ -29,6 +32,7 @@ def main() -> None:
         traffic = create_opening_traffic(options.seed, options.scale, options.hot_share)
     else:
         traffic = create_real_shape_traffic(options.seed, options.scale)
+    traffic.read_share = options.read_share
     statistics = write_workload(
         traffic, options.rate, -options.warmup_seconds, options.seconds, options.output_directory
     )

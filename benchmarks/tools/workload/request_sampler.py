@@ -80,6 +80,11 @@ class RequestSampler:
             enrollments.pop()
         return None
 
+    def sample_read(self, department: Department) -> Request:
+        if self.rng.random() < 0.5:
+            return "get_schedule", (self.sample_member(department),)
+        return "get_seats", (self.sample_section(department),)
+
     def sample_unchecked_enroll(self, department: Department) -> Request:
         """Return an enroll without evaluating the rules, so it may be rejected."""
         return "enroll", (self.sample_member(department), self.sample_section(department))

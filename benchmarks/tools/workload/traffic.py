@@ -44,6 +44,7 @@ class Traffic:
         rng: random.Random,
     ) -> None:
         self.rng = rng
+        self.read_share = 0.0
         self.department_sampler = WeightedSampler(list(shares), list(shares.values()), rng)
         self.sampler = RequestSampler(catalog, section_weights, rng)
         for _ in range(round(INITIAL_ENROLLMENTS_PER_STUDENT * len(catalog.students))):
@@ -67,6 +68,9 @@ class Traffic:
         )
         for time_us in generate_arrival_times(self.rng, rate, start_seconds, end_seconds):
             department = self.department_sampler.sample_item()
+            if self.read_share and self.rng.random() < self.read_share:
+                yield time_us, sampler.sample_read(department)
+                continue
             # A drop replaces a request for which no committing arguments were found, which prevents saturation.
             request = (
                 method_sampler.sample_item()(department)

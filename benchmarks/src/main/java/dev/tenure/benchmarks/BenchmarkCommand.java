@@ -13,6 +13,8 @@ import picocli.CommandLine.ScopeType;
     name = "benchmark",
     description =
         "Starts a cluster, measures it under open-loop load, checks the results and stops it.",
+    footer =
+        "'benchmark marketplace' runs an order back end: see benchmarks/marketplace/README.md.",
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {

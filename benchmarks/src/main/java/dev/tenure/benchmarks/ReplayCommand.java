@@ -7,6 +7,7 @@ import dev.tenure.benchmarks.harness.SystemOptions;
 import dev.tenure.benchmarks.registration.Disruption;
 import dev.tenure.benchmarks.registration.HotLeaderFault;
 import dev.tenure.benchmarks.registration.Pause;
+import dev.tenure.benchmarks.registration.PeriodicReports;
 import dev.tenure.benchmarks.registration.RegistrationBenchmark;
 import dev.tenure.benchmarks.registration.ReplayOptions;
 import java.io.IOException;
@@ -53,6 +54,12 @@ final class ReplayCommand implements Callable<Integer> {
       description = "When the fault begins. It lasts until the trace ends.")
   int faultSecond = 10;
 
+  @Option(
+      names = "--report-every",
+      paramLabel = "SECONDS",
+      description = "Send a report over all students at this interval.")
+  @Nullable Integer reportIntervalSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Disruption disruption =
@@ -66,6 +73,12 @@ final class ReplayCommand implements Callable<Integer> {
         PacketFilter.requireIsolation();
         system.separatesNodeGroups = true;
       }
+    }
+    if (reportIntervalSeconds != null) {
+      if (disruption != null) {
+        throw new IllegalArgumentException("give --report-every without --fault and --pause-node");
+      }
+      disruption = new PeriodicReports(reportIntervalSeconds);
     }
     results.appendResult(
         system,

@@ -27,6 +27,7 @@ public final class ClusterLoad implements AutoCloseable {
   private final List<TenureClient> clients;
   private final Duration resolveInterval;
   private int retryCount;
+  private int maxInFlight = Integer.MAX_VALUE;
 
   ClusterLoad(List<TenureClient> clients, Duration resolveInterval) {
     this.clients = new ArrayList<>(clients);
@@ -55,6 +56,11 @@ public final class ClusterLoad implements AutoCloseable {
     retryCount = count;
   }
 
+  /** Makes later runs delay a request while {@code count} others have no outcome. */
+  public void setMaxInFlight(int count) {
+    maxInFlight = count;
+  }
+
   /**
    * Runs {@code workload}. Unknown outcomes are resolved periodically during the run, before they
    * expire, and for up to {@code resolveTimeout} after it.
@@ -72,7 +78,7 @@ public final class ClusterLoad implements AutoCloseable {
     Thread resolver =
         Thread.ofPlatform().name("load-resolver").start(() -> resolvePeriodically(recording));
     try {
-      OpenLoopDriver.recordRun(recording, senders, retryCount, progressOutput);
+      OpenLoopDriver.recordRun(recording, senders, retryCount, maxInFlight, progressOutput);
     } finally {
       resolver.interrupt();
       resolver.join();

@@ -9,6 +9,7 @@ import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class OpenLoopDriver {
 
   private static final long START_DELAY_US = 200_000;
   private static final int REQUESTS_PER_SECOND_PER_SENDER = 150_000;
+  private static final long PERMIT_POLL_INTERVAL_US = 1_000;
   private static final long MAX_SEND_INTERVAL_US = 2_000;
 
   /**
@@ -38,16 +40,19 @@ public final class OpenLoopDriver {
   private final Recording recording;
   private final ProgressDisplay progress;
   private final CountDownLatch pendingRequests;
+  private final Semaphore inFlightPermits;
   private final int retryCount;
   private final long sendIntervalUs;
   private final long zeroNs;
 
   private volatile @Nullable Throwable failure;
 
-  private OpenLoopDriver(Recording recording, int retryCount, PrintWriter progressOutput) {
+  private OpenLoopDriver(
+      Recording recording, int retryCount, int maxInFlight, PrintWriter progressOutput) {
     this.workload = recording.getWorkload();
     this.recording = recording;
     this.retryCount = retryCount;
+    this.inFlightPermits = new Semaphore(maxInFlight);
     this.pendingRequests = new CountDownLatch(workload.getRequestCount());
     double batchingShare =
         Math.min(1, computeMeanRate(workload) / FULL_BATCHING_REQUESTS_PER_SECOND);
@@ -75,7 +80,7 @@ public final class OpenLoopDriver {
       Workload workload, List<RequestSender> senders, PrintWriter progressOutput)
       throws InterruptedException {
     Recording recording = new Recording(workload);
-    recordRun(recording, senders, 0, progressOutput);
+    recordRun(recording, senders, 0, Integer.MAX_VALUE, progressOutput);
     return recording;
   }
 
@@ -88,20 +93,26 @@ public final class OpenLoopDriver {
         new Recording(new DryRunSchedule(workload)),
         List.of(sender),
         0,
+        Integer.MAX_VALUE,
         new PrintWriter(Writer.nullWriter()));
   }
 
   /**
    * Like {@link #run}, for a caller that needs the recording during the run. With a {@code
-   * retryCount}, the senders must be thread-safe.
+   * retryCount}, the senders must be thread-safe. A request that is due waits while {@code
+   * maxInFlight} others have no outcome.
    */
   static void recordRun(
-      Recording recording, List<RequestSender> senders, int retryCount, PrintWriter progressOutput)
+      Recording recording,
+      List<RequestSender> senders,
+      int retryCount,
+      int maxInFlight,
+      PrintWriter progressOutput)
       throws InterruptedException {
     if (senders.isEmpty()) {
       throw new IllegalArgumentException("senders must not be empty");
     }
-    OpenLoopDriver driver = new OpenLoopDriver(recording, retryCount, progressOutput);
+    OpenLoopDriver driver = new OpenLoopDriver(recording, retryCount, maxInFlight, progressOutput);
     for (int index = 0; index < senders.size(); index++) {
       driver.startSender(senders.get(index), index, senders.size());
     }
@@ -143,6 +154,10 @@ public final class OpenLoopDriver {
       if (scheduledUs > wakeUs) {
         wakeUs = sleepUntil(Math.max(scheduledUs, wakeUs + sendIntervalUs));
       }
+      // Polling sends in batches, whereas blocking would wake this thread for every outcome.
+      while (!inFlightPermits.tryAcquire() && failure == null) {
+        wakeUs = sleepUntil(getNowUs() + PERMIT_POLL_INTERVAL_US);
+      }
       sendRequest(sender, index, retryCount);
     }
   }
@@ -177,6 +192,7 @@ public final class OpenLoopDriver {
     }
     recording.recordCompletion(index, nowUs, outcome);
     progress.recordCompletion(recording.getReportedKind(index), recording.getLatencyUs(index));
+    inFlightPermits.release();
     pendingRequests.countDown();
   }
 

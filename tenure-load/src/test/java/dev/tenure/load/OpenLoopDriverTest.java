@@ -59,7 +59,7 @@ class OpenLoopDriverTest {
                         : new Outcome.Committed<>(index, 1),
                 CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
 
-    OpenLoopDriver.recordRun(recording, List.of(sender), retryCount, NO_OUTPUT);
+    OpenLoopDriver.recordRun(recording, List.of(sender), retryCount, 1, NO_OUTPUT);
 
     assertThat(attemptCount).hasValue(expectedCount);
     assertThat(recording.getReportedKind(0)).isEqualTo(expectedKind);
@@ -78,9 +78,34 @@ class OpenLoopDriverTest {
           return CompletableFuture.completedFuture(new Outcome.Refused<>("overloaded"));
         };
 
-    OpenLoopDriver.recordRun(recording, List.of(sender), 3, NO_OUTPUT);
+    OpenLoopDriver.recordRun(recording, List.of(sender), 3, 1, NO_OUTPUT);
 
     assertThat(attemptCount).hasValue(1);
+  }
+
+  @Test
+  void sendsNoRequestWhileMaxInFlightOthersHaveNoOutcome() throws InterruptedException {
+    Recording recording = new Recording(new UniformWorkload(30, 0, 1));
+    AtomicInteger inFlightCount = new AtomicInteger();
+    AtomicInteger peakCount = new AtomicInteger();
+    CompletableFuture<Void> limitReached = new CompletableFuture<>();
+    RequestSender sender =
+        index -> {
+          if (peakCount.accumulateAndGet(inFlightCount.incrementAndGet(), Math::max) == 3) {
+            limitReached.complete(null);
+          }
+          return limitReached.thenApplyAsync(
+              _ -> {
+                inFlightCount.decrementAndGet();
+                return new Outcome.Committed<>(index, 1);
+              },
+              CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS));
+        };
+
+    OpenLoopDriver.recordRun(recording, List.of(sender), 0, 3, NO_OUTPUT);
+
+    assertThat(peakCount).hasValue(3);
+    assertThat(recording.getResult(29)).isEqualTo(29);
   }
 
   @Test

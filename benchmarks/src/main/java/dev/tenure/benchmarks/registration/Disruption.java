@@ -6,7 +6,7 @@ import dev.tenure.load.RunRecord;
 import java.io.IOException;
 import java.util.List;
 
-/** An action on the nodes of a cluster during a replay. */
+/** An action on a cluster during a replay. */
 public interface Disruption {
   /** Returns the second of the trace at which the action begins. */
   int startSecond();

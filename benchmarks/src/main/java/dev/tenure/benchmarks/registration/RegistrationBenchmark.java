@@ -26,8 +26,8 @@ public final class RegistrationBenchmark {
     this.system = system;
     this.options = options;
     requireExists(options.checker);
-    if (!system.isTenure() && options.attributesLatency) {
-      throw new IllegalArgumentException("--attribute measures only Tenure");
+    if (!system.isTenure() && (options.attributesLatency || options.maxInFlight != null)) {
+      throw new IllegalArgumentException("--attribute and --saturate measure only Tenure");
     }
   }
 

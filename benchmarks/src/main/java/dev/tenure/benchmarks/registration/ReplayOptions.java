@@ -4,6 +4,7 @@ import dev.tenure.benchmarks.harness.SystemOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The command-line options of every benchmark that replays registration traces. */
@@ -32,4 +33,11 @@ public final class ReplayOptions {
       description =
           "Leave Tenure idle after the import, and report its CPU use in the second half of that time.")
   int idleSeconds;
+
+  @Option(
+      names = "--saturate",
+      paramLabel = "N",
+      description =
+          "Keep at most N requests in flight, and report the throughput. The trace must be faster than the cluster.")
+  @Nullable Integer maxInFlight;
 }

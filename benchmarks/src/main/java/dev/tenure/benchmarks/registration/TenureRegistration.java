@@ -69,6 +69,9 @@ final class TenureRegistration implements RegistrationSystem {
         createCommand("replay", phase.traceFile())
             .withArguments("--history", historyFile, "--summary", summaryFile)
             .withArguments(options.replayOptions.toArray());
+    if (options.maxInFlight != null) {
+      replay = replay.withArguments("--max-in-flight", options.maxInFlight);
+    }
     if (profiler != null) {
       String inherited = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "");
       replay =
@@ -89,6 +92,9 @@ final class TenureRegistration implements RegistrationSystem {
     if (profiler != null) {
       profiler.stopRecordings();
       report.addAll(profiler.createReport(history, summary));
+    }
+    if (options.maxInFlight != null) {
+      report.add(Saturation.describeRun(history));
     }
     if (phase.disruption() != null) {
       report.addAll(phase.disruption().describeEffect(history));

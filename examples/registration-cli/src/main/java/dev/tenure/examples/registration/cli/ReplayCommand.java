@@ -59,6 +59,12 @@ final class ReplayCommand implements Callable<Integer> {
   int retryCount;
 
   @Option(
+      names = "--max-in-flight",
+      paramLabel = "N",
+      description = "Delay a request while N others have no outcome. By default, no limit.")
+  int maxInFlight = Integer.MAX_VALUE;
+
+  @Option(
       names = "--clients",
       paramLabel = "N",
       description = "The number of clients. By default, one for each 150,000 requests/s.")
@@ -87,6 +93,7 @@ final class ReplayCommand implements Callable<Integer> {
             : requestedClientCount;
     RegistrationCommand.requireAtLeast("--clients", clientCount, 1);
     RegistrationCommand.requireAtLeast("--retries", retryCount, 0);
+    RegistrationCommand.requireAtLeast("--max-in-flight", maxInFlight, 1);
     try (StagedOutput output = new StagedOutput();
         ClusterLoad load = ClusterLoad.connect(descriptor, clientCount)) {
       // The files are staged first, so that a wrong path fails before any event is sent.
@@ -95,6 +102,7 @@ final class ReplayCommand implements Callable<Integer> {
       Path summaryJson =
           summaryFile == null ? null : output.stageReplacement(summaryFile, SUMMARY_PREFIX);
       load.setRetryCount(retryCount);
+      load.setMaxInFlight(maxInFlight);
       Recording recording =
           load.run(
               trace,
