@@ -1,4 +1,4 @@
-# Gathering contended contexts at their dominator
+# Gathering contended contexts at their common ancestor
 
 Replaces the colocation of [contention backlogs](contention-backlogs.md). [Returning](returning-moved-contexts.md) is the way back.
 
@@ -63,8 +63,10 @@ With twice the CPU cost on 12 nodes, that loop was 97% busy in a wave. It ran a 
 The prototype sent the sender's cached copies. Those are older than the anchor's, and a registration's caches are warm, so only what the event itself has fetched is sent.
 
 ## Decisions
-- **The destination is the dominator's shard,** not the target's as in the prototype. Events with different targets and common members would pull those back and forth.
-- **Destinations are totally ordered,** by the dominator's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB precedes every dominator, and one above 12 MiB never moves.
+- **The destination is the shard of the two contexts' nearest common ancestor.** The prototype took the target's, but events with different targets and common members would pull those back and forth.
+  **The event's dominator was wrong too.** In a registration that is the university, so under `scatter` all hot departments met on one loop. In the simulator `last_seats` then had 5,057 refusals and a p99 of 484 ms,
+  which is worse than no moves at all (none, 225 ms). At each department's shard it has none and 128 ms. The marketplace is unchanged, 49 against 54 ms, since its ancestor is the root.
+- **Destinations are totally ordered,** by the ancestor's level and then by shard. A context that is held by an earlier one asks for the other side's contexts instead. One above 4 MiB precedes every ancestor, and one above 12 MiB never moves.
   Under the implicit root the lower of the two shards is chosen, so unrelated contention does not meet on shard 0.
 - **The home shard runs the move.** Its run reads only its own store, and a stale plan costs no fetch.
 - **Everything that the plan writes on the two shards moves,** apart from the routing context, and an owner of up to 8 members takes them along. Cold contexts that come along return.
@@ -72,7 +74,22 @@ The prototype sent the sender's cached copies. Those are older than the anchor's
 - **A wait behind an event with a rank marks nothing.** That includes every move.
 
 ## Cost
-All contention beneath one dominator ends on one loop. The reads of the gathered contexts go there too.
+Connected contention ends on one loop. The reads of the gathered contexts go there too.
+
+## On real nodes: the target is missed
+40 nodes on 32 cores, syncs of 0.8 to 1.4 ms, single checked runs of `flash_sale` for 5 + 9 s from a new cluster:
+
+| | offered | refused | busiest loops |
+| --- | --- | --- | --- |
+| Colocation | 10,000/s | 50% | 89, 53% |
+| Gathering, with 2.3 cores of steal | 10,000/s | 53% | 91, 52% |
+| and the broadcasts and the sender's fetches | 10,000/s | 47% | 91, 55% |
+| the same | 5,000/s | 3%; p99 908 ms | 82, 37% |
+
+**The simulator's costs were too low.** The convoy is gone, but the root's loop is full at about 5,000 requests/s. In the simulator it serves over half of the reads, and runs a handed-down checkout two to three times.
+A profile of that loop is flat: runs take 27 to 40%, in code that the optimizing compiler has not yet reached, and nothing else over 8%. On 5 nodes of a busy machine, of its time in runs of checkouts, 40% is for first runs, 37% follows a stale plan and 23% a fetch.
+
+What is left to try: prepare the sender's third shards without a first run; gather fewer contexts once the destination is saturated, since its delays look like obstacles; run the anchor's queue as one batch.
 
 ## Tests
 `GatheringTest`, `ColocationIssueTest`, `ContentionBacklogTest`. `ContentionRefusalsTest` now commits 20,000 events a second on 200 contexts without a refusal.

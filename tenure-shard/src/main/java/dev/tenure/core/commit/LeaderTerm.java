@@ -15,7 +15,6 @@ import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCursor;
-import dev.tenure.core.unit.ContextClaims;
 import java.util.Arrays;
 import java.util.List;
 
@@ -40,9 +39,6 @@ public final class LeaderTerm implements FlowHost {
 
     /** Returns whether {@code followUp}, a unit of the outbox, only refreshes dominators. */
     boolean isDominatorRefresh(byte[] followUp);
-
-    /** Reports the contexts of a prepare from another shard. */
-    void onPrepare(List<ContextClaims> contexts);
   }
 
   final SliceQueue slices = new SliceQueue(this);

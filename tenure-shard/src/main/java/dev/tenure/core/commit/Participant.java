@@ -75,7 +75,6 @@ public final class Participant {
     }
     Demand demand = PublicationOrder.shareWithCoordinator(prepare.demand(), prepare.attempt());
     leader.units.prefetchContexts(demand.contexts());
-    leader.getHooks().onPrepare(demand.contexts());
     Grant grant = known == null ? addGrant(prepare.attempt(), demand) : known;
     grant.coordinator = sender;
     grant.withdrawAnswer();

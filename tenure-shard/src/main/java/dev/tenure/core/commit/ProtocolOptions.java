@@ -67,7 +67,9 @@ public record ProtocolOptions(
     /** Without it contended contexts stay apart; see journal/gathering.md. */
     GATHERING,
     /** Without it a saturated shard keeps its busy subtrees; see journal/load-spreading.md. */
-    SPREADING;
+    SPREADING,
+    /** Without it no context follows the shard that uses it; see journal/affinity.md. */
+    AFFINITY;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -101,7 +103,7 @@ public record ProtocolOptions(
 
   /** Returns these options without the features that move contexts. */
   public ProtocolOptions withoutRelocation() {
-    Set<Feature> features = EnumSet.of(Feature.GATHERING, Feature.SPREADING);
+    Set<Feature> features = EnumSet.of(Feature.GATHERING, Feature.SPREADING, Feature.AFFINITY);
     features.addAll(disabledFeatures);
     return withDisabledFeatures(features);
   }
@@ -124,7 +126,9 @@ public record ProtocolOptions(
   }
 
   public boolean relocatesContexts() {
-    return isEnabled(Feature.GATHERING) || isEnabled(Feature.SPREADING);
+    return isEnabled(Feature.GATHERING)
+        || isEnabled(Feature.SPREADING)
+        || isEnabled(Feature.AFFINITY);
   }
 
   public boolean isEnabled(Feature feature) {

@@ -9,7 +9,6 @@ import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.relocation.Obstacle;
-import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -150,15 +149,8 @@ final class Anchors {
     ContextKey anchor = spec.handedDownFor();
     if (anchor != null && !context.isSystem() && plan.hasEffect() && !plan.isLarge()) {
       events.leader.incrementCounter("relocation.obstacles");
-      EventInput input = planner.createInput();
       events.relocation.recordObstacle(
-          new Obstacle(
-              plan,
-              anchor,
-              findRoutingContext(spec, planner),
-              context,
-              shard,
-              view -> events.runner.findDominator(input, view)));
+          new Obstacle(plan, anchor, findRoutingContext(spec, planner), context, shard));
     }
   }
 }

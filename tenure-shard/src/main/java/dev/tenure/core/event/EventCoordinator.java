@@ -61,11 +61,11 @@ public final class EventCoordinator {
     this.runner = runner;
     this.contendedUnits = contendedUnits;
     this.largeRuns = largeRuns;
-    this.localReads = new LocalReads(leader);
     this.snapshotReads = new SnapshotReads(leader, nodeState);
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
     this.relocation = new RelocationController(leader, nodeState, fetcher, this::startMove);
+    this.localReads = new LocalReads(leader, relocation);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
     this.diagnostics = new EventDiagnostics(leader, runner);
   }

@@ -55,10 +55,7 @@ public record Explanation(
     /** Returns claims with the keys of {@link #units}, and arbitrary guards. */
     ContextClaims createClaims() {
       return new ContextClaims(
-          shard,
-          context,
-          level,
-          units.stream().map(unit -> new Claim(unit.key(), Guard.PRESENT, Effect.NONE)).toList());
+          shard, context, level, units.stream().map(UnitUse::createClaim).toList());
     }
 
     private static ContextUse readFrom(ByteReader reader) {
@@ -82,6 +79,11 @@ public record Explanation(
   public record UnitUse(byte[] key, AccessMode mode, String guard, String effect) {
     /** A bound of this magnitude follows from the counter's type, and not from a comparison. */
     private static final long MIN_IMPLICIT_BOUND = 1 << 30;
+
+    /** Returns a claim that has only this one's key, and whether it writes. */
+    private Claim createClaim() {
+      return new Claim(key, Guard.PRESENT, effect.isEmpty() ? Effect.NONE : Effect.DELETE);
+    }
 
     private static UnitUse of(Claim claim) {
       String guard =

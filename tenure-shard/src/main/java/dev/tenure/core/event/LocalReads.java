@@ -5,6 +5,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.relocation.RelocationController;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayDeque;
@@ -23,10 +24,12 @@ public final class LocalReads {
   final Predicate<ContextKey> freeContexts;
 
   private final LeaderTerm leader;
+  private final RelocationController relocation;
   private final ArrayDeque<Event> unconfirmed = new ArrayDeque<>();
   private final Counters.Counter readCounter;
 
-  LocalReads(LeaderTerm leader) {
+  LocalReads(LeaderTerm leader, RelocationController relocation) {
+    this.relocation = relocation;
     this.leader = leader;
     this.readCounter = leader.getEnvironment().counters().getCounter("event.local_reads");
     AccessTable table = leader.getAccessTable();
@@ -40,6 +43,10 @@ public final class LocalReads {
   /** Adds {@code read}, whose run was in the current task, and which confirms with {@code end}. */
   void addRead(Event read, EventEnd end) {
     readCounter.increment();
+    ContextKey target = read.getPlanner().getRoutingContext();
+    if (target != null) {
+      relocation.recordLocalRead(target);
+    }
     unconfirmed.addLast(read);
     leader.requestTick();
     leader

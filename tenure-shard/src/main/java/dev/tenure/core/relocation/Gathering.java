@@ -7,7 +7,7 @@ import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
-import dev.tenure.core.relocation.DominatorSearch.Dominator;
+import dev.tenure.core.relocation.AncestorSearch.Ancestor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
@@ -17,14 +17,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves contended contexts that events need together to the shard of those events' dominator.
+ * Moves contended contexts that events need together to the shard of their nearest common ancestor.
  *
  * <p>An anchored event takes one shard's units last. A second contended unit elsewhere is held for
  * two replication rounds, which allows a few hundred events a second, and joins the two queues.
  *
  * <p>Destinations are totally ordered, by <em>precedence</em> and then by shard, and a gathered
  * context moves only to an earlier one. So no context moves back and forth. The precedence follows
- * the dominator's level. A large context precedes every dominator.
+ * the ancestor's level. A large context precedes every ancestor.
  */
 final class Gathering {
   private static final long PERIOD_NS = 1_000_000_000;
@@ -77,12 +77,16 @@ final class Gathering {
       scores.remove(context);
       List<ContextKey> own = listWrittenContexts(obstacle, leader.getShard());
       List<ContextKey> remote = listWrittenContexts(obstacle, obstacle.otherShard());
-      new DominatorSearch(
+      if (own.isEmpty() || remote.isEmpty()) {
+        return;
+      }
+      new AncestorSearch(
               leader,
               nodeState,
               fetcher,
-              obstacle.findDominator(),
-              dominator -> gatherContexts(dominator, own, obstacle.otherShard(), remote))
+              own.contains(obstacle.anchor()) ? obstacle.anchor() : own.getFirst(),
+              remote.contains(context) ? context : remote.getFirst(),
+              ancestor -> gatherContexts(ancestor, own, obstacle.otherShard(), remote))
           .continueSearch();
     }
   }
@@ -107,11 +111,10 @@ final class Gathering {
   }
 
   private void gatherContexts(
-      Dominator dominator, List<ContextKey> own, int otherShard, List<ContextKey> remote) {
+      Ancestor ancestor, List<ContextKey> own, int otherShard, List<ContextKey> remote) {
     // Unrelated events have the implicit root in common, and should not all meet on one shard.
-    int shard =
-        dominator.shard() >= 0 ? dominator.shard() : Math.min(leader.getShard(), otherShard);
-    Gather proposed = new Gather(shard, LARGE_PRECEDENCE + 1 + dominator.level(), own, List.of());
+    int shard = ancestor.shard() >= 0 ? ancestor.shard() : Math.min(leader.getShard(), otherShard);
+    Gather proposed = new Gather(shard, LARGE_PRECEDENCE + 1 + ancestor.level(), own, List.of());
     Gather earlier = findEarlierDestination(proposed);
     Gather chosen = earlier == null ? proposed : earlier;
     moveContexts(chosen, own);
@@ -150,6 +153,7 @@ final class Gathering {
   private void moveContexts(Gather destination, List<ContextKey> contexts) {
     if (destination.shard() != leader.getShard()) {
       moves.addMoves(
+          MoveQueue.Kind.GATHERED,
           new Relocation(
               destination.shard(),
               new Displacement.Cause(destination.precedence(), MIN_WRITES_PER_SECOND)),

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -39,9 +40,28 @@ final class MoveQueue {
   /** A move that has failed would most likely stop its contexts' events again, and fail again. */
   private static final long RETRY_DELAY_NS = 10_000_000_000L;
 
+  /** Why contexts move. Each kind has a counter. */
+  enum Kind {
+    GATHERED,
+    SPREAD,
+    ATTRACTED,
+    RETURNED;
+
+    String getCounterName() {
+      return "relocation." + name().toLowerCase(Locale.ROOT) + "_contexts";
+    }
+  }
+
+  /** What the contexts of one batch have in common. */
+  private record Goal(Kind kind, Relocation relocation) {
+    boolean isGathering() {
+      return kind == Kind.GATHERED;
+    }
+  }
+
   private final LeaderTerm leader;
   private final RelocationController.Mover mover;
-  private final SequencedMap<Relocation, Deque<ContextKey>> queuedRoots = new LinkedHashMap<>();
+  private final SequencedMap<Goal, Deque<ContextKey>> queuedRoots = new LinkedHashMap<>();
 
   /** The contexts whose move is queued or running, or has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
@@ -64,16 +84,17 @@ final class MoveQueue {
   }
 
   /** Queues those of {@code roots} that are movable and not moving. Gatherings go first. */
-  void addMoves(Relocation relocation, List<ContextKey> roots) {
+  void addMoves(Kind kind, Relocation relocation, List<ContextKey> roots) {
     List<ContextKey> added =
         roots.stream().filter(this::isMovable).filter(movingContexts::add).toList();
     if (added.isEmpty()) {
       return;
     }
-    Deque<ContextKey> queue = queuedRoots.computeIfAbsent(relocation, _ -> new ArrayDeque<>());
+    Goal goal = new Goal(kind, relocation);
+    Deque<ContextKey> queue = queuedRoots.computeIfAbsent(goal, _ -> new ArrayDeque<>());
     queue.addAll(added);
-    if (isGathering(relocation)) {
-      queuedRoots.putFirst(relocation, queue);
+    if (goal.isGathering()) {
+      queuedRoots.putFirst(goal, queue);
     }
     // The caller may be inside the access table or an attempt.
     leader.scheduleTask(0, this::startMoves);
@@ -82,8 +103,8 @@ final class MoveQueue {
   private void startMoves() {
     while (!queuedRoots.isEmpty()
         && runningCount
-            < (isGathering(queuedRoots.firstEntry().getKey()) ? MAX_RUNNING_MOVES : 1)) {
-      Map.Entry<Relocation, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
+            < (queuedRoots.firstEntry().getKey().isGathering() ? MAX_RUNNING_MOVES : 1)) {
+      Map.Entry<Goal, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
       List<ContextKey> roots = new ArrayList<>();
       long byteCount = 0;
       while (roots.size() < MAX_ROOTS_PER_MOVE
@@ -99,10 +120,10 @@ final class MoveQueue {
     }
   }
 
-  private void startMove(Relocation relocation, List<ContextKey> roots) {
+  private void startMove(Goal goal, List<ContextKey> roots) {
     runningCount++;
     mover.startMove(
-        SystemEvents.encodeRelocation(relocation, roots),
+        SystemEvents.encodeRelocation(goal.relocation(), roots),
         result -> {
           runningCount--;
           if (result == null) {
@@ -112,10 +133,10 @@ final class MoveQueue {
             leader
                 .getEnvironment()
                 .counters()
-                .getCounter(getCounterName(relocation))
+                .getCounter(goal.kind().getCounterName())
                 .add(SystemEvents.decodeMovedCount(result));
             roots.forEach(movingContexts::remove);
-            if (isGathering(relocation)) {
+            if (goal.isGathering()) {
               roots.forEach(this::announceContention);
             }
           }
@@ -129,16 +150,5 @@ final class MoveQueue {
     for (int shard = 0; shard < leader.getLinks().getShardCount(); shard++) {
       leader.sendMessage(shard, notice, Urgency.SOON);
     }
-  }
-
-  private static boolean isGathering(Relocation relocation) {
-    return relocation.cause() != null && relocation.cause().isGathering();
-  }
-
-  private static String getCounterName(Relocation relocation) {
-    if (relocation.cause() == null) {
-      return "relocation.returned_contexts";
-    }
-    return isGathering(relocation) ? "relocation.gathered_contexts" : "relocation.spread_contexts";
   }
 }

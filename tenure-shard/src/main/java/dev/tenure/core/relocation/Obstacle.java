@@ -1,9 +1,7 @@
 package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextKey;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param context the context on {@code otherShard} for which the event waits; or the anchor, if
  *     changes on its shard keep changing the event's part on {@code otherShard}
- * @param findDominator returns the event's dominator in a view, or null for the implicit root
  */
 public record Obstacle(
     Plan plan,
     ContextKey anchor,
     @Nullable ContextKey routingContext,
     ContextKey context,
-    int otherShard,
-    Function<StateView, @Nullable ContextKey> findDominator) {}
+    int otherShard) {}

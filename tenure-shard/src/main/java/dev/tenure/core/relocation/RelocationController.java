@@ -5,7 +5,9 @@ import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.ShardMessage.Gather;
+import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides the automatic moves of one shard's contexts, during one term. Event loop only.
  *
- * <p>Contention gathers, and load without contention spreads. Each move stores its way back, and
- * {@link Returns} takes it once the contexts are cold.
+ * <p>Contention gathers, load without contention spreads, and a context that one other shard uses
+ * most follows it. Each move stores its way back, and {@link Returns} takes it once the contexts
+ * are cold.
  */
 public final class RelocationController {
   /** Runs a system event on this shard, ahead of every queue. */
@@ -26,6 +29,7 @@ public final class RelocationController {
   private final LeaderTerm leader;
   private final Gathering gathering;
   private final Spreading spreading;
+  private final Affinity affinity;
   private final Returns returns;
 
   public RelocationController(
@@ -34,14 +38,18 @@ public final class RelocationController {
     this.leader = leader;
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
     this.spreading = new Spreading(leader, moves);
+    this.affinity = new Affinity(leader, nodeState.getCache(), moves);
     this.returns = new Returns(leader, moves);
     if (leader.getOptions().relocatesContexts()) {
       returns.startPeriod();
     }
   }
 
-  /** Reports the claims of a prepare from another shard. */
-  public void recordPrepare(List<ContextClaims> contexts) {
+  public void recordPrepare(Prepare prepare) {
+    List<ContextClaims> contexts = prepare.demand().contexts();
+    if (leader.isEnabled(Feature.AFFINITY)) {
+      affinity.recordUse(contexts, prepare.attempt().shard());
+    }
     returns.recordUse(contexts);
     if (leader.isEnabled(Feature.SPREADING)) {
       spreading.recordPrepare(contexts);
@@ -53,6 +61,14 @@ public final class RelocationController {
     returns.recordUse(contexts);
     gathering.recordUse(contexts);
     spreading.recordOwnEvent();
+    affinity.recordUse(contexts, leader.getShard());
+  }
+
+  /** Reports a read of {@code target} that has claimed nothing. */
+  public void recordLocalRead(ContextKey target) {
+    returns.recordRead(target);
+    spreading.recordOwnEvent();
+    affinity.recordLocalRead(target);
   }
 
   public void recordObstacle(Obstacle obstacle) {

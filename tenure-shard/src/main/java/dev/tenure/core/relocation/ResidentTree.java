@@ -5,7 +5,6 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,14 @@ public record ResidentTree(UnitStore store) {
     if (context.isSystem()) {
       return null;
     }
-    List<Unit> edges = store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, 2);
-    ContextKey owner = edges.size() == 1 ? UnitKeys.parseOwnerKey(edges.getFirst().key()) : null;
-    return owner != null && isResident(owner) ? owner : null;
+    List<ContextKey> owners = listOwners(context, 2);
+    return owners.size() == 1 && isResident(owners.getFirst()) ? owners.getFirst() : null;
+  }
+
+  List<ContextKey> listOwners(ContextKey context, int maxCount) {
+    return store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, maxCount).stream()
+        .map(edge -> UnitKeys.parseOwnerKey(edge.key()))
+        .toList();
   }
 
   /** Returns the way back of {@code context}, or null if it has not moved here automatically. */

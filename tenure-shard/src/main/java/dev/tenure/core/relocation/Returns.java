@@ -60,6 +60,13 @@ final class Returns {
     }
   }
 
+  void recordRead(ContextKey target) {
+    Group group = groups.get(target);
+    if (group != null && !group.cause.isGathering()) {
+      group.useCount++;
+    }
+  }
+
   /** Returns the groups that were cold in the last period, and starts the next. */
   void startPeriod() {
     Map<ContextKey, Group> nextGroups = new HashMap<>();
@@ -77,8 +84,8 @@ final class Returns {
           context, nextGroups.computeIfAbsent(record.root(), _ -> new Group(record.cause())));
     }
     groups = nextGroups;
-    coldContextsByOrigin.forEach(
-        (origin, contexts) -> moves.addMoves(new Relocation(origin, null), contexts));
+    coldContextsByOrigin.forEach((origin, contexts) ->
+        moves.addMoves(MoveQueue.Kind.RETURNED, new Relocation(origin, null), contexts));
     leader.scheduleTask(periodNs, this::startPeriod);
   }
 

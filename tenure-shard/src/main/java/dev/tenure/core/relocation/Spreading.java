@@ -126,7 +126,7 @@ final class Spreading {
         Integer.highestOneBit(Math.max(1, (int) (usesPerSecond / RETURN_RATE_DIVISOR)));
     Displacement.Cause cause =
         new Displacement.Cause(Displacement.Cause.NOT_GATHERED, minUsesPerSecond);
-    moves.addMoves(new Relocation(getHashShard(root), cause), List.of(root));
+    moves.addMoves(MoveQueue.Kind.SPREAD, new Relocation(getHashShard(root), cause), List.of(root));
   }
 
   private boolean isRootOfBusySubtree(ContextKey context, Map<ContextKey, Integer> counts) {

@@ -49,7 +49,6 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCursor;
-import dev.tenure.core.unit.ContextClaims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -184,14 +183,12 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     return SystemEvents.isDominatorRefresh(followUp);
   }
 
-  @Override
-  public void onPrepare(List<ContextClaims> contexts) {
-    events.getRelocation().recordPrepare(contexts);
-  }
-
   void handleMessage(Address sender, int fromShard, ShardMessage message) {
     switch (message) {
-      case Prepare prepare -> participant.handlePrepare(sender, prepare);
+      case Prepare prepare -> {
+        events.getRelocation().recordPrepare(prepare);
+        participant.handlePrepare(sender, prepare);
+      }
       case Commit commit -> participant.handleCommit(sender, commit);
       case Applied applied -> coordinator.handleApplied(fromShard, applied);
       case Answer answer -> coordinator.handleAnswer(fromShard, answer);

@@ -6,8 +6,10 @@ import static dev.tenure.system.backup.SimulatedBackups.takeBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.client.Outcome;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.scenario.ReturnChecker;
 import dev.tenure.testkit.workload.OrderWorkload;
 import dev.tenure.testkit.workload.orders.Shop;
 import java.io.IOException;
@@ -20,9 +22,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Backups whose cut has carried grants, and decisions with late effects. */
+/** Backups whose cut has carried grants, decisions with late effects, and gathered contexts. */
 class ContendedBackupTest {
   private static final int SENDER_COUNT = 8;
+  private static final String RESTORED_DISPLACEMENTS = "restored displacements";
 
   @Test
   void restoredClusterHasWholeOrdersDespiteFaults() {
@@ -33,7 +36,8 @@ class ContendedBackupTest {
             .mapToObj(ContendedBackupTest::runSeed)
             .toList();
 
-    for (String name : List.of("coordinator.adopted_grants", "coordinator.late_effects")) {
+    for (String name :
+        List.of("coordinator.adopted_grants", "coordinator.late_effects", RESTORED_DISPLACEMENTS)) {
       assertThat(counters).as(name).anyMatch(values -> values.getOrDefault(name, 0L) > 0);
     }
   }
@@ -49,8 +53,12 @@ class ContendedBackupTest {
       SimulatedCluster restored = restoreNewCluster(backup, 3);
       checkState(
           restored.getClient().call(OrderWorkload.SHOP, Shop::readState), acknowledgedReceipts);
+      Map<String, Long> counters = original.getCounters();
+      counters.put(
+          RESTORED_DISPLACEMENTS,
+          (long) ReturnChecker.checkReturns(restored, ProtocolOptions.DEFAULT));
       restored.checkInvariants();
-      return original.getCounters();
+      return counters;
     } catch (IOException | RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + " failed", e);
     }

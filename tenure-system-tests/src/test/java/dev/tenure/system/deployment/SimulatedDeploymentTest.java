@@ -8,6 +8,7 @@ import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Deployer;
@@ -23,6 +24,7 @@ import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.scenario.ReturnChecker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +71,26 @@ class SimulatedDeploymentTest {
     assertThat(adoptedCounts.stream().filter(count -> count > 0).count())
         .as("seeds with a grant adopted during the deployment")
         .isGreaterThan(SEED_COUNT / 2);
+  }
+
+  @Test
+  void contextsThatGatherDuringADeploymentReturnInTheNewVersion() {
+    int returnedCount = 0;
+    for (long seed = 1; seed <= 10; seed++) {
+      SimulatedCluster cluster = startCluster(seed);
+      JournalHistory history = new JournalHistory(cluster.getClient(), new SplittableRandom(seed));
+      CompletableFuture<ApplicationVersion> deployment = startDeployment(cluster, history);
+      for (int count = 0; count < 300 || !deployment.isDone(); count++) {
+        history.sendEvent(cluster.getClient());
+        cluster.runFor(Duration.ofMillis(1));
+      }
+
+      returnedCount += ReturnChecker.checkReturns(cluster, ProtocolOptions.DEFAULT);
+      assertThat(deployment).isCompletedWithValue(new ApplicationVersion(2, SECOND.getDigest()));
+      history.checkHistory(cluster.getClient(), cluster::await);
+      cluster.checkInvariants();
+    }
+    assertThat(returnedCount).isPositive();
   }
 
   @Test

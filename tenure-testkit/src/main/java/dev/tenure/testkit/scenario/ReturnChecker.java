@@ -16,19 +16,21 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Checks that every automatic move is undone once the load has ended. */
-final class ReturnChecker {
+public final class ReturnChecker {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private ReturnChecker() {}
 
-  static void checkReturns(SimulatedCluster cluster, ProtocolOptions options) {
+  /** Runs {@code cluster} until its displaced contexts have returned, and returns their count. */
+  public static int checkReturns(SimulatedCluster cluster, ProtocolOptions options) {
     if (!options.relocatesContexts()) {
-      return;
+      return 0;
     }
     cluster.runUntilSettled();
     Map<ContextKey, Integer> origins = readOrigins(cluster);
     origins.keySet().removeIf(context -> findResidence(cluster, context) < 0);
-    long deadlineNs = cluster.getSimulation().getNowNs() + TIMEOUT.toNanos();
+    long deadlineNs =
+        cluster.getSimulation().getNowNs() + 2 * options.returnPeriodNs() + TIMEOUT.toNanos();
     while (!readOrigins(cluster).isEmpty()) {
       if (cluster.getSimulation().getNowNs() >= deadlineNs) {
         throw new Violation("placement", "contexts have not returned: " + readOrigins(cluster));
@@ -46,6 +48,7 @@ final class ReturnChecker {
             "placement", context + " has returned to shard " + shard + ", expected " + origin);
       }
     });
+    return origins.size();
   }
 
   private static Map<ContextKey, Integer> readOrigins(SimulatedCluster cluster) {

@@ -122,6 +122,8 @@ class DryRunTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.builder(code)
           .configureNodes(config -> config.setPlacement(PlacementPolicy.SCATTER))
+          // Contention would otherwise move the show to its theater.
+          .configureNodes(config -> config.setDisabledFeatures(List.of("gathering")))
           .start();
   private final TenureClient client = cluster.getClient();
   private final Ref<Theater> theater = client.create(Theater::new, "main");

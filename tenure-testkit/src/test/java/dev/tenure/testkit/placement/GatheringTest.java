@@ -8,15 +8,18 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.commit.ProtocolOptions;
+import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.NodeConfig;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +96,11 @@ class GatheringTest {
       return ++caller.count + (isFirst ? ++first.count : ++second.count);
     }
 
+    /** Takes numbers from the first sequence's first two members. */
+    public long takeMemberNumbers() {
+      return ++first.members.get(0).count + ++first.members.get(1).count;
+    }
+
     public long takeBothNumbers(Sequence caller) {
       return ++caller.count + takeNumbers();
     }
@@ -110,7 +118,7 @@ class GatheringTest {
   }
 
   @Test
-  void contendedSequencesMoveToTheShardOfTheirDominatorAndReturn() {
+  void contendedSequencesMoveToTheShardOfTheirOwnerAndReturn() {
     SimulatedCluster cluster = startCluster(_ -> {});
 
     assertThat(takeNumbers(cluster, 2_000, Duration.ofMillis(1)))
@@ -121,6 +129,48 @@ class GatheringTest {
     cluster.runFor(RETURN_PERIOD.multipliedBy(2));
     assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
     assertThat(cluster.getClient().call(ISSUER, Issuer::takeNumbers)).isEqualTo(4_002);
+  }
+
+  @Test
+  void contextsGatherAtTheirNearestCommonAncestorAndNotAtTheTarget() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    List<Ref<Sequence>> members = List.of(Ref.of(Sequence.class, "a"), Ref.of(Sequence.class, "b"));
+    for (int shard = 0; shard < members.size(); shard++) {
+      cluster.getClient().call(FIRST, Sequence::addMember, members.get(shard).getId());
+      moveContext(cluster, members.get(shard), shard);
+    }
+
+    runEvents(
+        cluster,
+        500,
+        Duration.ofMillis(1),
+        _ -> cluster.getClient().submit(ISSUER, Issuer::takeMemberNumbers));
+
+    assertThat(members).extracting(cluster::findHomeShard).containsOnly(FIRST_SHARD);
+  }
+
+  @Test
+  void failedMoveIsRetriedOnlyAfterADelay() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    PacketFilter moves =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.findShardMessage() instanceof ShardMessage.Prepare prepare
+                    && prepare.demand().contexts().stream()
+                        .anyMatch(claims -> claims.context().equals(SystemContexts.DISPLACEMENTS)));
+    submitEvents(cluster, 50, Duration.ofMillis(1), _ -> submitTakeNumbers(cluster));
+    cluster.runUntil(
+        () -> cluster.getCounters().getOrDefault("relocation.failed_moves", 0L) == 2,
+        "the moves of both sequences have failed");
+    moves.stopCapture();
+
+    takeNumbers(cluster, 50, Duration.ofMillis(1));
+    assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+
+    cluster.runFor(Duration.ofSeconds(10));
+    takeNumbers(cluster, 100, Duration.ofMillis(1));
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
   }
 
   @Test

@@ -1,0 +1,29 @@
+# A shared context follows the owner that uses it most
+
+## Problem
+A shared context is placed by hash, so nearly every event of an owner that uses it needs two shards. With students beside one of their departments, a third of `opening` would need one shard.
+A load whose student ids were chosen to hash there had raised 40 nodes from 62,000 to 92,000 requests/s.
+
+## Options
+The figures are from single runs in the simulator with CPU time charged, on 12 nodes at 20,000 requests/s.
+
+**Place by ownership alone, without traffic.** I moved 32,000 students to their first department, and ran `opening` with a new client.
+
+| | p99 in seconds 1, 2, 3 | runs per request | busiest loop |
+| --- | --- | --- | --- |
+| By hash | 6, 6, 6 ms | 1.0 | 27, 27, 26% |
+| Beside a department | 12, 9, 8 ms | 2.2, 1.6, 1.3 | 46, 44, 42% |
+
+A client sends a student's first request to the hash shard, which must fetch the student and adds a participant. The earlier gain came from the ids, which made the hash right.
+In the full `opening` a student sends about two requests, so clients would never learn. It also adds the students' requests to the hottest shard. Not built: it needs a directory in the client.
+
+**Follow any anchor.** A context apart from its owners moved to the shard whose handed-down events used it most. In `last_seats` under `scatter`, beside [gathering](gathering.md), p99 was 105 against 117 ms in one run and 187 against 128 in another,
+with one second of 697 ms. Without gathering it was 281 against 225. No gain, and removed.
+
+**Follow an owner, by traffic.** Chosen. The context's shard samples one event in seven, and takes a majority vote on their coordinators. Reads of the context at home vote too.
+It moves once three quarters come from a shard that has one of its owners, which takes about 40 events within 2 s.
+
+## Cost and gain
+In `AffinityTest`, the busy owner's events then need one shard instead of two. `opening` is unaffected: its events run at the student, so no student moves. No gain in rate was measured.
+
+A context that has moved stays until it is [cold](returning-moved-contexts.md), even if another owner becomes busier. That rules out oscillation.
