@@ -1,5 +1,7 @@
 # The client's limiter, and announced results
 
+[A sudden overload](sudden-overload.md) supersedes "What remains".
+
 ## Problem
 A client had a throttle after refusals, a request window for a lagging leader, and two resend budgets. Three bugs remained:
 [a longer round trip caused refusals](bugs/increased-round-trip-causes-refusals.md), [a saturated uplink left outcomes unknown](bugs/saturated-uplink-leaves-outcomes-unknown.md),

@@ -1,5 +1,7 @@
 # One bound on running events
 
+[A sudden overload](sudden-overload.md) adds a rule for a busy loop, and supersedes the one for its evictions.
+
 ## Problem
 Flow control took ordinary contention for thrashing. When many exact reads each waited one round at a different context, the window shrank to 4,
 and the delay became refusals. A throwaway patch with a fixed window gave a p99 of 23 ms instead of 316 ms on that traffic, in a simulator that charged measured CPU time.
