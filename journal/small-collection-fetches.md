@@ -34,5 +34,9 @@ Repeated runs in the marketplace's `steady`, on 6 nodes at 1,000/s for 20 s and 
 | `exportInventory`, in the audit | 12,551 | 4,735 |
 
 Those runs shared their cores with builds, so their times are no figures. The second was the worse one: p99 1,653 ms and 2,427 refusals, against 174 ms and 1,165.
+Four more runs of the second build there gave from 153 to 900 ms, and from 983 to 2,860 refusals.
+
+On 40 nodes and 32 cores at 5,000/s, one checked run each, a request made 2.4 fetches and 3.0 runs before, and 1.4 and 2.1 after.
+The first run had 8 cores of steal and the second 2, so their p99 of 805 and 61 ms cannot be compared. At 10,000/s the marketplace still refuses about 850/s, with one loop 97% busy.
 
 What remains are mostly first reads of a context, and a product's page that its client sends to a shard where it does not live.
