@@ -40,6 +40,7 @@ It stays so down to twice the median.
 | simulated, 12 nodes, slices of 1 ms | 3 | 9 | 7 |
 
 The simulated p99 stays above 1.5 times its usual value. The starved node is still a follower, and no longer hides the other follower's slow syncs: the p99 is as high after its crash.
+With the final rule, one more real run was marked after 3 s, and had 11 to 15 ms from 5 s on, against 8 to 12, in all but one second.
 Real steal was not tested, since it cannot be caused from inside a machine.
 
 ## A wrong guess
@@ -50,5 +51,5 @@ Two more came from the rule's first version, which counted a node without a repo
 
 - **An idle loop says nothing about its machine.** At a load average of 70, a process test's one working node waited 1,210 µs and its five idle ones under 80. It was avoided, and stayed so for three minutes.
   Now every loop whose replicas have 200 messages/s reports, only those are compared, and a verdict lapses with the load.
-- **A median is a step.** When all simulated nodes were throttled and overloaded at once, the one with the shortest iterations filled its window first, and was avoided in 11 of 16 runs. The handovers left outcomes unknown.
+- **A median is a step.** When all simulated nodes were throttled and overloaded at once, the one with the shortest iterations filled its window first, and was avoided in 10 of 16 runs. The handovers left outcomes unknown.
   The comparison now includes the median node's mean of long stalls, and none is avoided in 20.

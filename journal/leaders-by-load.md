@@ -42,6 +42,9 @@ Simulated, in `LeaderLoadTest`:
 | A hot shard's leader crashes | Its successor leads no other shard 8 s later |
 | A restarted node gets a third of a core | It leads nothing until that ends |
 
+Removing the rule for displaced shards leaves 8 and 4 leaders a node, and removing the stagger returns 4 at once. The rules for a saturated loop and a starved node each fail their test too when removed.
+The main job on 40 nodes, with 3.2 cores of steal, had 5 handovers against 3 to 8 before, and no node was avoided (one run).
+
 Three real nodes on one busy core each, at 2,500 requests/s, in a single run: the slowest request of an evacuation, a shed and two returns took 184 ms. Two of those seconds had a p99 of 170 and 128 ms, against 8 to 16 otherwise.
 In the simulator a handover costs at most 17 ms, so the cause is probably code that runs for the first time; that was not profiled. Nothing was measured between machines.
 
