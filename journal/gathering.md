@@ -86,10 +86,20 @@ Connected contention ends on one loop. The reads of the gathered contexts go the
 | and the broadcasts and the sender's fetches | 10,000/s | 47% | 91, 55% |
 | the same | 5,000/s | 3%; p99 908 ms | 82, 37% |
 
-**The simulator's costs were too low.** The convoy is gone, but the root's loop is full at about 5,000 requests/s. In the simulator it serves over half of the reads, and runs a handed-down checkout two to three times.
+Those short runs are mostly compilation. Longer ones of `steady`, with fewer fetches for each request:
+
+| offered | result | busiest loops |
+| --- | --- | --- |
+| 10,000/s, colocation, 5 + 8 s | 4,793/s answered, 54% refused | 86, 57% |
+| 10,000/s, 5 + 30 s | 8,805/s answered; 8.5% refused once warm; p99 771 ms | 97, 33% |
+| 5,000/s, 5 + 20 s, 2 cores of steal | refusals only in the warm-up; p99 61 ms | 72, 30% |
+
+**The simulator's costs were too low.** The convoy is gone, but the root's loop is full at about 9,000 requests/s of `steady`, and at 5,000 of `flash_sale` on new JVMs. In the simulator it serves over half of the reads, and runs a handed-down checkout two to three times.
 A profile of that loop is flat: runs take 27 to 40%, in code that the optimizing compiler has not yet reached, and nothing else over 8%. On 5 nodes of a busy machine, of its time in runs of checkouts, 40% is for first runs, 37% follows a stale plan and 23% a fetch.
 
-What is left to try: prepare the sender's third shards without a first run; gather fewer contexts once the destination is saturated, since its delays look like obstacles; run the anchor's queue as one batch.
+I guessed that a saturated destination gathers too much, since its delays look like obstacles. With that loop 99% busy in the simulator, a fourfold threshold raised the refusals from 883 to 8,391. So it gathers too little, if anything.
+
+What is left to try: prepare the sender's third shards without a first run, or run the anchor's queue as one batch.
 
 ## Tests
 `GatheringTest`, `ColocationIssueTest`, `ContentionBacklogTest`. `ContentionRefusalsTest` now commits 20,000 events a second on 200 contexts without a refusal.

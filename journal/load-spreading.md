@@ -61,6 +61,7 @@ On 3 real nodes of 10 loops and 32 cores, with syncs of 0.8 to 1.4 ms and no ste
 
 ## Decision
 On by default, but only after 4 s at 95%, when the alternative is refusals. It moves only subtrees in at least 1 of 1,024 prepares, one batch at a time.
+With that trigger, the step to 100,000/s spread nothing, and saturation rose from 118,800 to 130,500/s after 2,500 contexts had moved, in one run. That is half the gain of moving every subtree.
 A shard must receive four prepares for each event of its own. Otherwise either all shards are equally busy, or it coordinates contended events, which are faster together.
 
 Spreading skips every context that has a way back, so it never undoes a gathering. A gathering may take a spread context, which keeps its origin.
