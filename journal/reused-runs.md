@@ -29,6 +29,10 @@ A reused run needs none: it is only a plan, and every guard is validated as befo
 
 Two changes let a burst on a quiet shard carry grants at all. An answer to a prepare now counts as a sign of life, like one to a hand-down, and a grant tells the node its leader's term.
 
+**That argument missed one thing,** which a review found. A final field has no guard but its context's incarnation, and both runs had one time and seed.
+So a context that each run creates with other final fields had one incarnation. A node could cache it from a decision that is lost with its term, and a resent hand-down could then commit the other run.
+The second run now has the next seed, as a plan after a staged one has.
+
 ## What it costs
 A sender runs a handed-down event twice, and the message grows by about a kilobyte. The owner no longer runs it, so the cluster's total is about equal.
 An exact counter, such as an invoice number, gains nothing, and its runs are not sent. Nor are those that read the time or send a follow-up.
