@@ -31,3 +31,19 @@ By the cost of a run that is about a tenth of the CPU. A queue for each student 
 ## Under `scatter`
 The quota's owner must prepare the course and the section on other shards, 2.5 for each event, which saturates its loop in the simulation. Collecting those grants at the sender would move that work away.
 But the grants would then reach the anchor out of order, and one watermark for each sender would no longer suffice. It was not built.
+
+## A contended caller
+In `student_scripts`, one student sends 1,200 requests a second. With a minimum tick of 1.5 ms the simulation collapsed, although it had not with 0.25 ms. That student's requests waited for each other at a section,
+which marked the section. Each was then handed there, and held the student across a round trip, where before it had held it for no time.
+
+| simulated, 40 nodes, 20,000 requests/s, one run each | p50/p99 |
+| --- | --- |
+| as it was | 20/213 ms |
+| without handing down near a limit | 19/357 ms |
+| without gathering; also without carried grants | 10/594 ms; 9/630 ms |
+| without gathering, and with no hand-down at all | 9/19 ms |
+| **An event whose routing context is contended sets no mark, and is handed down only by an existing one.** Chosen | 9/30 ms; 9/22 ms in its final form |
+| Such an event is never handed down | 12/46 ms, with 60 contexts gathered |
+
+The last rule would also let one busy caller hold a department's quota across round trips.
+A wait for a field that the event reads exactly still hands it down. Without that exception, pairs of exact counters were never gathered, and `stepOnManyPairsSettlesWithinASecond` failed.

@@ -60,3 +60,4 @@ The two runs are some commits apart; "after" also hands down near a limit.
 - An owner with a fifth of its normal CPU spends it on refusals. Each quick refusal frees its sender's window for the next hand-down, so in the simulation it finished 1,800 events a second and refused 4,200.
   Its queue is bounded by the senders' windows now, and could leave all refusing to them. That was not tried.
 - In that run, requests for other departments had p97 of 11 to 18 ms, and p99 of 48 to 78 ms. The slow ones are probably the 1.25% whose student lives on the owner's shard.
+- Before the hand-down near a limit, a checked run of 22 s had p99 of 26 to 58 ms in its undisturbed seconds. A pause of the owner's node cost a request up to 1,117 ms, and a kill 991 ms.

@@ -10,9 +10,12 @@ import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.relocation.Obstacle;
 import dev.tenure.core.schema.Invocation;
+import dev.tenure.core.unit.ClaimCodec.GuardTag;
+import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +89,8 @@ final class Anchors {
     }
     recordObstacle(spec, plan, planner, context, wait.position().shard());
     byte[] contendedKey = wait.contendedKey();
-    if (contendedKey == null) {
+    if (contendedKey == null
+        || (hasContendedCaller(spec, planner) && !readsExactly(plan, context, contendedKey))) {
       return false;
     }
     events.contendedUnits.markUnit(context, contendedKey, events.leader.getNowNs());
@@ -113,6 +117,31 @@ final class Anchors {
     if (contendedKey != null && !SystemContexts.isSharedTable(context) && !wait.isOutranked()) {
       events.contention.recordWait(context, contendedKey);
     }
+  }
+
+  /**
+   * Returns whether the event's routing context is on this shard and contended. Another coordinator
+   * would hold it across a round trip, and the event probably waits only for that caller's others.
+   */
+  private boolean hasContendedCaller(EventSpec spec, Planner planner) {
+    ContextKey caller = planner.getRoutingContext();
+    return spec.handedDownFor() == null
+        && caller != null
+        && planner.getRoutingShard() == events.leader.getShard()
+        && events.contention.isContended(caller);
+  }
+
+  /** Two such units on two shards must be gathered, which only a handed-down event starts. */
+  private boolean readsExactly(Plan plan, ContextKey context, byte[] key) {
+    for (ContextClaims claims : plan.contexts()) {
+      if (claims.context().equals(context)) {
+        ClaimCursor claim = events.leader.borrowCursor().moveTo(claims);
+        return claim.advanceTo(key)
+            && claim.getGuardTag() == GuardTag.EXACT
+            && claim.isKeyOfKind(UnitKeys.FIELDS);
+      }
+    }
+    return false;
   }
 
   /**

@@ -133,6 +133,14 @@ final class ContentionMonitor {
     }
   }
 
+  /** Returns whether a unit of {@code context}, which lives on this shard, is contended. */
+  boolean isContended(ContextKey context) {
+    Period period = periods.get(context);
+    return period != null
+        && period.contendedKey != null
+        && leader.getNowNs() - period.startNs < 2 * PERIOD_NS;
+  }
+
   private void notifyShard(int shard, ContextKey context, Period period) {
     if (period.contendedKey != null && period.notifiedShards.add(shard)) {
       Contended notice = new Contended(context, period.contendedKey);

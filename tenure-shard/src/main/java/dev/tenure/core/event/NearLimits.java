@@ -37,7 +37,18 @@ final class NearLimits {
         found = claims;
       }
     }
-    return found;
+    return found == null || hasContendedOwnContext(plan, events) ? null : found;
+  }
+
+  /** Another coordinator would hold such a context across a round trip. */
+  private static boolean hasContendedOwnContext(Plan plan, EventCoordinator events) {
+    for (ContextClaims claims : plan.contexts()) {
+      if (claims.shard() == events.leader.getShard()
+          && events.contention.isContended(claims.context())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -243,6 +243,29 @@ class HandedRunTest {
     assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isEqualTo(3);
   }
 
+  @Test
+  void eventsOfAContendedCallerStayAtItsShard() {
+    ContextKey section = cluster.createContext(3, 1);
+    Gate decision = cluster.holdMessages(2, SENDER, ShardMessage.Commit.class);
+    cluster.submitEvent(2, run -> run.incrementField(student, 0)).awaitResult();
+    List<Call> earlier =
+        IntStream.range(0, 12)
+            .mapToObj(_ -> submitEvent(run -> run.incrementField(student, 0)))
+            .toList();
+    cluster.clock.runFor(5);
+    decision.deliverMessages();
+    earlier.forEach(Call::awaitResult);
+
+    Script takeSeat = run -> run.incrementField(student, 0) + run.addBelowLimit(section, 0, 2);
+    List<Call> calls = IntStream.range(0, 10).mapToObj(_ -> submitEvent(takeSeat)).toList();
+
+    assertThat(calls.stream().map(call -> call.awaitReply().status()).toList())
+        .filteredOn(status -> status == Reply.Status.COMMITTED)
+        .hasSize(2);
+    assertThat(cluster.countMessages(3, SENDER, ShardMessage.Waiting.class)).isGreaterThan(1);
+    assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isZero();
+  }
+
   private long enroll(ScriptedRun run, ContextKey enrolled) {
     return run.incrementField(enrolled, 0) + run.addBelowLimit(hot, 0, LIMIT);
   }
