@@ -51,7 +51,12 @@ final class CheckRun {
           "read.shared_runs",
           "read.fallbacks",
           "coordinator.late_effects",
-          "coordinator.adopted_grants");
+          "coordinator.adopted_grants",
+          "event.local_reads",
+          "event.reused_runs",
+          "relocation.gathered_contexts",
+          "relocation.returned_contexts",
+          "topic.published_messages");
 
   record Report(History history, List<Violation> violations) {}
 
@@ -102,7 +107,9 @@ final class CheckRun {
   }
 
   private void testCluster() throws IOException {
-    try (LocalCluster cluster = startCluster("cluster", settings.nodeCount())) {
+    try (LocalCluster cluster = startCluster("cluster", settings.nodeCount());
+        MessageReader messages = new MessageReader(cluster, MessageReader.LIVE_SUBSCRIPTION)) {
+      new MessageReader(cluster, MessageReader.ARCHIVE_SUBSCRIPTION).close();
       createContexts(cluster);
       NodeFaults faults = new NodeFaults(cluster, recorder);
       try (LoadDriver driver = new LoadDriver(settings, cluster, recorder)) {
@@ -118,7 +125,7 @@ final class CheckRun {
       recorder.logEvent("KILL of all nodes");
       cluster.killAllNodes();
       cluster.startStoppedNodes();
-      try (SnapshotReader reader = new SnapshotReader(cluster, recorder)) {
+      try (SnapshotReader reader = new SnapshotReader(cluster, recorder, messages)) {
         reader.recordSnapshot("the final state", new Interval(Interval.getNowUs(), Long.MAX_VALUE));
       }
       faults.requireRunningNodes();
@@ -206,7 +213,8 @@ final class CheckRun {
     String name = "restored-" + backup.file().getFileName();
     try (LocalCluster cluster = startCluster(name, 1)) {
       new CommandLineTool(cluster).requireSuccess("restore", backup.file());
-      try (SnapshotReader reader = new SnapshotReader(cluster, recorder)) {
+      try (MessageReader messages = new MessageReader(cluster, MessageReader.ARCHIVE_SUBSCRIPTION);
+          SnapshotReader reader = new SnapshotReader(cluster, recorder, messages)) {
         reader.recordSnapshot(name, backup.interval());
       }
     }

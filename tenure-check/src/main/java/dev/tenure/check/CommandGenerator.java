@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Draws commands. A few cells are far busier than the rest. */
 final class CommandGenerator {
@@ -62,6 +63,8 @@ final class CommandGenerator {
       return new Command(token, drawSteps(true), Action.ABORT, 0, 0);
     } else if (percentile >= 90) {
       return drawLargeRead(token);
+    } else if (percentile >= 82) {
+      return drawCellRead(token);
     }
     List<Step> steps =
         percentile < 40
@@ -84,6 +87,16 @@ final class CommandGenerator {
       }
     }
     return new Command(token, steps, Action.READ_ABSENT_KEYS, firstCell, ABSENT_KEY_COUNT);
+  }
+
+  /** Reads the registers that a cell stores itself, which are on one shard. */
+  private Command drawCellRead(long token) {
+    int cell = drawCell();
+    List<Step> steps =
+        Stream.of(Storage.FIELD, Storage.MAP_ENTRY, Storage.KEY_RANGE)
+            .map(storage -> Step.of(new Register(cell, storage), false))
+            .toList();
+    return new Command(token, steps, Action.READ_CELL, cell, 0);
   }
 
   private List<Step> drawSteps(boolean hasWrite) {

@@ -1,5 +1,6 @@
 package dev.tenure.check;
 
+import dev.tenure.check.application.Cell;
 import dev.tenure.check.application.Command;
 import dev.tenure.check.application.Result;
 import dev.tenure.check.application.Table;
@@ -42,8 +43,12 @@ final class HttpCaller implements AutoCloseable {
   }
 
   Answer sendCommand(int node, Command command, @Nullable String idempotencyKey) {
+    String path =
+        command.action() == Command.Action.READ_CELL
+            ? "Cell/" + Cell.getRef(command.cell()).getId() + "/readRegisters"
+            : "Table/" + Table.getRef(command.token()).getId() + "/execute";
     HttpRequest.Builder request =
-        createRequest(node, "contexts/Table/" + Table.getRef(command.token()).getId() + "/execute")
+        createRequest(node, "contexts/" + path)
             .POST(
                 HttpRequest.BodyPublishers.ofString(
                     JSON.writeValueAsString(List.of(command.toArgument()))));

@@ -1,6 +1,7 @@
 package dev.tenure.check;
 
 import dev.tenure.check.application.AbortException;
+import dev.tenure.check.application.Cell;
 import dev.tenure.check.application.Command;
 import dev.tenure.check.application.Result;
 import dev.tenure.check.application.Table;
@@ -27,7 +28,11 @@ final class JavaCaller {
   static Reply sendCommand(TenureClient client, Command command) {
     return awaitReply(
         false,
-        () -> client.submit(Table.getRef(command.token()), Table::execute, command.toArgument()));
+        () ->
+            command.action() == Command.Action.READ_CELL
+                ? client.submit(Cell.getRef(command.cell()), Cell::readRegisters, command)
+                : client.submit(
+                    Table.getRef(command.token()), Table::execute, command.toArgument()));
   }
 
   static Answer lookUpOutcome(TenureClient client, Outcome.Unknown<?> unknown) {

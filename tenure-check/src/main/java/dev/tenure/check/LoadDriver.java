@@ -87,7 +87,10 @@ final class LoadDriver implements AutoCloseable {
         random.nextInt(20) == 0
             ? client.withExclusiveAdmission()
             : client.withShard(random.nextInt(settings.getShardCount()));
-    JavaCaller.Reply reply = JavaCaller.sendCommand(view, command);
+    // A read is local only if it is sent to its cell's shard.
+    JavaCaller.Reply reply =
+        JavaCaller.sendCommand(
+            command.action() == Command.Action.READ_CELL ? client : view, command);
     request.answers().add(reply.answer());
     Outcome.Unknown<?> unknown = reply.unknown();
     if (unknown != null) {

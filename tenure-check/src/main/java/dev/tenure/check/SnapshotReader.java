@@ -23,13 +23,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Reads the whole state of a cluster that gets no load. */
 final class SnapshotReader implements AutoCloseable {
-  private static final Duration FOLLOW_UP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Pattern DEAD_LETTER = Pattern.compile(Cell.DEAD_LETTER_PREFIX + "(\\d+)");
   private static final int REPEATED_KEY_COUNT = 100;
   private static final long MAX_KEY_AGE_US = Duration.ofMinutes(4).toNanos() / 1000;
@@ -37,22 +38,26 @@ final class SnapshotReader implements AutoCloseable {
   private final TenureClient client;
   private final CommandLineTool tool;
   private final Recorder recorder;
+  private final MessageReader messages;
 
-  SnapshotReader(LocalCluster cluster, Recorder recorder) throws IOException {
+  SnapshotReader(LocalCluster cluster, Recorder recorder, MessageReader messages)
+      throws IOException {
     this.client = TenureClient.connect(cluster.getDescriptorFile());
     this.tool = new CommandLineTool(cluster);
     this.recorder = recorder;
+    this.messages = messages;
   }
 
   /**
-   * Records the state once its follow-ups have run, which must be that of an instant in {@code
-   * interval}. Then repeats the last idempotency keys that committed before it.
+   * Records the state once its follow-ups have run and its messages have arrived. It must be that
+   * of an instant in {@code interval}. Then repeats the last idempotency keys that committed before
+   * it.
    */
   void recordSnapshot(String name, Interval interval) throws IOException {
     Threads.sleepFor(CommandGenerator.MAX_TIMER_DELAY);
     long startNs = System.nanoTime();
     Snapshot snapshot = readSnapshot(name, interval);
-    while (lacksFollowUps(snapshot) && System.nanoTime() - startNs < FOLLOW_UP_TIMEOUT.toNanos()) {
+    while (lacksDeliveries(snapshot) && System.nanoTime() - startNs < DELIVERY_TIMEOUT.toNanos()) {
       snapshot = readSnapshot(name, interval);
     }
     recorder.snapshots.add(snapshot);
@@ -65,11 +70,12 @@ final class SnapshotReader implements AutoCloseable {
     client.close();
   }
 
-  private boolean lacksFollowUps(Snapshot snapshot) {
+  private boolean lacksDeliveries(Snapshot snapshot) {
     History history =
         new History(List.copyOf(recorder.requests), List.of(), List.of(), List.of(snapshot));
     return HistoryChecker.findViolations(history).stream()
-        .anyMatch(violation -> violation.promise() == Violation.Promise.FOLLOW_UPS);
+        .map(Violation::promise)
+        .anyMatch(Set.of(Violation.Promise.FOLLOW_UPS, Violation.Promise.MESSAGES)::contains);
   }
 
   private Snapshot readSnapshot(String name, Interval interval) throws IOException {
@@ -94,7 +100,8 @@ final class SnapshotReader implements AutoCloseable {
             .results()
             .map(match -> Long.parseLong(match.group(1)))
             .toList();
-    return new Snapshot(name, interval, result.version(), tokens, cells, deadLetterTokens);
+    return new Snapshot(
+        name, interval, result.version(), tokens, cells, deadLetterTokens, messages.copyMessages());
   }
 
   /** Repeats a read that is refused, as one may be while follow-ups drain. */

@@ -50,6 +50,14 @@ public class Cell {
     return new CellState(counter, new HashMap<>(deliveryCounts), new ArrayList<>(earlyTokens));
   }
 
+  public Result readRegisters(Command command) {
+    List<Long> tokens = new ArrayList<>();
+    for (Step step : command.steps()) {
+      tokens.add(readToken(step.register().storage()));
+    }
+    return new Result(Version.getNumber(), tokens, false);
+  }
+
   public void recordDelivery(long token, Instant dueTime) {
     deliveryCounts.merge(token, 1, Integer::sum);
     if (Tenure.getTime().isBefore(dueTime)) {

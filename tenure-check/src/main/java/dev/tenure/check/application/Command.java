@@ -23,7 +23,9 @@ public record Command(long token, List<Step> steps, Action action, int cell, lon
     /** Cancels the timer of the command whose token is {@code argument}. */
     CANCEL,
     /** Looks up {@code argument} absent keys of the cell, which makes the event a large read. */
-    READ_ABSENT_KEYS
+    READ_ABSENT_KEYS,
+    /** Nothing, but the target is the cell, so the event can be a local read. */
+    READ_CELL
   }
 
   /**
@@ -38,5 +40,10 @@ public record Command(long token, List<Step> steps, Action action, int cell, lon
 
   public boolean hasWrite() {
     return steps.stream().anyMatch(Step::isWrite);
+  }
+
+  /** Whether each write publishes the token, with its register as the key. Two in five do. */
+  public boolean hasMessages() {
+    return token % 5 >= 3;
   }
 }

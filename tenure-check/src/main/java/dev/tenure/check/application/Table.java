@@ -14,6 +14,7 @@ import java.util.Map;
 @Context
 public class Table {
   public static final int COUNT = 4;
+  public static final String TOPIC = "writes";
 
   private static final int FIND_BY_ID_PERIOD = 3;
 
@@ -45,12 +46,15 @@ public class Table {
       tokens.add(cell.readToken(step.register().storage()));
       if (step.isWrite()) {
         cell.writeToken(step, token);
+        if (command.hasMessages()) {
+          Tenure.publish(TOPIC, step.register().toString(), token);
+        }
       }
     }
     boolean isAborted = false;
     boolean wasTimerCancelled = false;
     switch (command.action()) {
-      case NONE -> {}
+      case NONE, READ_CELL -> {}
       case ABORT -> isAborted = true;
       case INCREMENT ->
           isAborted = !getCell(command.cell(), token).tryIncrement(command.argument());

@@ -17,6 +17,7 @@ public final class HistoryChecker {
     transactions.forEach(stateChecker::checkOwnership);
     stateChecker.checkCounterLimits();
     history.snapshots().forEach(stateChecker::checkSnapshot);
+    history.snapshots().forEach(stateChecker::checkMessages);
     return violations;
   }
 }

@@ -9,6 +9,8 @@ import java.util.Map;
  * The whole state of an idle cluster: the one under test at the end, or a restored one.
  *
  * @param interval when the state was read, or when its backup was taken
+ * @param messages for each key, the tokens that a subscriber got, in the order of their first
+ *     arrival
  */
 public record Snapshot(
     String name,
@@ -16,4 +18,5 @@ public record Snapshot(
     int version,
     Map<Register, Long> tokens,
     List<CellState> cells,
-    List<Long> deadLetterTokens) {}
+    List<Long> deadLetterTokens,
+    Map<String, List<Long>> messages) {}

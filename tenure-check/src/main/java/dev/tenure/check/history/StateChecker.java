@@ -1,5 +1,7 @@
 package dev.tenure.check.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.check.application.CellState;
 import dev.tenure.check.application.Command;
 import dev.tenure.check.application.Command.Action;
@@ -98,7 +100,7 @@ final class StateChecker {
             expectedDeliveries.merge(command.argument(), -1, Integer::sum);
           }
         }
-        case NONE, ABORT, READ_ABSENT_KEYS -> {}
+        case NONE, ABORT, READ_ABSENT_KEYS, READ_CELL -> {}
       }
     }
     Map<Long, Integer> counters = new HashMap<>();
@@ -126,6 +128,25 @@ final class StateChecker {
         snapshot.name() + ": the dead letter count of token",
         deadLetters,
         expectedDeadLetters);
+  }
+
+  /** Each register's messages must be its publishing writes up to the snapshot, in their order. */
+  void checkMessages(Snapshot snapshot) {
+    snapshot
+        .tokens()
+        .forEach((register, lastToken) -> {
+          List<Long> expected =
+              order.listWrittenTokens(register, lastToken).stream()
+                  .filter(token -> requireNonNull(commits.get(token)).command().hasMessages())
+                  .toList();
+          List<Long> actual = snapshot.messages().getOrDefault(register.toString(), List.of());
+          if (!actual.equals(expected)) {
+            report(
+                Promise.MESSAGES,
+                "%s: the messages of %s are %s, expected %s"
+                    .formatted(snapshot.name(), register, actual, expected));
+          }
+        });
   }
 
   private void addEdge(Map<Integer, Integer> edges, Register register, long token) {

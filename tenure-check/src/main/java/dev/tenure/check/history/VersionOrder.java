@@ -4,6 +4,7 @@ import dev.tenure.check.application.Register;
 import dev.tenure.check.history.Violation.Promise;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,16 +54,19 @@ final class VersionOrder {
 
   /** Returns the tokens of the writes that led to {@code state}. */
   Set<Long> collectIncludedTokens(Map<Register, Long> state) {
-    Set<Value> visited = new HashSet<>();
     Set<Long> tokens = new HashSet<>();
-    state.forEach((register, lastToken) -> {
-      Transaction writer = findWriter(register, lastToken);
-      while (writer != null && visited.add(new Value(register, writer.token()))) {
-        tokens.add(writer.token());
-        writer = findWriter(register, writer.reads().getOrDefault(register, 0L));
-      }
-    });
+    state.forEach((register, lastToken) -> tokens.addAll(listWrittenTokens(register, lastToken)));
     return tokens;
+  }
+
+  /** Returns the values of {@code register} up to {@code lastToken}, the oldest first. */
+  List<Long> listWrittenTokens(Register register, long lastToken) {
+    Set<Long> tokens = new LinkedHashSet<>();
+    Transaction writer = findWriter(register, lastToken);
+    while (writer != null && tokens.add(writer.token())) {
+      writer = findWriter(register, writer.reads().getOrDefault(register, 0L));
+    }
+    return List.copyOf(tokens).reversed();
   }
 
   private void checkReads(

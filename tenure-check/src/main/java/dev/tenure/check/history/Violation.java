@@ -16,6 +16,7 @@ public record Violation(Promise promise, String evidence) {
     DOCUMENTED_ANSWER,
     ESCROW,
     FOLLOW_UPS,
+    MESSAGES,
     RECOVERY
   }
 

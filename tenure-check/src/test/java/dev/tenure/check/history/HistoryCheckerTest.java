@@ -23,6 +23,7 @@ import dev.tenure.check.history.Answer.Status;
 import dev.tenure.check.history.Violation.Promise;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,7 @@ class HistoryCheckerTest {
   private final List<History.Outage> outages = new ArrayList<>();
   private final List<Interval> deployments = new ArrayList<>();
   private final List<Snapshot> snapshots = new ArrayList<>();
+  private final Map<String, List<Long>> messages = new HashMap<>();
 
   @Test
   void detectsStaleReadOnlyAfterAcknowledgment() {
@@ -362,6 +364,22 @@ class HistoryCheckerTest {
     assertBroken(Promise.FOLLOW_UPS);
   }
 
+  /** Of the tokens from 1 to 5, only 3 and 4 publish. */
+  @Test
+  void detectsLostDuplicateReorderedAndPhantomMessages() {
+    for (int previousToken = 0; previousToken < 5; previousToken++) {
+      addRequest(WRITE_X).add(createAnswer(0, 1, COMMITTED, previousToken));
+    }
+    setSnapshot(5, 0, new CellState(0, Map.of(), List.of()));
+    messages.put(X.toString(), List.of(3L, 4L));
+    assertValid();
+    for (List<Long> tokens :
+        List.of(List.of(3L), List.of(3L, 4L, 4L), List.of(4L, 3L), List.of(3L, 4L, 8L))) {
+      messages.put(X.toString(), tokens);
+      assertBroken(Promise.MESSAGES);
+    }
+  }
+
   private List<Answer> addRequest(Step... steps) {
     return addRequest(Action.NONE, 0, steps);
   }
@@ -382,7 +400,8 @@ class HistoryCheckerTest {
             1,
             Map.of(X, xToken, Y, yToken),
             List.of(state),
-            List.of(deadLetterTokens)));
+            List.of(deadLetterTokens),
+            messages));
   }
 
   private static Answer createAnswer(
