@@ -12,6 +12,7 @@ import dev.tenure.testkit.FaultInjector;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -383,9 +384,13 @@ class DroppedStateTest {
     FaultInjector faults = new FaultInjector(cluster, Duration.ofSeconds(1));
     faults.startRandomFaults(
         Fault.CONTEXT_MOVE, Fault.LEADER_CHANGE, Fault.CRASH, Fault.REORDERING);
+    List<CompletableFuture<?>> creations = new ArrayList<>();
     CompletableFuture<?> deployment = null;
     for (int round = 0; round < 200 || !deployment.isDone(); round++) {
-      first.evaluate(cluster, "client.submitCreate(Badge::new, \"b\" + Sequence.next++ % 400)");
+      creations.add(
+          (CompletableFuture<?>)
+              first.evaluate(
+                  cluster, "client.submitCreate(Badge::new, \"b\" + Sequence.next++ % 400)"));
       cluster.runFor(Duration.ofMillis(5));
       if (round == 150) {
         deployment =
@@ -394,6 +399,8 @@ class DroppedStateTest {
       }
     }
     faults.healFaults();
+    // A creation that ran after the field is added again would rightly fill it.
+    creations.forEach(cluster::await);
     cluster.runUntilSettled();
     second.deploy(
         cluster,
