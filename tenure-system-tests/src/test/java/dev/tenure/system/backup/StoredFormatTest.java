@@ -142,6 +142,8 @@ class StoredFormatTest {
     cluster.getNodes().forEach(SimulatedNode::restart);
     cluster.runUntilSettled();
     Files.writeString(fixture.resolve(STATE_FILE), client.call(ARCHIVE, Archive::describeState));
+    StoredMessagesTest.writeFixture(
+        fixture, Files.createDirectory(workDirectory.resolve("messages")));
   }
 
   /** Returns the units of a system context, from the leaders of all shards. */
