@@ -136,6 +136,28 @@ An entry that is marked as superseded names its successor.
 - [JIT speculation and a minimum tick: measured, not adopted](speculation-and-minimum-tick.md)
 - [Not validating what a run has just read](validation-by-sequence.md)
 - [Yield on demand](yield-on-demand.md)
+- [A shared context follows the owner that uses it most](affinity.md)
+- [A client for services](client-for-services.md)
+- [No step of prepare, commit and apply is a ninth of an event](commit-path-ceilings.md)
+- [Code shapes and bursts under contention](contended-code-shapes.md)
+- [A node that waits for its cores](core-waits.md)
+- [What a run costs, and why it did not halve](cost-of-a-run.md)
+- [`tenure explain` is a dry run](explain.md)
+- [An independent trial of format 6](format-6-trial.md)
+- [Gathering contended contexts at their common ancestor](gathering.md)
+- [A huge read has no read set to start from](huge-reads.md)
+- [Loops balance their leaders themselves](leaders-by-load.md)
+- [A read of one shard has no plan](local-reads.md)
+- [The first seconds of a race](onset-of-contention.md)
+- [Packaging and alerts](packaging-and-alerts.md)
+- [Published messages: storage, order and delivery](publishing.md)
+- [A refused idempotency key can be retried](refused-key-retries.md)
+- [Every automatic move has a way back](returning-moved-contexts.md)
+- [Reused runs](reused-runs.md)
+- [Fetching small collections ahead](small-collection-fetches.md)
+- [A status page that says what it does not know](status-page-truth.md)
+- [A sudden overload](sudden-overload.md)
+- [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md)
 
 ## Bugs
 
@@ -346,7 +368,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
 - [Contention gets requests refused on idle nodes (open)](bugs/contention-refuses-unrelated-requests.md)
-- [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md)
+- [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md) (superseded)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
 - [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)
 - [Corrections and fetches above the size of a message](bugs/oversized-corrections-and-fetches.md)

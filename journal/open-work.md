@@ -1,95 +1,90 @@
 # Open work
 
-Figures are from 32 virtual cores, loopback and one disk with syncs of about 1 ms. *Short* means 8 s after 3 s of warm-up, on 40 nodes at 20,000 requests/s.
-Stored format 5 and wire version 5 have landed, with a fixture: the next change of a format is 6.
+Figures are from 32 virtual cores, loopback and one disk with syncs of about 1 ms. [Performance](../docs/performance.md) has the current ones with their method; those here are single runs of 8 to 30 s unless it says otherwise.
+Stored format 6 and wire version 6 have landed, with a fixture: the next change of a format is 7.
 
 ## Wrong answers (issue 31)
 
-Every rule is built, with a test that failed before and its own entry. The limits that remain are in [the fault model](../docs/fault-model.md).
-An [independent trial](format-5-trial.md) at 224a38ed found no loss and no wrong answer: directories and backups of 7e05279 and 174a0edb open whole, and `check-promises` passes with seed 352817.
-[The changed tests](review-of-changed-tests.md) were reviewed. The main job passed its checker on 40 nodes at b22e8011, in three runs of 10 s.
+Every rule is built, and none is known to remain. Independent trials of [format 5](format-5-trial.md) and [format 6](format-6-trial.md) found no loss and no wrong answer. The limits are in [the fault model](../docs/fault-model.md).
 
 - **Kept,** because stored data needs them: `DeclarationStubs`, `EnumStub`, `Schema`'s look-up by plain method id, and the example's `beginImport`.
-- **The rules added more code than they removed,** apart from follow-ups, record constructors and `cluster start`.
 - **Needless refusals.** After the upgrade of a cluster that was ever deployed to, `if (this == o) return 0` in `compareTo` rejects on equal values until `--reuse-stored identity`. A changed string constant can need `--drop`.
 - **Unchecked at the founding:** `transient` fields, and with `tenure node --app` unsupported Jackson annotations on an enum. Next: call the two checks of `deploy` there.
-- An HTTP argument that omits a member now gets its default, also if no deployment added it. [Why](json-members.md).
-- Not tried on the real thing: a chroot, a cgroup, and the witness's effect on commit latency.
 
 ## Contention (issue 32)
 
-| part | state |
-| --- | --- |
-| Refusal codes, the `flow` package, `EventState` | Built. `ShardLinks` and `RetryTimer` are still in `commit` |
-| [Step 1](one-bound-on-running-events.md) | Built. A purely fixed window collapsed, so one rule on long waits stays. Constants: 45 to 20 |
-| [Step 2, and gates on several shards](large-reads-on-snapshots.md) | Built |
-| [Step 3](yield-on-demand.md) | Built. No clear gain by itself |
-| Step 4: [late effects](late-effects.md), [carried grants](carried-grants.md) | Built. No real figure by itself |
-| Step 5, gathering and moving back | Not started. `Colocation` remains |
-| Less work on a contended owner's loop | Not started |
-| [Overload and slow links](client-limiter.md) | Three of five rows are fixed, in the simulator. Starved nodes and sixfold overload remain, and "no election without a fault" is not established |
-| `tenure hot` with holders and anchors; `tenure explain` | Not started. `hot` does not show writers at gates |
+All five steps are built and on by default, and so are gates on several shards, [reused runs](reused-runs.md), `tenure hot` with anchors and [`tenure explain`](explain.md).
+Contexts [gather](gathering.md) at their nearest common ancestor, not their dominator, and [return](returning-moved-contexts.md). Not built: fetching all of a run's misses together, and batches at the anchor.
 
-| load, short single runs | before | after | target |
-| --- | --- | --- | --- |
-| `administration` | 36% refused (e706e061) | none refused, p99 44 ms, checked (2a9707ae) | 30 ms |
-| `general_education` | 2.4% refused (e706e061) | none refused, p99 24 ms, unchecked (077c6f69) | 30 ms |
-| `last_seats` | 10 to 12% refused (8b89ca37) | none refused in two windows of 1.8 s, p99 231 and 356 ms, unchecked (077c6f69) | 30 ms |
+| load, 40 nodes at 20,000/s | state | target |
+| --- | --- | --- |
+| `student_scripts` | none refused, p99 24 ms | met |
+| `last_seats` | none refused, p99 36 ms; 160 to 380 ms in the first two seconds | 30 ms |
+| `administration` | none refused, p99 41 ms. [Without any audit](writers-at-gates.md) it had 26 ms | 30 ms |
+| `administration` under `scatter` | none refused, p99 99 ms | 50 ms; probably needs epoch cuts |
+| `batch_jobs`; `cohort_bursts` | p99 272 ms at 2bf353c8; 3,428 refused in the first burst. [Not fixed](contended-code-shapes.md) | 100 ms |
+| Marketplace at 10,000/s | `steady`: 8.5% refused once warm, from 54%. `flash_sale`: 47% in 9 s. One loop is full | none refused, 50 ms |
+| A report over 400,000 students beside `opening` | **[Always refused](huge-reads.md)** at its 6 s deadline. No writer is refused | 30 ms |
+| Pause and kill of the hot owner | slowest request 1.1 s in `last_seats`, and 3.1 s in `administration` | 1 s |
+| [Fourfold overload](sudden-overload.md) | simulated: 88 to 92% goodput. Real: no election, but the goodput was not shown | 80% |
+| Requests beside an overloaded owner | simulated p99 48 to 78 ms | 25 ms |
 
-Not measured on a quiet machine: `scatter`, `student_scripts`, `batch_jobs`, `cohort_bursts`, the marketplace, a report beside `opening`, and the pause and kill of the hot owner.
+Open bugs, none of which loses data:
+- `unknown` without a fault, with a thousand clients on slow nodes, with keyed overload, and at 100 messages/s. The tester saw one more under a deployment on starved nodes.
+- **One overload refusal can make a light client refuse its own requests for a second,** probably since its permits now start at 0. `simulate lists 920121` showed it at 55c87083; no test has it.
+- `StarvedNodesTest` has little margin: 2 of 16 other seeds leave unknown outcomes, and its goodput fell to 4,075 against a bound of 4,000.
+- About one automatic move in a thousand fails without a fault. `GatheringTest`'s case of a stale cached copy passes without its fix.
+- A context that is only read locally looks cold, and `explain` does not show an anchor that a near limit chooses. "Bid by `Ref`" rose from 4.9 to 11.8 runs an event, unexplained.
 
 Next, in order:
-1. Measure the marketplace and `last_seats` with and without `--disable carried-grants`. **A regression is possible:** `flash_sale` on 3 nodes of a saturated machine had 6,383 refusals before carried grants and the choice of the anchor by order, and 12,036 to 15,623 after. The baseline is one run, and [neither part explains it](carried-grants.md).
-2. Measure `administration` under `scatter`. One run on a saturated machine refused 38%, and a third of its gates timed out.
-3. Shorten a gated writer's two waits of 8 ms, the likely cause of the 44 ms.
-4. Step 5, then the owner's loop, then `explain`.
-5. Split `Event` and `Attempt`, which have both grown: the waiting rule can be its own class.
-
-At f302d59c, 3,000 fresh seeds of each of the six simulator workloads pass; the target is 50,000. Backups with carried grants have had only 220 seeds, and deployments none.
-Two rules differ from the plan: a snapshot read may read the time, and a huge read of several shards is refused instead of taking access.
-**To review:** `CpuOverloadTest`'s upper bound on goodput rose from 110% to 120% of its nominal capacity after the goodput reached 112%. Its lower bound is unchanged, and the leader's true limit is 125%, two messages an event.
-In `OverloadTest`, one setup waits 4.1 s instead of 1.1 s, so that its contention mark lasts through the test, and another stalls the receiver's log instead of the sender's. Their loads and assertions are unchanged.
+1. The marketplace and bursts: skip the anchor's first run, or run its queue as one batch.
+2. Huge reads: a longer deadline for a read that holds no access, and decoding while fetching. Find why two of five cuts lost a snapshot.
+3. The client's throttle above, and a gate whose holder's node is paused or dead.
+4. The table of ablations on real processes, and 50,000 seeds with backups and deployments. At 7465f971, 2,000 fresh seeds of each of seven workloads pass.
+5. The layer has [93 constants, against 100](sudden-overload.md) by the same count. The goal is a third.
 
 ## Cost (issue 33)
 
-| change | gain |
-| --- | --- |
-| [Record logs](record-logs.md) and a cache of freed blocks | Saturation of 3 nodes from 104-107 to 114-120 thousand/s; 209-220 to 197-201 µs an event (5 s, unchecked) |
-| [Outcome queues](outcome-queues.md) | 2.8% of the loops, by profile |
-| [Claim summaries](claim-summaries.md), [no validation of what was just read](validation-by-sequence.md) | 9% of a leader's CPU in one JVM; `bank` and `tpcc` not measured |
+| measure | state | target |
+| --- | --- | --- |
+| Saturation of `opening`, 3 nodes | 119,000 to 135,000/s, at 160 to 180 µs | 200,000/s sustained, 110 µs |
+| The same with even traffic | 153,000 to 170,000/s | |
+| 80% reads, with [local reads](local-reads.md) | 252,000/s, from 189,000; the busiest loop is full, and 11 cores are idle | 400,000/s |
+| 20,000/s on 40 nodes | worst second 13.5 ms, 874 µs a request | 10 ms, 550 µs |
 
-The target of 110 µs and 200,000/s is far off. One guard for a context's unchanged fields was not built, since even dropping those claims gained only 1.9%: the cost is [cache misses](row-misses.md).
+**Tuning has stalled.** [No step of prepare, commit and apply](commit-path-ceilings.md) is over a ninth of an event, and [a run's cost](cost-of-a-run.md) is its path length, not its garbage. Both entries list what failed.
+[Speculation and a minimum tick](speculation-and-minimum-tick.md) gave most of the gain. Halving needs a new representation across the store, the log and the run.
 
-Next, in order:
-1. Skip needless updates of the coordinator's cache: 6% of a leader's CPU, measured and [described](claim-summaries.md), but not tested or merged.
-2. [A minimum tick and speculation](speculation-and-minimum-tick.md): 23% of the CPU at 20,000/s, and a tenth at saturation. Both are measured, and neither is merged.
-3. The cheap read. Check that the window of 128 does not limit saturation on few shards.
-4. The placement controller, counter shares and the first seconds: not started. The hot loop is 97% busy at saturation.
+- **Placement.** One controller gathers, [spreads](load-spreading.md) after 4 s of saturation (119,000 to 131,000/s), and lets a [shared context follow its owner](affinity.md). That moves no student: it needs a directory in the client. `ShardSplit` is still a separate mover.
+- **The first seconds.** A step to 55,000/s refuses nothing, and one to 100,000/s refuses for 3 s. No slow second occurred in 26 s at 80,000/s, so their cause is unknown.
+- **Counter shares** are not started. Followers still take 7% of a saturated loop.
+
+Next: shares, since the hot loop stays at 93% after spreading; followers off that loop; the client's directory; speculation on nodes with one loop, which is not measured with the wider warm-up.
 
 ## Scale-out (issue 34)
 
-Not started.
+Parts 1 and 2 are built: [core waits](core-waits.md) and [leaders by load](leaders-by-load.md). Neither has run between machines or with real steal.
+A starved node hands over within 3 s, but the simulated p99 stays at 7 to 9 ms against a usual 3, which misses 1.5 times. Caches are not warmed before a return. Parts 3 to 6 are not started.
 
 ## Applications (issue 35)
 
-[Diagnostics](diagnostics.md) and [list, inspect, export, migrate and recursive deletion](export-from-the-backup-cut.md) are built. Parts 3 to 8 are not started; refusal codes are ready for part 4.
+Parts 1 to 4 are built: [diagnostics](diagnostics.md), [export](export-from-the-backup-cut.md), [publishing](publishing.md), [retries of refused keys](refused-key-retries.md) and [the client](client-for-services.md). Parts 5 to 8 and the site are not started.
 
-- Not measured: any of them at 20,000 requests/s. Each event allocates about 90 bytes for its timeline.
-- The worst gap: exporting a small class copies the whole cluster, 7 s for 60 contexts. Next: filter the stream on the leaders.
-- Over HTTP, a result that arrives too late gets the message for a changed result type.
+- A publish in every event at 20,000/s had 1.5 times the usual p99, on a busy host. An export at that rate is not measured.
+- **One key from many shards collapses** at 5,000/s, simulated. Handing down to the key's shard removes the refusals; the entry has two variants.
+- Exporting a small class copies the whole cluster. Next: filter the stream on the leaders.
+- Boot 3.5 needs `netty.version`, OpenAPI omits the topic routes, and `recover` has not been tried with messages.
 
 ## Operation (issue 36)
 
-Not started.
+Parts 1 to 3 are built: [the status page](status-page-truth.md), [packaging and alerts](packaging-and-alerts.md). The container file was not built, and the dashboard not opened in Grafana.
+Rolling upgrades are not started. Every build still calls itself `0.1.0-SNAPSHOT`, so `--version` cannot tell two apart yet.
 
 ## The final check and the manual (issue 37)
 
-Each package has a `package-info`, and the journal's index marks superseded entries. Twelve pages are 17% shorter, but the docs as a whole have grown; half their size was not reached.
-The figures in `README.md`, `performance.md`, `faults.md` and `separate-machines.md` are of commits before 174a0edb, except for the hard workloads.
-The module for values and schemas, and the single fault injector, are not started.
+The docs have grown with each feature; half their size is not reached. `faults.md` and `separate-machines.md` have figures of commits before 174a0edb.
+The module for values and schemas, and the single fault injector, are not started. CI takes about 20 minutes, and each format adds a minute to `ReleasedClusterIT`.
 
-The independent check of the new mechanisms ran on 3 to 6 real nodes of a saturated machine, last at 7bffe484, and found no loss and no wrong answer.
-- Six seeds of `check-promises`, which now sends large reads, had no violation.
-- `administration` and `last_seats` passed their checker under faults in both placements, and so did the marketplace. Exports, listings and migrations under faults, and the upgrade from 174a0edb, were exact.
-- It found that a refused command printed its refusal's encoding, which f9df0303 fixes.
-- One older history check reported `answers differ`: a repeated keyed HTTP call was `committed` with the documented `decoding_error` in place of its result, since its node could not load the application in time.
+- The older regression script for histories needs its `Outcome.Refused` pattern ported, and its checker rejects the documented `decoding_error` and a refused key that later commits. The other scripts were not rerun on format 6.
+- The only real-process scenario that catches a local read without a confirmed term is not in the repository; [the trial](format-6-trial.md) describes it.
+- `RequestAdmission` and `ContextUnits` are over 500 lines.
