@@ -31,7 +31,6 @@ Contexts [gather](gathering.md) at their nearest common ancestor, not their domi
 
 Open bugs, none of which loses data:
 - `unknown` without a fault, with a thousand clients on slow nodes, with keyed overload, and at 100 messages/s. The tester saw one more under a deployment on starved nodes.
-- **One overload refusal can make a light client refuse its own requests for a second,** probably since its permits now start at 0. `simulate lists 920121` showed it at 55c87083; no test has it.
 - `StarvedNodesTest` has little margin: 2 of 16 other seeds leave unknown outcomes, and its goodput fell to 4,075 against a bound of 4,000.
 - About one automatic move in a thousand fails without a fault. `GatheringTest`'s case of a stale cached copy passes without its fix.
 - A context that is only read locally looks cold, and `explain` does not show an anchor that a near limit chooses. "Bid by `Ref`" rose from 4.9 to 11.8 runs an event, unexplained.
@@ -39,7 +38,7 @@ Open bugs, none of which loses data:
 Next, in order:
 1. The marketplace and bursts: skip the anchor's first run, or run its queue as one batch.
 2. Huge reads: a longer deadline for a read that holds no access, and decoding while fetching. Find why two of five cuts lost a snapshot.
-3. The client's throttle above, and a gate whose holder's node is paused or dead.
+3. A gate whose holder's node is paused or dead.
 4. The table of ablations on real processes, and 50,000 seeds with backups and deployments. At 7465f971, 2,000 fresh seeds of each of seven workloads pass.
 5. The layer has [93 constants, against 100](sudden-overload.md) by the same count. The goal is a third.
 

@@ -77,3 +77,7 @@ The node's flow control had 19 mechanisms at 174a0edb and 14 before this entry, 
 - **A thousand clients can sustain an overload.** Each probes a slow leader every 100 ms, and queries three replicas every 40 ms. At 20 µs a message, a surge recovered within 2 s. At 100 µs it never did, with 15,600 unknown outcomes and no election.
   Backing off from unanswered probes and queries left 2,700, and was not kept, since it slows a failover. Next: read members' sockets before clients'.
 - **Keyed calls** beyond the rate at which a shard can log refusals still end unknown.
+
+## A light client after one refusal
+With permits that start at 0, one overload refusal made a light client refuse its own requests for a second. `simulate lists 920121` at 55c87083 showed that, 88 ms after its faults had healed.
+A first refusal now grants four permits, and each executed request still earns two. With that change alone the seed passes at that commit. A lasting overload gets no further ones, since its refusals never pause for a second.

@@ -484,7 +484,8 @@ class ClientProtocolTest {
       submitEvent();
     }
     int sentCount = cluster.sent.size();
-    assertThat(sentCount).isEqualTo(2);
+    // The refused one, one that needs no permit, and the four permits of a first refusal.
+    assertThat(sentCount).isEqualTo(6);
     assertThat(completions)
         .hasSize(1_002 - sentCount)
         .allMatch(completion -> completion.getReason().startsWith("overloaded"));

@@ -133,6 +133,10 @@ final class RequestLimiter {
     } else if (refusal.getCode() == RefusalCode.OVERLOADED
         // A shard that refuses the waiters of a blocked unit still has capacity for other events.
         && refusal.cause() != RefusalCause.ACCESS_QUEUE) {
+      if (!isShardRefusing(nowNs)) {
+        // A light client has earned no permits, and one refusal does not show a lasting overload.
+        permitCount = Math.max(permitCount, ALLOWANCE_PER_PERIOD);
+      }
       refusingUntilNs = nowNs + LONG_PERIOD_COUNT * PERIOD_NS;
     }
   }
