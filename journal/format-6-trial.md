@@ -39,13 +39,15 @@ The new checker reported all five errors that were planted in a real history. Tw
 - **`check-promises` published nothing, and its counters showed at most 39 local reads.** It now checks messages, and reads single contexts. It reaches reused runs and gathering, but neither spreading nor a return.
   Its local reads are still too few to replace the scenario of the second row, which is not in the repository.
 
-A wrong alarm: the first version of that extension reported 16,130 violations. Jackson had sent a new `isPublishing()` as a member of each command, so every HTTP call was a 400 or a key mismatch.
+Two false alarms. The first version of that extension reported 16,130 violations. Jackson had sent a new `isPublishing()` as a member of each command, so every HTTP call was a 400 or a key mismatch.
+And at 7465f971 a restored backlog had three messages more than expected. Of two concurrent calls with one key, one was refused and the other committed, which the new rule allows.
+The driver still applied the old rule, and did not count the commit. With it counted, that record of 42,280 requests has no violation. The other ten scenarios of that repetition passed.
 
 Not tried: `recover` with messages, five replicas, several loops per node outside the upgrade of the bank, huge reads, and the Spring Boot starter.
 
 ## Changed tests
 
-Every test that was changed or deleted between 2bf353c8 and 7465f971 was read. Those not listed here only follow a renamed counter, method, path or format number.
+Every test that was changed or deleted between 2bf353c8 and e31bf9af was read. Those not listed here only follow a renamed counter, method, path or format number.
 
 | test | verdict |
 | --- | --- |
@@ -59,5 +61,7 @@ Every test that was changed or deleted between 2bf353c8 and 7465f971 was read. T
 | `DroppedStateTest.purgeReaches...` | As strict. The test was wrong: a creation that commits after its field is added again must fill it |
 | `HandedRunTest`, `CarriedGrantTest` | As strict. Their setup avoids a new shortcut, so that the same race occurs |
 | `CollectionInterfacesTest`, `IterationPacerTest`, `JvmSizingTest`, `MonitoringIT` | As strict. Contexts cannot use a parallel stream, the pacer's bounds are scaled, and the page's case moved to `StatusPageIT` |
-| `SnapshotReadTest`, `SnapshotCutTest`, `ClientProtocolTest`, `DegradedNodeTest`, `ContendedBackupTest`, `HistoryRecorder` | Stricter |
+| `DryRunTest`, itself new | **Narrower:** the same assertions, but with gathering disabled, so that its contexts stay apart. The trial's dry runs had gathering on. Accepted |
+| `ClientProtocolTest.overloadedShardGetsFewRequests...` | Stricter than at 2bf353c8: exactly 6 requests are sent, instead of 200 to 300. It expected 2 until a first refusal granted four permits |
+| `SnapshotReadTest`, `SnapshotCutTest`, `DegradedNodeTest`, `ContendedBackupTest`, `HistoryRecorder` | Stricter |
 | `ColocationIssueTest`, `ContentionRefusalsTest`, `SaturationIssueTest` | Expected failures that are now plain tests |
