@@ -158,6 +158,7 @@ An entry that is marked as superseded names its successor.
 - [A status page that says what it does not know](status-page-truth.md)
 - [A sudden overload](sudden-overload.md)
 - [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md)
+- [Measuring the work on contention and cost](measuring-contention-and-cost.md)
 
 ## Bugs
 

@@ -20,9 +20,10 @@ Contexts [gather](gathering.md) at their nearest common ancestor, not their domi
 | --- | --- | --- |
 | `student_scripts` | none refused, p99 24 ms | met |
 | `last_seats` | none refused, p99 36 ms; 160 to 380 ms in the first two seconds | 30 ms |
-| `administration` | none refused, p99 41 ms. [Without any audit](writers-at-gates.md) it had 26 ms | 30 ms |
+| `general_education` | p99 31 ms; 705 refused in the warm-up | 30 ms |
+| `administration` | none refused, p99 41 ms, and 63 on a busy host. [Without any audit](writers-at-gates.md) it had 26 ms | 30 ms |
 | `administration` under `scatter` | none refused, p99 99 ms | 50 ms; probably needs epoch cuts |
-| `batch_jobs`; `cohort_bursts` | p99 272 ms at 2bf353c8; 3,428 refused in the first burst. [Not fixed](contended-code-shapes.md) | 100 ms |
+| `batch_jobs`; `cohort_bursts` | p99 308 ms; 3,428 refused in the first burst. [Not fixed](contended-code-shapes.md) | 100 ms |
 | Marketplace at 10,000/s | `steady`: 8.5% refused once warm, from 54%. `flash_sale`: 47% in 9 s. One loop is full | none refused, 50 ms |
 | A report over 400,000 students beside `opening` | **[Always refused](huge-reads.md)** at its 6 s deadline. No writer is refused | 30 ms |
 | Pause and kill of the hot owner | slowest request 1.1 s in `last_seats`, and 3.1 s in `administration` | 1 s |
@@ -39,7 +40,7 @@ Next, in order:
 1. The marketplace and bursts: skip the anchor's first run, or run its queue as one batch.
 2. Huge reads: a longer deadline for a read that holds no access, and decoding while fetching. Find why two of five cuts lost a snapshot.
 3. A gate whose holder's node is paused or dead.
-4. The table of ablations on real processes, and 50,000 seeds with backups and deployments. At 7465f971, 2,000 fresh seeds of each of seven workloads pass.
+4. The table of ablations on real processes, and 50,000 seeds with backups and deployments. At 7465f971, 2,000 fresh seeds of each of seven workloads pass, and 6,000 more of `lists`.
 5. The layer has [93 constants, against 100](sudden-overload.md) by the same count. The goal is a third.
 
 ## Cost (issue 33)
@@ -47,7 +48,8 @@ Next, in order:
 | measure | state | target |
 | --- | --- | --- |
 | Saturation of `opening`, 3 nodes | 119,000 to 135,000/s, at 160 to 180 µs | 200,000/s sustained, 110 µs |
-| The same with even traffic | 153,000 to 170,000/s | |
+| Sustained and checked, 12 s, on a busy host | 80,000/s; at 100,000/s only the warm-up refuses | |
+| Saturation with even traffic | 153,000 to 170,000/s | |
 | 80% reads, with [local reads](local-reads.md) | 252,000/s, from 189,000; the busiest loop is full, and 11 cores are idle | 400,000/s |
 | 20,000/s on 40 nodes | worst second 13.5 ms, 874 µs a request | 10 ms, 550 µs |
 
