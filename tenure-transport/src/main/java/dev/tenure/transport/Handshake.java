@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   static final int MAGIC = 0x54454E55;
-  static final int WIRE_VERSION = 6;
+  static final int WIRE_VERSION = 7;
 
   private static final int NONCE_BYTES = 16;
   private static final int SIGNATURE_BYTES = 32;

@@ -24,7 +24,7 @@ final class BackupWriter {
   /** "TenureBk" in ASCII. */
   static final long MAGIC = 0x54656E757265426BL;
 
-  static final int FORMAT_VERSION = 6;
+  static final int FORMAT_VERSION = 7;
   static final int END = -1;
 
   private final MessageDigest digest = Digests.createDigest();

@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final Pattern FORMAT_FILE_PATTERN = Pattern.compile("format-[0-9]+");
-  private static final String FORMAT_FILE = "format-6";
+  private static final String FORMAT_FILE = "format-7";
   private static final List<String> PREVIOUS_FORMAT_FILES =
-      List.of("format-1", "format-2", "format-3", "format-4", "format-5");
+      List.of("format-1", "format-2", "format-3", "format-4", "format-5", "format-6");
   private static final Set<String> INTERNAL_FILES =
       Stream.concat(
               Stream.of(FORMAT_FILE, DirectoryMonitor.HEARTBEAT_FILE),

@@ -121,14 +121,14 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5"})
+  @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6"})
   void changesTheFormatOnlyWhenAsked(String formatFile) throws IOException {
     Files.createFile(parent.resolve(formatFile));
     Files.createFile(parent.resolve("format-notes.txt"));
     try (DataDirectory directory = new DataDirectory(parent)) {
       assertThat(parent.toFile().list()).containsOnly(formatFile, "format-notes.txt");
       directory.upgradeFormat();
-      assertThat(parent.toFile().list()).containsOnly("format-6", "format-notes.txt");
+      assertThat(parent.toFile().list()).containsOnly("format-7", "format-notes.txt");
     }
   }
 

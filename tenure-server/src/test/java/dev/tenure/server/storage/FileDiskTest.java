@@ -191,11 +191,11 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-7"));
+    Files.createFile(directory.resolve("format-8"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
         .withMessageContaining(
-            "has format-7, and this version reads only format-1, format-2, format-3, format-4, format-5 and format-6");
+            "has format-8, and this version reads only format-1, format-2, format-3, format-4, format-5, format-6 and format-7");
   }
 
   private void createSegment() throws Exception {
