@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
@@ -112,6 +114,24 @@ class RoutingTest {
 
     assertThat(queries.getPackets().size() - earlierQueryCount).isGreaterThanOrEqualTo(2);
     lostAnswers.stopCapture();
+  }
+
+  /** The clock of an earlier process at the router's address had another origin. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1_000_000, 1_000_000})
+  void measuresNoLagFromTheAnswerToAnEarlierProcess(long clockOffsetSeconds) {
+    services.getFirst().onLeadershipAcquired(0, 1);
+    long sentNs = client.scheduler().getNowNs() + Duration.ofSeconds(clockOffsetSeconds).toNanos();
+    Message leaderQuery = writer -> writer.writeByte(2).writeLong(7).writeInt(0).writeLong(sentNs);
+    client.network().send(NODES.getFirst(), Channel.ROUTING, leaderQuery);
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(router.getTerm(0)).isOne();
+    assertThat(router.getLagNs(0)).isZero();
+
+    router.suspectLeader(0);
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(router.getLagNs(0)).isZero();
   }
 
   private void awaitUnreachable(ShardLinks links, long sinceNs) {

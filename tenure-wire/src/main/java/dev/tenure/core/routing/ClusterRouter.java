@@ -93,6 +93,7 @@ public final class ClusterRouter implements ShardRouter {
   private final Scheduler scheduler;
   private final Network network;
   private final RandomGenerator random;
+  private final long createdNs;
   private final List<Route> routes = new ArrayList<>();
   private final List<IntConsumer> leaderListeners = new ArrayList<>();
   private final List<Runnable> readyCallbacks = new ArrayList<>();
@@ -110,6 +111,7 @@ public final class ClusterRouter implements ShardRouter {
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
+    this.createdNs = scheduler.getNowNs();
     this.handshakeFailures = new HandshakeFailures(scheduler);
     this.lastMapQueryNs = scheduler.getNowNs() - MAP_QUERY_INTERVAL_NS;
   }
@@ -374,6 +376,10 @@ public final class ClusterRouter implements ShardRouter {
   /** Subtracts the fastest round trip, so that distance alone is no lag. */
   private void measureLag(Route route, Address sender, long querySentNs) {
     long nowNs = scheduler.getNowNs();
+    if (querySentNs - createdNs < 0 || nowNs - querySentNs < 0) {
+      // An earlier process at this address sent the query, and its clock had another origin.
+      return;
+    }
     if (!sender.equals(network.getLocalAddress())) {
       minRoundTripNs = Math.min(minRoundTripNs, nowNs - querySentNs);
     }
