@@ -10,8 +10,8 @@ import java.util.Set;
 /**
  * Bounds the memory of a node's client connections, and of the frames that they are receiving.
  *
- * <p>A connection reserves the whole of a large frame when it sees the header. If that does not
- * fit, the connection is not read until it does, in order of arrival. Event loop only.
+ * <p>A session reserves the whole of a large frame when it sees the header. If that does not fit,
+ * the session is not read until it does, in order of arrival. Event loop only.
  */
 final class ClientInput {
   /** Frames up to this size need no reservation: {@link #BYTES_PER_CONNECTION} covers them. */
@@ -21,9 +21,9 @@ final class ClientInput {
 
   private final long maxConnectionCount;
   private final long maxReservedBytes;
-  private final Set<Connection> connections = new HashSet<>();
-  private final Map<Connection, Integer> reservations = new LinkedHashMap<>();
-  private final SequencedMap<Connection, Integer> waiters = new LinkedHashMap<>();
+  private final Set<Session> sessions = new HashSet<>();
+  private final Map<Session, Integer> reservations = new LinkedHashMap<>();
+  private final SequencedMap<Session, Integer> waiters = new LinkedHashMap<>();
   private long reservedBytes;
 
   ClientInput(long heapBytes) {
@@ -32,31 +32,31 @@ final class ClientInput {
     this.maxReservedBytes = heapBytes / 32;
   }
 
-  /** Counts {@code connection}, or throws if the node has as many as its memory allows. */
-  void addConnection(Connection connection) {
-    if (connections.size() >= maxConnectionCount) {
+  /** Counts {@code session}, or throws if the node has as many as its memory allows. */
+  void addSession(Session session) {
+    if (sessions.size() >= maxConnectionCount) {
       throw new MalformedDataException(
           "overloaded: the node has reached its limit of "
               + maxConnectionCount
               + " client connections");
     }
-    connections.add(connection);
+    sessions.add(session);
   }
 
-  void removeConnection(Connection connection) {
-    connections.remove(connection);
-    releaseFrame(connection);
+  void removeSession(Session session) {
+    sessions.remove(session);
+    releaseFrame(session);
   }
 
-  /** Calls {@link Connection#resumeFrame}, now or once {@code frameBytes} are reserved. */
-  void reserveFrame(Connection connection, int frameBytes) {
-    waiters.put(connection, frameBytes);
+  /** Calls {@link Session#resumeFrame}, now or once {@code frameBytes} are reserved. */
+  void reserveFrame(Session session, int frameBytes) {
+    waiters.put(session, frameBytes);
     admitWaiters();
   }
 
-  void releaseFrame(Connection connection) {
-    waiters.remove(connection);
-    Integer frameBytes = reservations.remove(connection);
+  void releaseFrame(Session session) {
+    waiters.remove(session);
+    Integer frameBytes = reservations.remove(session);
     reservedBytes -= frameBytes == null ? 0 : frameBytes;
     admitWaiters();
   }
@@ -65,7 +65,7 @@ final class ClientInput {
     while (!waiters.isEmpty()
         && (reservations.isEmpty()
             || reservedBytes + waiters.firstEntry().getValue() <= maxReservedBytes)) {
-      Map.Entry<Connection, Integer> waiter = waiters.pollFirstEntry();
+      Map.Entry<Session, Integer> waiter = waiters.pollFirstEntry();
       reservations.put(waiter.getKey(), waiter.getValue());
       reservedBytes += waiter.getValue();
       waiter.getKey().resumeFrame();

@@ -4,9 +4,8 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Channel;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler.Cancellable;
-import dev.tenure.core.request.Request;
+import dev.tenure.transport.RemoteProcess.SessionRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,6 +16,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
@@ -24,36 +25,24 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection: the handshake, and then messages in both directions.
+ * One TCP connection between two processes: the handshake, and then frames in both directions. Used
+ * on the I/O loop, unless a method says otherwise.
  *
- * <p>A frame's type is a {@link Channel} ordinal, {@link #RELAY_FRAGMENT_FRAME}, {@link
- * #FRAGMENT_FRAME}, {@link #ACKNOWLEDGMENT_FRAME}, {@link #HANDSHAKE_FRAME} or {@link
- * #ERROR_FRAME}. No message is delivered before the handshake is complete, or on a channel that the
- * sender's role excludes. Any violation is answered with an error frame and closes this connection
- * alone.
+ * <p>If both processes have one loop, it carries one {@link Session} directly, and otherwise a
+ * {@link Multiplexer}. Their frames are mixed with {@link #ACKNOWLEDGMENT_FRAME}, {@link
+ * #HANDSHAKE_FRAME} and {@link #ERROR_FRAME}. No message is delivered before the handshake is
+ * complete. Any violation is answered with an error frame and closes this connection alone.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every socket failure ends in handleClose.
 final class Connection extends ChannelInboundHandlerAdapter
-    implements FrameDecoder.Listener, SilenceDetector.Listener {
-  static final int FRAGMENT_FRAME = 0xFC;
-
-  /** A {@link #FRAGMENT_FRAME} of a message on {@link Channel#CLIENT_RELAY}. */
-  static final int RELAY_FRAGMENT_FRAME = 0xFB;
-
+    implements Carrier, FrameDecoder.Listener, SilenceDetector.Listener {
   static final int ACKNOWLEDGMENT_FRAME = 0xFD;
   static final int HANDSHAKE_FRAME = 0xFE;
   static final int ERROR_FRAME = 0xFF;
 
   private static final int MAX_UNAUTHENTICATED_PAYLOAD_BYTES = 1024;
-  private static final int MAX_CLIENT_PAYLOAD_BYTES = Request.MAX_PAYLOAD_BYTES + 1024;
   private static final int MAX_ERROR_BYTES = 1024;
-  static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
-
-  /** A request that takes longer to arrive has timed out, and only keeps memory from others. */
-  static final long LARGE_FRAME_TIMEOUT_NS = 8_000_000_000L;
-
-  private static final long PROGRESS_INTERVAL_NS = 100_000_000;
-  private static final Channel[] CHANNELS = Channel.values();
+  private static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
 
   private enum State {
     HANDSHAKING,
@@ -61,49 +50,131 @@ final class Connection extends ChannelInboundHandlerAdapter
     CLOSED
   }
 
-  private final TcpNetwork network;
+  private final ConnectionPool pool;
   private final SocketChannel socket;
+  private final boolean isOutbound;
   private final SocketWriter writer;
+  private final WritePacer.Slot writeSlot;
   private final Handshake handshake;
   private final Cancellable handshakeTimer;
   private final FrameDecoder decoder = new FrameDecoder();
-  private final FragmentAssembler assembler = new FragmentAssembler();
   private final SilenceDetector silenceDetector;
-  private long partialFrameProgressNs;
+  private final List<SessionRequest> servedRequests = new ArrayList<>();
   private State state = State.HANDSHAKING;
-  private @Nullable Peer peer;
-  private boolean isFromClient;
 
-  /** Whether the incomplete frame has, or awaits, a reservation in {@link ClientInput}. */
-  private boolean isFrameLarge;
+  /** Null if the other end is a client or an administrator, or has yet to authenticate itself. */
+  private @Nullable RemoteProcess process;
 
-  private @Nullable Cancellable frameTimer;
+  // An open connection has one of these two.
+  private @Nullable Session session;
+  private @Nullable Multiplexer multiplexer;
+
+  private @Nullable FragmentWriter fragmentWriter;
 
   /** Creates the handler of {@code socket}. {@code destination} is null for an accepted socket. */
-  Connection(TcpNetwork network, SocketChannel socket, @Nullable Peer destination) {
-    this.network = network;
+  Connection(ConnectionPool pool, SocketChannel socket, @Nullable RemoteProcess destination) {
+    this.pool = pool;
     this.socket = socket;
-    this.writer = new SocketWriter(socket, network.getTransferBuffer());
-    this.peer = destination;
-    this.silenceDetector = new SilenceDetector(network.getLoop(), this);
-    this.handshake =
-        new Handshake(network.getCredentials(), network.getLocalAddress(), network.getClusterId());
-    this.handshakeTimer = network.getLoop().schedule(HANDSHAKE_TIMEOUT_NS, this::close);
+    this.isOutbound = destination != null;
+    this.process = destination;
+    this.writer = new SocketWriter(socket, pool.getTransferBuffer());
+    this.writeSlot = pool.getWritePacer().createSlot(this::writeDeferredOutput);
+    this.silenceDetector = new SilenceDetector(pool.getLoop(), this);
+    this.handshake = pool.createHandshake();
+    this.handshakeTimer = pool.getLoop().schedule(HANDSHAKE_TIMEOUT_NS, this::close);
     socket.closeFuture().addListener(unused -> handleClose());
   }
 
-  /** See {@link SocketWriter#writeBytes}. */
-  void writeMessages(ByteWriter frames, IntConsumer onCompletion) {
-    silenceDetector.recordMessageOutput();
-    writer.writeBytes(frames, onCompletion);
+  /** Thread-safe. */
+  boolean isOutbound() {
+    return isOutbound;
   }
 
-  /** See {@link Network#isReceivingFrom}. */
-  boolean isReceivingFrame() {
-    // A busy node writes fragments only once per loop iteration, which can exceed the interval.
-    return assembler.hasIncompleteReply()
-        || (hasIncompleteMessage()
-            && network.getLoop().getNowNs() - partialFrameProgressNs < PROGRESS_INTERVAL_NS);
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  WritePacer.Slot getWriteSlot() {
+    return writeSlot;
+  }
+
+  /** Makes sure that the loop of {@code request} has a session, whose end it will learn. */
+  void openSession(SessionRequest request) {
+    servedRequests.add(request);
+    if (multiplexer != null) {
+      multiplexer.openStream(request.network().getLocalAddress().loop(), request.address().loop());
+    }
+  }
+
+  /** Gives a session on this connection to each pair of loops that has one on {@code other}. */
+  void openSessionsOf(Connection other) {
+    if (multiplexer != null && other.multiplexer != null) {
+      multiplexer.openStreamsOf(other.multiplexer);
+    }
+  }
+
+  /** Called on the loop of {@code network}, after the handshake, whose results no longer change. */
+  Session createSession(
+      TcpNetwork network, int remoteLoop, Carrier carrier, FrameDecoder sessionDecoder) {
+    Role role = handshake.getRemoteRole();
+    Peer peer = network.acceptPeer(role, handshake.getRemoteAddress().withLoop(remoteLoop));
+    return new Session(network, peer, carrier, sessionDecoder, role);
+  }
+
+  /** See {@link SocketWriter#writeBytes}. */
+  void writeFrames(ByteWriter frames, IntConsumer onCompletion) {
+    int byteCount = frames.getSize();
+    long startNs = pool.getNowNs();
+    silenceDetector.recordMessageOutput();
+    writer.writeBytes(frames, onCompletion);
+    long endNs = pool.getNowNs();
+    writeSlot.recordWrite(startNs, endNs, byteCount);
+    pool.countWrite(byteCount, endNs - startNs);
+  }
+
+  /** Tells the other end that its input is invalid, and closes the connection. */
+  void rejectInput(RuntimeException violation) {
+    if (state != State.CLOSED) {
+      String reason = String.valueOf(violation.getMessage());
+      writeControlFrame(ERROR_FRAME, reason.getBytes(StandardCharsets.UTF_8));
+      closeWithError(reason);
+    }
+  }
+
+  @Override
+  public boolean deferWrite(WritePriority priority) {
+    // No other session can share the write, so waiting for one is pointless.
+    WritePriority ownPriority = priority.selectHigher(WritePriority.NORMAL);
+    boolean mustWait = writeSlot.mustWait(ownPriority);
+    if (mustWait) {
+      writeSlot.requestWrite(ownPriority);
+    }
+    return mustWait;
+  }
+
+  @Override
+  public void writeMessages(ByteWriter frames, WritePriority priority, IntConsumer onCompletion) {
+    writeSlot.cancelRequest();
+    writeFrames(frames, onCompletion);
+  }
+
+  @Override
+  public void writeLargeReply(Channel channel, ByteReader payload, IntConsumer onCompletion) {
+    if (fragmentWriter == null) {
+      fragmentWriter = new FragmentWriter(pool, this::writeFrames);
+    }
+    fragmentWriter.addReply(channel, payload, onCompletion);
+  }
+
+  @Override
+  public void setInputSuspended(boolean isSuspended) {
+    socket.config().setAutoRead(!isSuspended);
+  }
+
+  @Override
+  public void close() {
+    state = State.CLOSED;
+    socket.close();
   }
 
   @Override
@@ -123,55 +194,36 @@ final class Connection extends ChannelInboundHandlerAdapter
     closeWithError("closed, because nothing has answered its messages for seconds");
   }
 
-  /** Reads on, now that the large frame has its reservation. */
-  void resumeFrame() {
-    socket.config().setAutoRead(true);
-  }
-
-  Handshake getHandshake() {
-    return handshake;
-  }
-
-  void close() {
-    state = State.CLOSED;
-    socket.close();
-  }
-
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (peer != null) {
-      writeControlFrame(HANDSHAKE_FRAME, handshake.createHello(peer.getAddress()));
+    writeSlot.setRoundTrip(Sockets.readRoundTripNs(socket));
+    if (process != null) {
+      writeControlFrame(HANDSHAKE_FRAME, handshake.createHello(process.getAddress()));
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    network.getLoop().beginInput();
+    pool.getLoop().beginInput();
     ByteBuf input = (ByteBuf) message;
     int length = input.readableBytes();
-    byte[] bytes = network.getReadBuffer(length);
+    byte[] bytes = pool.getReadBuffer(length);
     input.readBytes(bytes, 0, length).release();
     if (state == State.CLOSED) {
       return;
     }
     try {
       decoder.decodeFrames(bytes, length, this);
-      if (hasIncompleteMessage()) {
-        partialFrameProgressNs = network.getLoop().getNowNs();
+      if (decoder.getIncompleteFrameBytes() > 0) {
         silenceDetector.recordInput(/* isMessage= */ true);
       }
-      if (isFromClient
-          && !isFrameLarge
-          && state == State.OPEN
-          && decoder.getDeclaredBytes() > ClientInput.SMALL_FRAME_BYTES) {
-        beginLargeFrame();
+      if (session != null && state == State.OPEN) {
+        session.finishInput();
       }
     } catch (MalformedDataException | HandshakeException e) {
-      String reason = String.valueOf(e.getMessage());
-      writeControlFrame(ERROR_FRAME, reason.getBytes(StandardCharsets.UTF_8));
-      closeWithError(reason);
+      rejectInput(e);
     } catch (Throwable failure) {
-      network.getLoop().reportFailure(failure);
+      pool.getLoop().reportFailure(failure);
       close();
     }
   }
@@ -199,12 +251,10 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   @Override
   public int getMaxPayloadBytes() {
-    if (!handshake.isComplete()) {
-      return MAX_UNAUTHENTICATED_PAYLOAD_BYTES;
+    if (session != null) {
+      return session.getMaxPayloadBytes();
     }
-    return handshake.getRemoteRole() == Role.CLIENT
-        ? MAX_CLIENT_PAYLOAD_BYTES
-        : Network.MAX_MESSAGE_BYTES;
+    return multiplexer == null ? MAX_UNAUTHENTICATED_PAYLOAD_BYTES : Multiplexer.MAX_PAYLOAD_BYTES;
   }
 
   @Override
@@ -212,67 +262,31 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (state == State.CLOSED) {
       return;
     }
-    if (isFrameLarge) {
-      endLargeFrame();
+    if (session != null) {
+      session.endLargeFrame();
     }
-    silenceDetector.recordInput(/* isMessage= */ type < CHANNELS.length);
+    silenceDetector.recordInput(/* isMessage= */ type < ACKNOWLEDGMENT_FRAME);
     switch (type) {
       case ACKNOWLEDGMENT_FRAME -> {}
-      case FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT, payload);
-      case RELAY_FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT_RELAY, payload);
       case HANDSHAKE_FRAME -> handleHandshakeFrame(payload);
       case ERROR_FRAME -> handleErrorFrame(payload);
       default -> handleMessageFrame(type, payload);
     }
   }
 
-  private boolean hasIncompleteMessage() {
-    return decoder.getIncompleteFrameBytes() > 0 || assembler.hasIncompleteReply();
-  }
-
-  private void beginLargeFrame() {
-    isFrameLarge = true;
-    frameTimer = network.getLoop().schedule(LARGE_FRAME_TIMEOUT_NS, this::close);
-    socket.config().setAutoRead(false);
-    network.getClientInput().reserveFrame(this, decoder.getDeclaredBytes());
-  }
-
-  private void endLargeFrame() {
-    isFrameLarge = false;
-    Objects.requireNonNull(frameTimer).cancel();
-    network.getClientInput().releaseFrame(this);
-    resumeFrame();
-  }
-
   private void handleMessageFrame(int type, ByteReader payload) {
-    if (state != State.OPEN || peer == null) {
+    if (session != null) {
+      session.handleFrame(type, payload);
+    } else if (multiplexer != null) {
+      multiplexer.handleFrame(type, payload);
+    } else {
       throw new MalformedDataException("expected a handshake frame, got frame type " + type);
-    }
-    if (type >= CHANNELS.length) {
-      throw new MalformedDataException("unknown frame type " + type);
-    }
-    Role role = handshake.getRemoteRole();
-    if (!role.maySendOn(CHANNELS[type])) {
-      throw new MalformedDataException(
-          "the " + role + " role may not send on the " + CHANNELS[type] + " channel");
-    }
-    network.deliverMessage(peer.getAddress(), CHANNELS[type], payload);
-  }
-
-  private void handleFragmentFrame(Channel channel, ByteReader fragment) {
-    if (state != State.OPEN || !TcpNetwork.isClientAddress(network.getLocalAddress())) {
-      throw new MalformedDataException("only a connected client accepts a fragment frame");
-    }
-    ByteReader reply = assembler.addFragment(fragment);
-    if (reply != null) {
-      silenceDetector.recordInput(/* isMessage= */ true);
-      handleMessageFrame(channel.ordinal(), reply);
     }
   }
 
   private void handleHandshakeFrame(ByteReader payload) {
     SslHandler tls = socket.pipeline().get(SslHandler.class);
-    if (tls == null && network.getCredentials().usesTls()) {
+    if (tls == null && pool.getCredentials().usesTls()) {
       throw new HandshakeException(
           "this cluster requires TLS; put its "
               + Credentials.CA_CERTIFICATE_FILE
@@ -280,11 +294,6 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
     boolean mayBeNode = tls == null || hasRemoteCertificate(tls);
     byte[] answer = handshake.handleFrame(payload, mayBeNode);
-    if (handshake.isComplete() && peer == null && handshake.getRemoteRole() == Role.CLIENT) {
-      network.getClientInput().addConnection(this);
-      isFromClient = true;
-      Sockets.limitUnsentBytes(socket);
-    }
     if (answer != null) {
       writeControlFrame(HANDSHAKE_FRAME, answer);
     }
@@ -297,20 +306,39 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (tls == null) {
       writer.allowDirectWrites();
     }
-    if (isFromClient || network.getCredentials().getRole() == Role.CLIENT) {
-      Sockets.limitRequestBuffer(socket, /* isClientEnd= */ !isFromClient);
+    startSessions();
+  }
+
+  private void startSessions() {
+    Role remoteRole = handshake.getRemoteRole();
+    boolean isMultiplexed = pool.getMesh().getLoopCount() > 1 || handshake.getRemoteLoopCount() > 1;
+    if (isMultiplexed || remoteRole == Role.CLIENT) {
+      Sockets.limitUnsentBytes(socket);
     }
-    if (peer == null) {
-      peer = network.acceptPeer(handshake.getRemoteRole(), handshake.getRemoteAddress());
-      peer.attachInbound(this);
+    if (remoteRole == Role.CLIENT || pool.getCredentials().getRole() == Role.CLIENT) {
+      Sockets.limitRequestBuffer(socket, /* isClientEnd= */ isOutbound);
+    }
+    if (remoteRole == Role.NODE) {
+      process = pool.getRemoteProcess(handshake.getRemoteAddress());
+    }
+    if (isMultiplexed) {
+      multiplexer = new Multiplexer(pool, this);
+      // Loop 0 counts every connection of a client against its limit.
+      multiplexer.openStream(0, 0);
     } else {
-      peer.attachOutbound(this);
+      TcpNetwork network = Objects.requireNonNull(pool.getMesh().findNetwork(0));
+      session = createSession(network, 0, this, decoder);
+      session.open(isOutbound);
+    }
+    // A failed write of the buffered messages has already closed the connection.
+    if (process != null && state == State.OPEN) {
+      process.addConnection(this);
     }
   }
 
   private void finishHandshake() {
     handshakeTimer.cancel();
-    network.getConnector().removeUnauthenticated(socket);
+    pool.getConnector().removeUnauthenticated(socket);
   }
 
   private void handleErrorFrame(ByteReader payload) {
@@ -326,6 +354,14 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
   }
 
+  private void writeDeferredOutput() {
+    if (session != null) {
+      session.getPeer().flushBuffer();
+    } else if (multiplexer != null) {
+      multiplexer.writeSegments();
+    }
+  }
+
   private void writeControlFrame(int type, byte[] payload) {
     writer.writeBytes(
         new ByteWriter().writeInt(payload.length).writeByte(type).writeRaw(payload), unused -> {});
@@ -335,10 +371,10 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (state == State.CLOSED) {
       return;
     }
-    network.reportConnectionError(
-        peer == null ? socket.remoteAddress() : peer.getAddress(), reason);
-    if (state == State.HANDSHAKING && peer != null) {
-      network.reportRejection(peer.getAddress(), reason);
+    pool.reportConnectionError(
+        process == null ? socket.remoteAddress() : process.getAddress(), reason);
+    if (state == State.HANDSHAKING && process != null) {
+      process.reportRejection(reason);
     }
     close();
   }
@@ -350,14 +386,18 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
     state = State.CLOSED;
     finishHandshake();
-    if (frameTimer != null) {
-      frameTimer.cancel();
+    if (process != null) {
+      process.removeConnection(this);
     }
-    if (isFromClient) {
-      network.getClientInput().removeConnection(this);
+    if (fragmentWriter != null) {
+      fragmentWriter.discardReplies();
     }
-    if (peer != null) {
-      peer.detachConnection(this);
+    if (session != null) {
+      session.handleClose();
     }
+    if (multiplexer != null) {
+      multiplexer.handleClose();
+    }
+    servedRequests.forEach(SessionRequest::reportEnd);
   }
 }

@@ -4,7 +4,6 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.Member;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -28,13 +27,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and accepts the sockets of one {@link TcpNetwork}, and gives each a {@link Connection}. */
+/**
+ * Opens and accepts the sockets of a {@link ConnectionPool}, and gives each a {@link Connection}.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its receiver.
 final class Connector {
   /** Above this, the oldest is closed, so that idle sockets cannot use up the file descriptors. */
   static final int MAX_UNAUTHENTICATED_CONNECTIONS = ConnectionLimit.computeLimit();
 
-  private final TcpNetwork network;
+  private final ConnectionPool pool;
   private final SequencedSet<SocketChannel> unauthenticatedSockets = new LinkedHashSet<>();
   private final Set<Connection> connections = new HashSet<>();
   private final Map<Address, InetAddress> reportedIpAddresses = new HashMap<>();
@@ -44,8 +45,8 @@ final class Connector {
    */
   private final Set<Address> nodesAtReportedAddress = new HashSet<>();
 
-  Connector(TcpNetwork network) {
-    this.network = network;
+  Connector(ConnectionPool pool) {
+    this.pool = pool;
   }
 
   /** Binds {@code address} and waits for the result, so it must be called off the loop. */
@@ -53,14 +54,13 @@ final class Connector {
     ChannelFactory<ServerSocketChannel> factory = Sockets::createServerSocket;
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(network.getLoop().getNettyLoop())
+            .group(pool.getLoop().getNettyLoop())
             .channelFactory(factory)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel socket) {
-                    Sockets.configureSocket(socket);
-                    socket.pipeline().addLast(new LoopDispatcher(network, socket));
+                    acceptSocket(socket);
                   }
                 })
             .bind(address)
@@ -73,9 +73,12 @@ final class Connector {
     }
   }
 
-  /** Connects to {@code peer}. Runs {@code onClose} when the attempt fails or the socket closes. */
-  void connect(Peer peer, Runnable onClose) {
-    chooseSocketAddress(peer.getAddress(), address -> connectResolved(peer, address, onClose));
+  /**
+   * Connects to {@code process}. Runs {@code onClose} when the attempt fails or the socket closes.
+   */
+  void connect(RemoteProcess process, Runnable onClose) {
+    chooseSocketAddress(
+        process.getAddress(), address -> connectResolved(process, address, onClose));
   }
 
   /** Opens and closes a socket to {@code node}, and tells {@code callback} whether it connected. */
@@ -92,7 +95,7 @@ final class Connector {
         address -> {
           ChannelFuture attempt = openSocket(address, handler);
           attempt.addListener(unused -> {
-            network.getLoop().execute(() -> callback.accept(attempt.isSuccess()));
+            pool.getLoop().execute(() -> callback.accept(attempt.isSuccess()));
             if (attempt.isSuccess()) {
               attempt.channel().close();
             }
@@ -116,7 +119,7 @@ final class Connector {
     // A name lookup may block for seconds.
     Thread.startVirtualThread(() -> {
       InetSocketAddress resolved = resolveAddress(address);
-      network.getLoop().execute(() -> callback.accept(resolved));
+      pool.getLoop().execute(() -> callback.accept(resolved));
     });
   }
 
@@ -137,19 +140,18 @@ final class Connector {
         .forEach(Connection::close);
   }
 
-  /** Takes over the accepted {@code socket}, from which {@code input} has already been read. */
-  void adoptSocket(SocketChannel socket, ByteBuf input) {
-    SslContext tls = network.getCredentials().getAcceptorTls();
+  private void acceptSocket(SocketChannel socket) {
+    Sockets.configureSocket(socket);
+    SslContext tls = pool.getCredentials().getAcceptorTls();
     if (tls != null) {
       // Plaintext gets as far as the Connection only so that it can be told why it is rejected.
       socket.pipeline().addLast(new OptionalSslHandler(tls));
     }
     addUnauthenticated(socket);
     addConnection(socket, null);
-    socket.pipeline().fireChannelRead(input).fireChannelReadComplete();
   }
 
-  void addUnauthenticated(SocketChannel socket) {
+  private void addUnauthenticated(SocketChannel socket) {
     unauthenticatedSockets.add(socket);
     if (unauthenticatedSockets.size() > MAX_UNAUTHENTICATED_CONNECTIONS) {
       unauthenticatedSockets.removeFirst().close();
@@ -165,26 +167,26 @@ final class Connector {
     return new InetSocketAddress(address.host(), address.port());
   }
 
-  private void addConnection(SocketChannel socket, @Nullable Peer destination) {
-    Connection connection = new Connection(network, socket, destination);
+  private void addConnection(SocketChannel socket, @Nullable RemoteProcess destination) {
+    Connection connection = new Connection(pool, socket, destination);
     socket.pipeline().addLast(connection);
     connections.add(connection);
     socket.closeFuture().addListener(unused -> connections.remove(connection));
   }
 
-  private void connectResolved(Peer peer, InetSocketAddress address, Runnable onClose) {
+  private void connectResolved(RemoteProcess process, InetSocketAddress address, Runnable onClose) {
     if (address.isUnresolved()) {
-      network.reportConnectionError(peer.getAddress(), "the host name does not resolve");
+      pool.reportConnectionError(process.getAddress(), "the host name does not resolve");
       onClose.run();
       return;
     }
-    ChannelFuture attempt = openSocket(address, new SocketInitializer(peer));
+    ChannelFuture attempt = openSocket(address, new SocketInitializer(process));
     attempt.addListener(unused -> {
       if (attempt.isSuccess()) {
         attempt.channel().closeFuture().addListener(unused2 -> onClose.run());
       } else {
         // A failure to create the socket is reported on another thread.
-        network.getLoop().execute(onClose);
+        pool.getLoop().execute(onClose);
       }
     });
   }
@@ -192,7 +194,7 @@ final class Connector {
   private ChannelFuture openSocket(InetSocketAddress address, ChannelHandler handler) {
     ChannelFactory<SocketChannel> factory = Sockets::createSocket;
     return new Bootstrap()
-        .group(network.getLoop().getNettyLoop())
+        .group(pool.getLoop().getNettyLoop())
         .channelFactory(factory)
         .disableResolver()
         .handler(handler)
@@ -200,9 +202,9 @@ final class Connector {
   }
 
   private final class SocketInitializer extends ChannelInitializer<SocketChannel> {
-    private final Peer destination;
+    private final RemoteProcess destination;
 
-    SocketInitializer(Peer destination) {
+    SocketInitializer(RemoteProcess destination) {
       this.destination = destination;
     }
 
@@ -210,10 +212,7 @@ final class Connector {
     protected void initChannel(SocketChannel socket) {
       Sockets.configureSocket(socket);
       Address address = destination.getAddress();
-      if (address.loop() > 0) {
-        socket.pipeline().addLast(LoopDispatcher.createPreambleWriter(address.loop()));
-      }
-      SslContext tls = network.getCredentials().getInitiatorTls();
+      SslContext tls = pool.getCredentials().getInitiatorTls();
       if (tls != null) {
         socket.pipeline().addLast(tls.newHandler(socket.alloc(), address.host(), address.port()));
       }

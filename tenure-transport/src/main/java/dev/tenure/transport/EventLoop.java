@@ -51,6 +51,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private long inputSliceEndNs;
 
   private boolean hasInput;
+  private volatile @Nullable EventLoop dependent;
   private volatile boolean isStopped;
 
   /**
@@ -167,6 +168,17 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
+    EventLoop dependentLoop = dependent;
+    if (dependentLoop != null) {
+      dependentLoop.close();
+    }
+  }
+
+  /** Creates the one loop that is closed with this one, and whose failure stops this one too. */
+  EventLoop createDependent(String threadName) {
+    EventLoop created = new EventLoop(threadName, this::reportFailure);
+    dependent = created;
+    return created;
   }
 
   SingleThreadIoEventLoop getNettyLoop() {
@@ -298,6 +310,8 @@ public final class EventLoop implements Scheduler, AutoCloseable {
       }
       if (isPaced) {
         pacer.awaitNextIteration(this);
+      } else {
+        pacer.awaitNextPoll();
       }
     }
   }

@@ -6,9 +6,12 @@ import dev.tenure.core.environment.Channel;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /**
- * Writes the large replies of one client in fragments, between which its other frames pass.
+ * Writes the large replies of one client in fragments, between which its other frames pass. Used on
+ * the I/O loop only.
  *
  * <p>A fragment is written only once the kernel has accepted the previous one, so a small frame
  * waits for at most one fragment and the kernel's unsent bytes. Replies are ordered by the byte
@@ -29,11 +32,15 @@ final class FragmentWriter {
   private static final long FRAGMENT_INTERVAL_NS = 1_000_000;
 
   private record LargeReply(
-      int frameType, long number, int length, long endByteCount, ByteReader unwritten) {}
+      int frameType,
+      long number,
+      int length,
+      long endByteCount,
+      ByteReader unwritten,
+      IntConsumer onCompletion) {}
 
-  private final TcpNetwork network;
-  private final Peer peer;
-  private final Connection connection;
+  private final ConnectionPool pool;
+  private final BiConsumer<ByteWriter, IntConsumer> output;
   private final Queue<LargeReply> replies =
       new PriorityQueue<>(
           Comparator.comparingLong(LargeReply::endByteCount).thenComparingLong(LargeReply::number));
@@ -48,25 +55,28 @@ final class FragmentWriter {
   private boolean isWriteScheduled;
   private boolean isWritePending;
 
-  FragmentWriter(TcpNetwork network, Peer peer, Connection connection) {
-    this.network = network;
-    this.peer = peer;
-    this.connection = connection;
+  /** {@code output} writes a frame, and calls back once it can take the next. */
+  FragmentWriter(ConnectionPool pool, BiConsumer<ByteWriter, IntConsumer> output) {
+    this.pool = pool;
+    this.output = output;
   }
 
-  /** Takes ownership of {@code payload}, which is in the peer's backlog until it is written. */
-  void addReply(Channel channel, ByteReader payload) {
+  /**
+   * Takes ownership of {@code payload}, and calls {@code onCompletion} with its size once it is
+   * written or discarded.
+   */
+  void addReply(Channel channel, ByteReader payload, IntConsumer onCompletion) {
     int frameType =
-        channel == Channel.CLIENT ? Connection.FRAGMENT_FRAME : Connection.RELAY_FRAGMENT_FRAME;
+        channel == Channel.CLIENT ? Session.FRAGMENT_FRAME : Session.RELAY_FRAGMENT_FRAME;
     int length = payload.getRemaining();
-    peer.addBacklog(length);
     replies.add(
-        new LargeReply(frameType, replyCount++, length, writtenByteCount + length, payload));
+        new LargeReply(
+            frameType, replyCount++, length, writtenByteCount + length, payload, onCompletion));
     scheduleWrite();
   }
 
   void discardReplies() {
-    replies.forEach(reply -> peer.addBacklog(-reply.length));
+    replies.forEach(reply -> reply.onCompletion.accept(reply.length));
     replies.clear();
   }
 
@@ -79,18 +89,18 @@ final class FragmentWriter {
     if (!isWriteScheduled && !isWritePending && !replies.isEmpty()) {
       isWriteScheduled = true;
       // Unlike a task, a timer waits for the loop's next iteration.
-      network.getLoop().schedule(0, this::writeFragments);
+      pool.getLoop().schedule(0, this::writeFragments);
     }
   }
 
   private void writeFragments() {
-    ByteWriter frame = network.getFragmentBuffer();
+    ByteWriter frame = pool.getFragmentBuffer();
     long fragmentLimit =
-        computeFragmentLimit(hasDeferredReplies ? network.getLoop().getNowNs() - lastWriteNs : 0);
+        computeFragmentLimit(hasDeferredReplies ? pool.getLoop().getNowNs() - lastWriteNs : 0);
     for (int count = 0; count < fragmentLimit && !isWritePending && !replies.isEmpty(); count++) {
       writeFragment(replies.element(), frame);
     }
-    lastWriteNs = network.getLoop().getNowNs();
+    lastWriteNs = pool.getLoop().getNowNs();
     hasDeferredReplies = !replies.isEmpty();
     isWriteScheduled = false;
     scheduleWrite();
@@ -110,11 +120,10 @@ final class FragmentWriter {
     writtenByteCount += byteCount;
     if (!unwritten.hasRemaining()) {
       replies.remove();
-      peer.addBacklog(-reply.length);
+      reply.onCompletion.accept(reply.length);
     }
     isWritePending = true;
-    network.countWrite(frame.getSize());
-    connection.writeMessages(frame, unused -> handleWriteCompletion());
+    output.accept(frame, unused -> handleWriteCompletion());
   }
 
   private void handleWriteCompletion() {

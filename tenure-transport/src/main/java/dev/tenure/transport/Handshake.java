@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * initiator's role, without sending it:
  *
  * <ol>
- *   <li>hello, from the initiator: magic, wire version, role, address, cluster id, nonce;
- *   <li>challenge, from the acceptor: address, cluster id, nonce, signature;
+ *   <li>hello, from the initiator: magic, wire version, role, address, loop count, cluster id,
+ *       nonce;
+ *   <li>challenge, from the acceptor: address, loop count, cluster id, nonce, signature;
  *   <li>response, from the initiator: signature. Messages follow it without a further round trip.
  * </ol>
  *
@@ -54,16 +55,20 @@ final class Handshake {
 
   private final Credentials credentials;
   private final Address localAddress;
+  private final int localLoopCount;
   private final long localClusterId;
   private final ByteWriter transcript = new ByteWriter();
   private State state = State.EXPECTING_HELLO;
   private Role initiatorRole;
   private Role remoteRole = Role.NODE;
   private Address remoteAddress;
+  private int remoteLoopCount = 1;
   private long remoteClusterId = ClusterMap.NO_CLUSTER;
 
   /** Creates the acceptor's end, unless {@link #createHello} is called next. */
-  Handshake(Credentials credentials, Address localAddress, long localClusterId) {
+  Handshake(
+      Credentials credentials, Address localAddress, int localLoopCount, long localClusterId) {
+    this.localLoopCount = localLoopCount;
     this.localClusterId = localClusterId;
     this.credentials = credentials;
     this.localAddress = localAddress;
@@ -84,6 +89,10 @@ final class Handshake {
     return remoteAddress;
   }
 
+  int getRemoteLoopCount() {
+    return remoteLoopCount;
+  }
+
   /** Returns whether the connection may stay open once this end has learned {@code clusterId}. */
   boolean isValidInCluster(long clusterId) {
     return remoteClusterId == clusterId || (isComplete() && initiatorRole == Role.NODE);
@@ -92,7 +101,7 @@ final class Handshake {
   byte[] createHello(Address destination) {
     remoteAddress = destination;
     state = State.EXPECTING_CHALLENGE;
-    appendHello(localAddress, localClusterId, createNonce());
+    appendHello(localAddress, localLoopCount, localClusterId, createNonce());
     return transcript.toByteArray();
   }
 
@@ -128,11 +137,13 @@ final class Handshake {
     }
     remoteRole = initiatorRole;
     remoteAddress = Address.readFrom(hello);
+    remoteLoopCount = readLoopCount(hello, remoteRole);
     remoteClusterId = hello.readLong();
-    appendHello(remoteAddress, remoteClusterId, hello.readRaw(NONCE_BYTES));
+    appendHello(remoteAddress, remoteLoopCount, remoteClusterId, hello.readRaw(NONCE_BYTES));
 
     ByteWriter challenge = new ByteWriter();
     localAddress.writeTo(challenge);
+    challenge.writeByte(localLoopCount);
     transcript.writeRaw(challenge.writeLong(localClusterId).writeRaw(createNonce()).toByteArray());
     state = State.EXPECTING_RESPONSE;
     return challenge.writeRaw(signTranscript(Signer.ACCEPTOR)).toByteArray();
@@ -141,18 +152,14 @@ final class Handshake {
   private byte[] handleChallenge(ByteReader challenge) {
     Address acceptor = Address.readFrom(challenge);
     acceptor.writeTo(transcript);
+    remoteLoopCount = readLoopCount(challenge, Role.NODE);
+    transcript.writeByte(remoteLoopCount);
     remoteClusterId = challenge.readLong();
     transcript.writeLong(remoteClusterId).writeRaw(challenge.readRaw(NONCE_BYTES));
     verifySignature(challenge, Signer.ACCEPTOR);
     if (!acceptor.equals(remoteAddress)) {
       throw new HandshakeException(
-          acceptor.sharesProcessWith(remoteAddress)
-              ? "node " + acceptor + " does not run loop " + remoteAddress.loop()
-              : "the node at "
-                  + remoteAddress
-                  + " has the address "
-                  + acceptor
-                  + "; use that spelling");
+          "the node at " + remoteAddress + " has the address " + acceptor + "; use that spelling");
     }
     if (initiatorRole != Role.NODE
         && localClusterId != ClusterMap.NO_CLUSTER
@@ -168,10 +175,18 @@ final class Handshake {
     return signTranscript(Signer.INITIATOR);
   }
 
-  private void appendHello(Address initiator, long clusterId, byte[] nonce) {
+  private static int readLoopCount(ByteReader frame, Role role) {
+    int loopCount = frame.readByte();
+    if (loopCount < 1 || loopCount > (role == Role.NODE ? Address.MAX_LOOP_COUNT : 1)) {
+      throw new MalformedDataException("the " + role + " role cannot have " + loopCount + " loops");
+    }
+    return loopCount;
+  }
+
+  private void appendHello(Address initiator, int loopCount, long clusterId, byte[] nonce) {
     initiator.writeTo(
         transcript.writeInt(MAGIC).writeVarInt(WIRE_VERSION).writeEnum(initiatorRole));
-    transcript.writeLong(clusterId).writeRaw(nonce);
+    transcript.writeByte(loopCount).writeLong(clusterId).writeRaw(nonce);
   }
 
   private void verifySignature(ByteReader frame, Signer signer) {

@@ -30,6 +30,9 @@ public final class IterationPacer {
   /** The budget of a loop is about 13,000 writes a second. */
   private static final long NS_PER_WRITE = 75_000;
 
+  /** Batches for the I/O loop cost no packets, so they lengthen an iteration only up to this. */
+  private static final long MAX_HANDOFF_DURATION_NS = 1_000 * Long.getLong("tenure.handoffUs", 500);
+
   /** By how much Linux lets any sleep overrun, which is no wait for a core. */
   private static final long TIMER_SLACK_NS = 50_000;
 
@@ -43,6 +46,8 @@ public final class IterationPacer {
   private final long minDurationNs;
   private long iterationStartNs = System.nanoTime();
   private int writeCount;
+  private int handoffCount;
+  private long pollIntervalNs;
   private long meanCoreWaitNs;
   private volatile @Nullable Thread sleeper;
 
@@ -56,6 +61,24 @@ public final class IterationPacer {
 
   void countWrite() {
     writeCount++;
+  }
+
+  /** Counts a batch of messages that the I/O loop will write, as another thread. */
+  void countHandoff() {
+    handoffCount++;
+  }
+
+  /** See {@link WritePacer#getPollIntervalNs}. */
+  void setPollInterval(long intervalNs) {
+    pollIntervalNs = intervalNs;
+  }
+
+  /** Ends an iteration of a loop that is paced only by its poll interval. */
+  void awaitNextPoll() {
+    if (pollIntervalNs > 0) {
+      LockSupport.parkNanos(iterationStartNs + pollIntervalNs - System.nanoTime());
+    }
+    startIteration();
   }
 
   /** Interrupts the sleep, after a task has been queued. Thread-safe. */
@@ -84,13 +107,21 @@ public final class IterationPacer {
   void startIteration() {
     iterationStartNs = System.nanoTime();
     writeCount = 0;
+    handoffCount = 0;
   }
 
   /** Returns the minimum duration of the current iteration, given its writes so far. */
   long getMinimumDurationNs() {
-    long excessWaitNs = meanCoreWaitNs - NORMAL_CORE_WAIT_NS;
-    long durationNs = Math.max(writeCount * NS_PER_WRITE, DURATION_PER_EXCESS_WAIT * excessWaitNs);
-    return writeCount == 0 ? 0 : Math.min(Math.max(durationNs, minDurationNs), MAX_DURATION_NS);
+    if (writeCount + handoffCount == 0) {
+      return pollIntervalNs;
+    }
+    long outputNs =
+        Math.max(
+            writeCount * NS_PER_WRITE,
+            Math.min(handoffCount * NS_PER_WRITE, MAX_HANDOFF_DURATION_NS));
+    long coreWaitNs = DURATION_PER_EXCESS_WAIT * (meanCoreWaitNs - NORMAL_CORE_WAIT_NS);
+    long floorNs = Math.max(minDurationNs, pollIntervalNs);
+    return Math.min(Math.max(Math.max(outputNs, coreWaitNs), floorNs), MAX_DURATION_NS);
   }
 
   /** Records how late a sleep ended. One that was ended early says nothing about the cores. */

@@ -3,31 +3,56 @@ package dev.tenure.transport;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.ProcessTally;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The networks of the event loops of one node process, which share a port. Thread-safe. */
+/**
+ * The networks of the event loops of one node process, which share a port and all connections.
+ * Thread-safe.
+ */
 public final class LoopMesh {
   private final AtomicReferenceArray<@Nullable TcpNetwork> networks;
   private final AtomicLong clientBacklogBytes = new AtomicLong();
+  private volatile @Nullable ConnectionPool pool;
 
   public LoopMesh(int loopCount) {
     networks = new AtomicReferenceArray<>(loopCount);
   }
 
   /**
-   * Creates the network of the loop at {@code address}. Every loop needs one before any sends, and
-   * before loop 0 calls {@link TcpNetwork#listen} for all.
+   * Creates the network of the loop at {@code address}. Loop 0 comes first. Every loop needs one
+   * before any sends, and before loop 0 calls {@link TcpNetwork#listen} for all. Closing loop 0
+   * closes all connections.
    */
   public TcpNetwork createNetwork(
       EventLoop loop, Address address, Credentials credentials, Counters counters) {
     if (TcpNetwork.isClientAddress(address)) {
       throw new IllegalArgumentException("a node's port must not be 0, got " + address);
     }
+    return addNetwork(loop, address, credentials, counters);
+  }
+
+  TcpNetwork addNetwork(
+      EventLoop loop, Address address, Credentials credentials, Counters counters) {
+    if (address.loop() == 0) {
+      EventLoop ioLoop = getLoopCount() == 1 ? loop : loop.createDependent("tenure-network");
+      pool =
+          loop.callAndWait(() -> new ConnectionPool(ioLoop, this, address, credentials, counters));
+    }
+    ConnectionPool sharedPool = Objects.requireNonNull(pool, "loop 0 must be created first");
     TcpNetwork network =
-        loop.callAndWait(() -> new TcpNetwork(loop, address, credentials, counters, this));
+        loop.callAndWait(() -> new TcpNetwork(loop, address, counters, sharedPool));
     networks.set(address.loop(), network);
+    if (address.loop() == 0) {
+      // This flusher follows those of the network, whose output it writes.
+      EventLoop ioLoop = sharedPool.getLoop();
+      ioLoop.callAndWait(() -> {
+        ioLoop.addFlusher(sharedPool::flushOutput);
+        return true;
+      });
+    }
     return network;
   }
 

@@ -11,14 +11,12 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The output buffer and the connections for one remote address.
+ * The output buffer and the sessions of one loop for one remote address.
  *
- * <p>A node is connected to when the first message for it is flushed, and whichever connection
- * exists carries both directions, so that TCP acknowledgments travel with replies. If two nodes
- * connect to each other at once, both write to the connection that the lower address initiated. The
- * other one stays open and idle, because closing it could lose messages.
+ * <p>A node is connected to when the first message for it is flushed. It has two sessions if its
+ * {@link RemoteProcess} has two connections.
  *
- * <p>The <em>backlog</em> is the output that the kernel has not accepted yet. A message is dropped
+ * <p>The <em>backlog</em> is the output that no send buffer has accepted yet. A message is dropped
  * if the backlog is at its limit, and buffered messages are dropped if a connection attempt fails.
  * No byte is ever written twice, which makes delivery at most once.
  */
@@ -45,11 +43,11 @@ final class Peer {
   private final FrameBuffer buffer = new FrameBuffer();
   private final IntConsumer onWriteCompletion = this::handleWriteCompletion;
   private long backlogBytes;
-  private @Nullable Connection outbound;
-  private @Nullable Connection inbound;
+  private @Nullable Session outbound;
+  private @Nullable Session inbound;
 
-  /** Null unless the peer is a client, which has one connection. */
-  private @Nullable FragmentWriter fragmentWriter;
+  /** The highest priority of the messages in the buffer. */
+  private WritePriority priority = WritePriority.LOW;
 
   private long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
 
@@ -67,7 +65,7 @@ final class Peer {
     this.loopLink = loopLink;
     this.address = address;
     this.isClient = TcpNetwork.isClientAddress(address);
-    this.prefersOutbound = network.getLocalAddress().compareTo(address) < 0;
+    this.prefersOutbound = RemoteProcess.prefersOutbound(network.getLocalAddress(), address);
   }
 
   Address getAddress() {
@@ -90,6 +88,7 @@ final class Peer {
     }
     int urgencyBit = 1 << urgency.ordinal();
     bufferedUrgencies |= urgencyBit;
+    priority = priority.selectHigher(choosePriority(channel, urgency));
     if (buffer.getSize() >= EAGER_WRITE_BYTES) {
       flushBuffer();
     } else if ((queuedUrgencies & urgencyBit) == 0) {
@@ -103,7 +102,9 @@ final class Peer {
   void handleFlushDeadline(Urgency urgency) {
     int urgencyBit = 1 << urgency.ordinal();
     queuedUrgencies &= ~urgencyBit;
-    if ((bufferedUrgencies & urgencyBit) != 0) {
+    Session session = selectSession();
+    if ((bufferedUrgencies & urgencyBit) != 0
+        && (session == null || !session.getCarrier().deferWrite(priority))) {
       flushBuffer();
     }
   }
@@ -112,37 +113,25 @@ final class Peer {
   void openConnection() {
     if (loopLink == null && outbound == null && inbound == null && !isConnectSuppressed) {
       isConnectSuppressed = true;
-      network.getConnector().connect(this, this::scheduleReconnect);
+      network.requestSession(address, this::scheduleReconnect);
     }
   }
 
-  void attachOutbound(Connection connection) {
-    outbound = connection;
+  void attachSession(Session session, boolean isOutbound) {
+    if (isOutbound) {
+      outbound = session;
+    } else {
+      inbound = session;
+    }
     reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
     flushBuffer();
   }
 
-  void attachInbound(Connection connection) {
-    // The other end connects again only after it has lost its previous connection.
-    Connection previous = inbound;
-    inbound = connection;
-    if (isClient) {
-      fragmentWriter = new FragmentWriter(network, this, connection);
-    }
-    if (previous != null) {
-      previous.close();
-    }
-    flushBuffer();
-  }
-
-  void detachConnection(Connection connection) {
-    if (connection.equals(outbound)) {
+  void detachSession(Session session) {
+    if (session.equals(outbound)) {
       outbound = null;
-    } else if (connection.equals(inbound)) {
+    } else if (session.equals(inbound)) {
       inbound = null;
-    }
-    if (fragmentWriter != null) {
-      fragmentWriter.discardReplies();
     }
     if (isClient) {
       discardBuffer();
@@ -150,7 +139,18 @@ final class Peer {
     }
   }
 
-  void addBacklog(int byteCount) {
+  private static WritePriority choosePriority(Channel channel, Urgency urgency) {
+    if (urgency == Urgency.BACKGROUND) {
+      return WritePriority.LOW;
+    }
+    return channel == Channel.REPLICATION ? WritePriority.HIGH : WritePriority.NORMAL;
+  }
+
+  private @Nullable Session selectSession() {
+    return outbound != null && (prefersOutbound || inbound == null) ? outbound : inbound;
+  }
+
+  private void addBacklog(int byteCount) {
     backlogBytes += byteCount;
     network.addBacklog(isClient, byteCount);
   }
@@ -179,10 +179,13 @@ final class Peer {
       }
       if (payloadBytes > FragmentWriter.FRAGMENT_BYTES
           && (channel == Channel.CLIENT || channel == Channel.CLIENT_RELAY)
-          && fragmentWriter != null) {
+          && isClient
+          && inbound != null) {
         byte[] bytes = buffer.detachBytes(frameStart);
-        fragmentWriter.addReply(
-            channel, new ByteReader(bytes, frameStart + FrameDecoder.HEADER_BYTES, payloadBytes));
+        ByteReader payload =
+            new ByteReader(bytes, frameStart + FrameDecoder.HEADER_BYTES, payloadBytes);
+        addBacklog(payloadBytes);
+        inbound.getCarrier().writeLargeReply(channel, payload, onWriteCompletion);
         return true;
       }
       writer.setInt(frameStart, payloadBytes);
@@ -194,17 +197,15 @@ final class Peer {
     }
   }
 
-  private void flushBuffer() {
+  void flushBuffer() {
     int byteCount = buffer.getSize();
     if (byteCount == 0) {
       return;
     }
-    Connection connection =
-        outbound != null && (prefersOutbound || inbound == null) ? outbound : inbound;
-    if (connection != null) {
-      network.countWrite(byteCount);
+    Session session = selectSession();
+    if (session != null) {
       addBacklog(byteCount);
-      connection.writeMessages(buffer.getWriter(), onWriteCompletion);
+      session.getCarrier().writeMessages(buffer.getWriter(), priority, onWriteCompletion);
       discardBuffer();
     } else if (loopLink != null) {
       loopLink.writeMessages(buffer.getWriter());
@@ -219,7 +220,7 @@ final class Peer {
   }
 
   private void scheduleReconnect() {
-    if (inbound == null) {
+    if (selectSession() == null) {
       discardBuffer();
     }
     network.getLoop().schedule(reconnectDelayNs, this::allowReconnect);
@@ -234,6 +235,7 @@ final class Peer {
   private void discardBuffer() {
     addBacklog(-buffer.getSize());
     bufferedUrgencies = 0;
+    priority = WritePriority.LOW;
     buffer.clear();
   }
 }

@@ -32,8 +32,7 @@ final class Sockets {
    * closes a dead connection sooner.
    */
   private static final int CLIENT_UNACKNOWLEDGED_TIMEOUT_MS =
-      (int) Duration.ofNanos(Connection.LARGE_FRAME_TIMEOUT_NS).toMillis()
-          + UNACKNOWLEDGED_TIMEOUT_MS;
+      (int) Duration.ofNanos(Session.LARGE_FRAME_TIMEOUT_NS).toMillis() + UNACKNOWLEDGED_TIMEOUT_MS;
 
   private static final int KEEPALIVE_IDLE_SECONDS = 300;
   private static final int READ_BYTES = 32 << 10;
@@ -64,7 +63,17 @@ final class Sockets {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  /** Keeps output in the process, where a small frame can still overtake fragments. */
+  /**
+   * Returns the kernel's estimate of the round trip, or 0 if it is not available. That of a new
+   * socket is the time of TCP's handshake, which excludes the other process's delays.
+   */
+  static long readRoundTripNs(SocketChannel socket) {
+    return socket instanceof EpollSocketChannel epollSocket && epollSocket.isOpen()
+        ? 1_000 * epollSocket.tcpInfo().rtt()
+        : 0;
+  }
+
+  /** Keeps output in the process, where a small frame can still overtake fragments or segments. */
   static void limitUnsentBytes(SocketChannel socket) {
     if (socket instanceof EpollSocketChannel epollSocket) {
       epollSocket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);

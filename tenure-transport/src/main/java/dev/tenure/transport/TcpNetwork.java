@@ -12,7 +12,6 @@ import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.map.ClusterMap;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -20,33 +19,29 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Network} of a real node or client, over authenticated TCP connections.
  *
- * <p>Messages are serialized into one buffer per {@link Peer}, which is written with one system
- * call at the end of the loop iteration, or later if its messages are not urgent. The factory
- * methods may be called on any thread; closing the {@link EventLoop} closes the network.
+ * <p>Messages are serialized into one buffer per {@link Peer}, which is flushed at the end of the
+ * loop iteration, or later if its messages are not urgent. The loops of a process share one {@link
+ * ConnectionPool}. The factory methods may be called on any thread; closing the {@link EventLoop}
+ * closes the network.
  */
 public final class TcpNetwork implements Network {
-  private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
   private static final long MAX_NODE_BACKLOG_BYTES = 48 << 20;
 
   /** Above the eighth of the heap at which admission refuses large results. */
   private static final long MAX_CLIENT_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
-  private static final int TRANSFER_BUFFER_BYTES = 128 << 10;
-  private static final long ERROR_LOG_INTERVAL_NS = 1_000_000_000;
   private static final long PRECONNECT_INTERVAL_NS = 100_000_000;
   private static final int MAX_PRECONNECT_COUNT = 64;
-  private static final int MAX_LOGGED_REASON_LENGTH = 400;
 
   private final EventLoop loop;
   private final Address localAddress;
-  private final Credentials credentials;
-  private final Connector connector = new Connector(this);
+  private final ConnectionPool pool;
+  private final Mailbox outbox;
+  private final Mailbox inbox;
   private final LoopMesh mesh;
   private final ClientInput clientInput;
   private final ProcessTally clientBacklog;
@@ -54,58 +49,41 @@ public final class TcpNetwork implements Network {
   private final Map<Address, Peer> peers = new HashMap<>();
   private final FlushQueue[] flushQueues = new FlushQueue[Urgency.values().length];
   private final ByteWriter localMessageBuffer = new ByteWriter();
-  private final ByteWriter fragmentBuffer = new ByteWriter();
-  private final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(TRANSFER_BUFFER_BYTES);
   private final Counter sentMessages;
   private final Counter receivedMessages;
   private final Counter droppedMessages;
-  private final Counter writes;
-  private final Counter writtenBytes;
-  private final Counter connectionErrors;
   private BiConsumer<Address, String> rejectionListener = (unused, unused2) -> {};
-  private long clusterId = ClusterMap.NO_CLUSTER;
-  private byte[] readBuffer = new byte[0];
   private long nodeBacklogBytes;
 
   /** The size of the undelivered messages between this loop's own shards. */
   private long localBacklogBytes;
 
-  private long nextErrorLogNs;
-
   /** Starts at random, so that a restarted node does not reuse the address of an earlier client. */
   private long nextClientNumber = ThreadLocalRandom.current().nextLong(1L << 48);
 
-  TcpNetwork(
-      EventLoop loop,
-      Address localAddress,
-      Credentials credentials,
-      Counters counters,
-      LoopMesh mesh) {
+  TcpNetwork(EventLoop loop, Address localAddress, Counters counters, ConnectionPool pool) {
     this.loop = loop;
-    this.mesh = mesh;
+    this.pool = pool;
+    mesh = pool.getMesh();
+    outbox = new Mailbox(loop, pool.getLoop());
+    inbox = new Mailbox(pool.getLoop(), loop);
     clientInput = new ClientInput(Runtime.getRuntime().maxMemory() / mesh.getLoopCount());
     clientBacklog = mesh.createClientBacklogTally();
     this.localAddress = localAddress;
-    this.credentials = credentials;
     sentMessages = counters.getCounter("network.sent_messages");
     receivedMessages = counters.getCounter("network.received_messages");
     droppedMessages = counters.getCounter("network.dropped_messages");
-    writes = counters.getCounter("network.writes");
-    writtenBytes = counters.getCounter("network.written_bytes");
-    connectionErrors = counters.getCounter("network.connection_errors");
-    nextErrorLogNs = loop.getNowNs();
     for (Urgency urgency : Urgency.values()) {
       flushQueues[urgency.ordinal()] = new FlushQueue(loop, urgency);
     }
     loop.addFlusher(getFlushQueue(Urgency.IMMEDIATE)::flushPeers);
+    loop.addFlusher(outbox::flushTasks);
   }
 
   /** Creates the network of a client or an administrator, which accepts no connections. */
   public static TcpNetwork createForClient(
       EventLoop loop, Credentials credentials, Counters counters) {
-    Address address = new Address("client", 0);
-    return loop.callAndWait(
-        () -> new TcpNetwork(loop, address, credentials, counters, new LoopMesh(1)));
+    return new LoopMesh(1).addNetwork(loop, new Address("client", 0), credentials, counters);
   }
 
   /**
@@ -138,7 +116,7 @@ public final class TcpNetwork implements Network {
 
   /** Starts to accept connections on {@code listenAddress}. Must be called off the loop. */
   public void listen(Address listenAddress) {
-    connector.listen(resolveListenAddress(listenAddress, credentials));
+    pool.getConnector().listen(resolveListenAddress(listenAddress, pool.getCredentials()));
   }
 
   /**
@@ -152,19 +130,12 @@ public final class TcpNetwork implements Network {
   /** Adopts the cluster id and the members' IP addresses. Must be called on the loop. */
   public void updateMap(ClusterMap map) {
     setClusterId(map.clusterId());
-    connector.setReportedIpAddresses(map.members());
+    outbox.postTask(() -> pool.getConnector().setReportedIpAddresses(map.members()));
   }
 
   /** Confines the connections of clients to one cluster, from now on. */
-  void setClusterId(long newClusterId) {
-    if (clusterId != newClusterId) {
-      clusterId = newClusterId;
-      connector.closeConnectionsOutsideCluster(clusterId);
-    }
-  }
-
-  long getClusterId() {
-    return clusterId;
+  void setClusterId(long clusterId) {
+    outbox.postTask(() -> pool.setClusterId(clusterId));
   }
 
   /**
@@ -184,7 +155,8 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void probeListener(Address node, Consumer<Boolean> callback) {
-    connector.probeListener(node, callback);
+    Consumer<Boolean> reporter = isListening -> inbox.postTask(() -> callback.accept(isListening));
+    outbox.postTask(() -> pool.getConnector().probeListener(node.getProcess(), reporter));
   }
 
   @Override
@@ -240,45 +212,35 @@ public final class TcpNetwork implements Network {
     return loop;
   }
 
-  LoopMesh getMesh() {
-    return mesh;
+  ConnectionPool getPool() {
+    return pool;
   }
 
-  Credentials getCredentials() {
-    return credentials;
+  /** Returns the mailbox from this loop to the I/O loop. */
+  Mailbox getOutbox() {
+    return outbox;
+  }
+
+  /** Returns the mailbox from the I/O loop to this loop. */
+  Mailbox getInbox() {
+    return inbox;
   }
 
   ClientInput getClientInput() {
     return clientInput;
   }
 
-  Connector getConnector() {
-    return connector;
-  }
-
   FlushQueue getFlushQueue(Urgency urgency) {
     return flushQueues[urgency.ordinal()];
   }
 
-  /** Returns the array in which all connections decode their input. */
-  byte[] getReadBuffer(int minLength) {
-    if (readBuffer.length < minLength) {
-      readBuffer = new byte[2 * minLength];
-    }
-    return readBuffer;
+  /** See {@link RemoteProcess.SessionRequest}. */
+  void requestSession(Address address, Runnable onEnd) {
+    var request = new RemoteProcess.SessionRequest(this, address, onEnd);
+    outbox.postTask(() -> pool.getRemoteProcess(address).requestSession(request));
   }
 
-  /** Returns the buffer through which all connections write; see {@link SocketWriter}. */
-  ByteBuffer getTransferBuffer() {
-    return transferBuffer;
-  }
-
-  /** Returns the buffer in which all connections encode their fragments. */
-  ByteWriter getFragmentBuffer() {
-    return fragmentBuffer;
-  }
-
-  /** Returns the peer for an authenticated inbound connection. Only nodes choose their address. */
+  /** Returns the peer for an authenticated connection. Only nodes choose their address. */
   Peer acceptPeer(Role role, Address claimedAddress) {
     return getOrCreatePeer(
         role == Role.NODE ? claimedAddress : new Address("client-" + nextClientNumber++, 0));
@@ -314,22 +276,11 @@ public final class TcpNetwork implements Network {
     }
   }
 
-  void countWrite(int byteCount) {
-    writes.increment();
-    loop.getPacer().countWrite();
-    writtenBytes.add(byteCount);
+  void reportConnectionError(Address address, String reason) {
+    outbox.postTask(() -> pool.reportConnectionError(address, reason));
   }
 
-  /** Counts every error, and logs at most one per second so that a peer cannot fill the disk. */
-  void reportConnectionError(Object remoteAddress, String reason) {
-    connectionErrors.increment();
-    if (loop.getNowNs() - nextErrorLogNs >= 0) {
-      nextErrorLogNs = loop.getNowNs() + ERROR_LOG_INTERVAL_NS;
-      String excerpt = reason.substring(0, Math.min(reason.length(), MAX_LOGGED_REASON_LENGTH));
-      LOG.warn("Connection with {}: {}", remoteAddress, excerpt.replaceAll("\\p{Cntrl}", "?"));
-    }
-  }
-
+  /** Thread-safe. */
   void reportRejection(Address node, String reason) {
     loop.execute(() -> rejectionListener.accept(node, reason));
   }

@@ -48,7 +48,8 @@ class InvalidInputTest {
       socket.setSoTimeout(30_000);
       socket.setTcpNoDelay(true);
       handshake =
-          new Handshake(Credentials.load(tokens, role), node.getAddress(), ClusterMap.NO_CLUSTER);
+          new Handshake(
+              Credentials.load(tokens, role), node.getAddress(), 1, ClusterMap.NO_CLUSTER);
     }
 
     byte[] createHelloFrame() {

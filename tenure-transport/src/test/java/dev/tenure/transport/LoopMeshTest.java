@@ -41,11 +41,11 @@ class LoopMeshTest {
       assertThat(takeNext(loops.get(1).deliveries))
           .isEqualTo(new Delivery(sender.getAddress(), Channel.COMMIT, text));
     }
-    assertThat(sender.getCount("writes")).isZero();
+    assertThat(loops.getFirst().getCount("writes")).isZero();
   }
 
   @Test
-  void eachLoopServesItsOwnConnections() throws InterruptedException {
+  void eachLoopServesItsOwnSessions() throws InterruptedException {
     try (TestEndpoint client = TestEndpoint.startClient(tokens, Role.CLIENT)) {
       for (TestEndpoint loop : loops) {
         BlockingQueue<Boolean> threadChecks = new LinkedBlockingQueue<>();

@@ -67,21 +67,30 @@ final class TestEndpoint implements AutoCloseable {
     for (int attempt = 0; ; attempt++) {
       Address address =
           new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(8_000, 10_000));
-      Credentials credentials = Credentials.load(tokens, Role.NODE);
-      LoopMesh mesh = new LoopMesh(loopCount);
-      List<TestEndpoint> loops =
-          IntStream.range(0, loopCount)
-              .mapToObj(index -> new TestEndpoint(credentials, address.withLoop(index), mesh))
-              .toList();
       try {
-        loops.getFirst().network.listen(address);
-        return loops;
+        return startLoops(tokens, loopCount, address, address);
       } catch (UncheckedIOException portInUse) {
-        loops.forEach(TestEndpoint::close);
         if (attempt == 100) {
           throw portInUse;
         }
       }
+    }
+  }
+
+  static List<TestEndpoint> startLoops(
+      Path tokens, int loopCount, Address address, Address listenAddress) {
+    Credentials credentials = Credentials.load(tokens, Role.NODE);
+    LoopMesh mesh = new LoopMesh(loopCount);
+    List<TestEndpoint> loops =
+        IntStream.range(0, loopCount)
+            .mapToObj(index -> new TestEndpoint(credentials, address.withLoop(index), mesh))
+            .toList();
+    try {
+      loops.getFirst().network.listen(listenAddress);
+      return loops;
+    } catch (UncheckedIOException portInUse) {
+      loops.forEach(TestEndpoint::close);
+      throw portInUse;
     }
   }
 
@@ -90,9 +99,7 @@ final class TestEndpoint implements AutoCloseable {
   }
 
   static TestEndpoint startNode(Path tokens, Address address, Address listenAddress) {
-    TestEndpoint node = new TestEndpoint(Credentials.load(tokens, Role.NODE), address);
-    node.network.listen(listenAddress);
-    return node;
+    return startLoops(tokens, 1, address, listenAddress).getFirst();
   }
 
   static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {

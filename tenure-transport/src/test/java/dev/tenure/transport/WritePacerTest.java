@@ -1,0 +1,128 @@
+package dev.tenure.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the pacer in simulated time, with an iteration every 100 µs. */
+class WritePacerTest implements WritePacer.Clock {
+  private static final long ITERATION_NS = 100_000;
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final long ROUND_TRIP_NS = 3_000_000;
+
+  private long nowNs;
+  private long timerDueNs;
+  private long writeCostNs = 20_000;
+  private final WritePacer pacer = new WritePacer(this);
+
+  private final class CountingConnection {
+    final WritePacer.Slot slot = pacer.createSlot(this::recordWrite);
+    int writeCount;
+
+    CountingConnection(long roundTripNs) {
+      slot.setRoundTrip(roundTripNs);
+    }
+
+    void recordWrite() {
+      writeCount++;
+      slot.recordWrite(nowNs, nowNs + writeCostNs, /* byteCount= */ 100);
+    }
+  }
+
+  @Override
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  @Override
+  public void scheduleIteration(long delayNs) {
+    timerDueNs = nowNs + delayNs;
+  }
+
+  @Test
+  void delaysNothingWithinTheBudget() {
+    writeCostNs = 2_000;
+    assertThat(measureWriteRate(createConnections(2), WritePriority.NORMAL)).isEqualTo(20_000);
+    assertThat(pacer.getIntervalNs()).isZero();
+  }
+
+  @Test
+  void rateOfWritesFollowsTheirCost() {
+    List<CountingConnection> connections = createConnections(10);
+    double budgetNs = WritePacer.BUDGET_CORE_SHARE * SECOND_NS;
+    for (long costNs : new long[] {20_000, 5_000, 30_000}) {
+      writeCostNs = costNs;
+      assertThat(measureWriteRate(connections, WritePriority.NORMAL) * costNs / budgetNs)
+          .isBetween(0.9, 1.1);
+    }
+  }
+
+  @Test
+  void intervalIsBoundedAndShorterForReplicasAndForNearPeers() {
+    CountingConnection replica = new CountingConnection(ROUND_TRIP_NS);
+    CountingConnection near = new CountingConnection(/* roundTripNs= */ 250_000);
+    List<CountingConnection> others = createConnections(100);
+    measureWriteRate(others, WritePriority.NORMAL);
+    others.getFirst().writeCount = 0;
+
+    runSecond(() -> {
+      replica.slot.requestWrite(WritePriority.HIGH);
+      near.slot.requestWrite(WritePriority.NORMAL);
+      others.forEach(other -> other.slot.requestWrite(WritePriority.NORMAL));
+    });
+
+    assertThat(others.getFirst().writeCount).isEqualTo(200);
+    assertThat(replica.writeCount).isEqualTo(1_000);
+    assertThat(near.writeCount).isEqualTo(2_000);
+  }
+
+  @Test
+  void intervalEndsWithTheLoad() {
+    measureWriteRate(createConnections(100), WritePriority.NORMAL);
+    nowNs += SECOND_NS;
+    pacer.writeDueSlots();
+    assertThat(pacer.getIntervalNs()).isZero();
+  }
+
+  @Test
+  void lowPriorityOutputWaitsForOtherOutputOrItsTimer() {
+    CountingConnection connection = new CountingConnection(ROUND_TRIP_NS);
+    connection.slot.requestWrite(WritePriority.LOW);
+    pacer.writeDueSlots();
+    assertThat(connection.writeCount).isZero();
+    assertThat(timerDueNs).isEqualTo(WritePacer.LOW_PRIORITY_DELAY_NS);
+    nowNs = timerDueNs;
+    pacer.writeDueSlots();
+    assertThat(connection.writeCount).isOne();
+
+    connection.slot.requestWrite(WritePriority.LOW);
+    connection.slot.requestWrite(WritePriority.NORMAL);
+    pacer.writeDueSlots();
+    assertThat(connection.writeCount).isEqualTo(2);
+    runSecond(() -> {});
+    assertThat(connection.writeCount).isEqualTo(2);
+  }
+
+  private List<CountingConnection> createConnections(int count) {
+    return Stream.generate(() -> new CountingConnection(ROUND_TRIP_NS)).limit(count).toList();
+  }
+
+  /** Gives every connection output in every iteration, and counts the second second's writes. */
+  private int measureWriteRate(List<CountingConnection> connections, WritePriority priority) {
+    for (int second = 0; second < 2; second++) {
+      connections.forEach(connection -> connection.writeCount = 0);
+      runSecond(() -> connections.forEach(connection -> connection.slot.requestWrite(priority)));
+    }
+    return connections.stream().mapToInt(connection -> connection.writeCount).sum();
+  }
+
+  private void runSecond(Runnable iteration) {
+    for (int count = 0; count < SECOND_NS / ITERATION_NS; count++) {
+      nowNs += ITERATION_NS;
+      iteration.run();
+      pacer.writeDueSlots();
+    }
+  }
+}
