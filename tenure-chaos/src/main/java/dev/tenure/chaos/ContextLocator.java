@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.server.fault.NodeInspection;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
@@ -28,26 +29,27 @@ public final class ContextLocator {
 
   private final AdminSession session;
   private final ApplicationRunner application;
-  private final int shardCount;
+  private final ShardLayout layout;
   private long lastIdNumber;
 
   ContextLocator(AdminSession session, ApplicationCode code) throws IOException {
     this.session = session;
     application = new ApplicationRunner(code);
-    shardCount = session.awaitMap().getShardCount();
+    layout = session.awaitMap().shardLayout();
   }
 
   public int getShardCount() {
-    return shardCount;
+    return layout.openShardCount();
   }
 
   /** Returns a new id with which a client creates a context of {@code type} on {@code shard}. */
   public String generateId(Class<?> type, int shard) {
-    Objects.checkIndex(shard, shardCount);
+    Objects.checkIndex(shard, getShardCount());
     String id;
     do {
       id = "chaos-" + ++lastIdNumber;
-    } while (getHashShard(type.getName() + "/" + id) != shard);
+    } while (layout.getDefaultShard(application.parseContextKey(type.getName() + "/" + id))
+        != shard);
     return id;
   }
 
@@ -80,6 +82,6 @@ public final class ContextLocator {
   }
 
   private int getHashShard(String name) {
-    return application.parseContextKey(name).getHashShard(shardCount);
+    return layout.getHashShard(application.parseContextKey(name));
   }
 }

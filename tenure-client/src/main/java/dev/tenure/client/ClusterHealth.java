@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterHealth(int shardCount, int availableShardCount, @Nullable String problem) {
   /** Returns the result of the latest probes of {@code protocol}. Not for applications. */
   public static ClusterHealth of(ClientProtocol protocol) {
-    int shardCount = protocol.getShardCount();
+    int shardCount = protocol.getShardLayout().shardCount();
     int missingCount = shardCount - protocol.countAnsweringShards();
     return new ClusterHealth(
         shardCount,

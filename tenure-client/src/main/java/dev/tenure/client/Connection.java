@@ -6,6 +6,7 @@ import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,7 +79,8 @@ public interface Connection {
 
   /** Probes every shard's leader, and calls {@code callback} exactly once. */
   default void checkHealth(Consumer<ClusterHealth> callback) {
-    callback.accept(new ClusterHealth(getShardCount(), getShardCount(), /* problem= */ null));
+    int shardCount = getShardLayout().shardCount();
+    callback.accept(new ClusterHealth(shardCount, shardCount, /* problem= */ null));
   }
 
   /** Returns the time of the monotonic clock by which {@link #scheduleRetry} waits. */
@@ -92,9 +94,9 @@ public interface Connection {
     CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS).execute(task);
   }
 
-  /** Returns the number of shards of the cluster. */
-  default int getShardCount() {
-    return 1;
+  /** Returns the shards of the cluster. */
+  default ShardLayout getShardLayout() {
+    return ShardLayout.of(1);
   }
 
   /** Returns the executor on which futures complete, so that their dependent stages may block. */

@@ -66,7 +66,7 @@ public final class ContextLister {
           connection.submit(submission, completion::complete);
           return connection.await(completion);
         },
-        connection.getShardCount(),
+        connection.getShardLayout().hashShardCount(),
         filter);
   }
 

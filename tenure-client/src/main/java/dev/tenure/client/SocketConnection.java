@@ -11,6 +11,7 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.ClusterDialer;
 import dev.tenure.transport.Credentials;
@@ -157,7 +158,7 @@ final class SocketConnection implements Connection {
   }
 
   @Override
-  public int getShardCount() {
+  public ShardLayout getShardLayout() {
     if (!isConnected()) {
       requireBlockingAllowed();
       CompletableFuture<@Nullable Refusal> wait = new CompletableFuture<>();
@@ -168,7 +169,7 @@ final class SocketConnection implements Connection {
         throw new RefusedException(OutcomeDecoder.convertRefusal(refusal));
       }
     }
-    return protocol.resultNow().getShardCount();
+    return protocol.resultNow().getShardLayout();
   }
 
   @Override
@@ -185,7 +186,8 @@ final class SocketConnection implements Connection {
           var unused =
               health
                   .completeOnTimeout(
-                      new ClusterHealth(connected.getShardCount(), 0, "the probes timed out"),
+                      new ClusterHealth(
+                          connected.getShardLayout().shardCount(), 0, "the probes timed out"),
                       2 * HEALTH_TIMEOUT_NS,
                       TimeUnit.NANOSECONDS)
                   .thenAccept(callback);
@@ -209,7 +211,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public void useTopicClient(Consumer<TopicClient> task) {
-    var unused = getShardCount(); // Waits for the connection.
+    var unused = getShardLayout(); // Waits for the connection.
     queueRequest(
         /* payloadBytes= */ 0,
         System.nanoTime(),
@@ -307,7 +309,12 @@ final class SocketConnection implements Connection {
       relays.attachRouter(router);
       ClientProtocol created =
           new ClientProtocol(
-              loop, relays, random, counters, router, router.getMap().getShardCount());
+              loop,
+              relays,
+              random,
+              counters,
+              router,
+              router.getMap().shardLayout().hashShardCount());
       if (probesShards) {
         created.probeShards(() -> protocol.complete(created));
       } else {

@@ -124,7 +124,7 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void startConsumers(TopicClient client) {
-    int partitionCount = Topics.getPartitionCount(connection.getShardCount());
+    int partitionCount = Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
     for (int partition = 0; partition < partitionCount; partition++) {
       consumers.add(new PartitionConsumer(this, client, partition));
     }

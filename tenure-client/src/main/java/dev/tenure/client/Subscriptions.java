@@ -117,7 +117,7 @@ public final class Subscriptions {
 
   private int getPartitionCount() {
     try {
-      return Topics.getPartitionCount(connection.getShardCount());
+      return Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
     } catch (RefusedException e) {
       throw new SubscriptionException(
           String.valueOf(e.getMessage()), /* isSubscriptionMissing= */ false);

@@ -143,12 +143,12 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   }
 
   /**
-   * Returns the number of shards.
+   * Returns the number of shards, which can rise as nodes join.
    *
    * @throws RefusedException if the client has never reached its cluster, and cannot now
    */
   public int getShardCount() {
-    return connection.getShardCount();
+    return connection.getShardLayout().openShardCount();
   }
 
   /**
@@ -156,7 +156,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * owner lives there until it is moved.
    */
   public int getHashShard(Ref<?> ref) {
-    return StoredNames.getContextKey(ref).getHashShard(getShardCount());
+    return connection.getShardLayout().getDefaultShard(StoredNames.getContextKey(ref));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
@@ -41,8 +42,8 @@ final class ShardSnapshot implements StateView {
   }
 
   @Override
-  public int getShardCount() {
-    return 1;
+  public ShardLayout getShardLayout() {
+    return ShardLayout.of(1);
   }
 
   @Override

@@ -50,7 +50,7 @@ public class AdminConnection implements ClusterConnection {
     try {
       new RecoveryClient(
               this,
-              cluster.getShardCount(),
+              cluster.getShardLayout(),
               cluster.getSimulation().splitRandom().nextLong(),
               listener)
           .reconcileShards();

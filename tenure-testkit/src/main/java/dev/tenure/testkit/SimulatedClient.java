@@ -14,6 +14,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.history.OutcomeChecker;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import java.util.List;
@@ -46,7 +47,12 @@ public final class SimulatedClient implements Connection {
     endpoint.attachRouter(router);
     protocol =
         new ClientProtocol(
-            process, endpoint, random, counters, router, router.getMap().getShardCount());
+            process,
+            endpoint,
+            random,
+            counters,
+            router,
+            router.getMap().shardLayout().hashShardCount());
   }
 
   public Address getAddress() {
@@ -59,8 +65,8 @@ public final class SimulatedClient implements Connection {
   }
 
   @Override
-  public int getShardCount() {
-    return protocol.getShardCount();
+  public ShardLayout getShardLayout() {
+    return protocol.getShardLayout();
   }
 
   @Override

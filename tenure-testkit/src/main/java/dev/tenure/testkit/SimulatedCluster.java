@@ -19,6 +19,7 @@ import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
@@ -44,6 +45,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of real nodes and clients on simulated time, network and disks, in the calling thread.
@@ -73,7 +75,7 @@ public final class SimulatedCluster {
   private final Deque<LogLine> logLines = new ArrayDeque<>();
   private Consumer<LogLine> logListener = _ -> {};
   private Duration clockOffset = Duration.ZERO;
-  private int shardCount;
+  private @Nullable ClusterMap newestMap;
 
   /**
    * The settings of a cluster. The defaults are seed 1 and three nodes with one loop each and the
@@ -130,7 +132,7 @@ public final class SimulatedCluster {
       cluster.runUntil(
           () -> founder.tryFoundCluster().clusterId() != ClusterMap.NO_CLUSTER,
           "the cluster is founded");
-      cluster.shardCount = Objects.requireNonNull(founder.getMap()).getShardCount();
+
       cluster.runUntil(
           () -> cluster.getLoops().stream().allMatch(loop -> loop.getNode().isReady()),
           "every node is ready");
@@ -198,7 +200,18 @@ public final class SimulatedCluster {
   }
 
   public int getShardCount() {
-    return shardCount;
+    return getShardLayout().shardCount();
+  }
+
+  /** Returns the layout in the newest map that a node is known to have had. */
+  public ShardLayout getShardLayout() {
+    for (SimulatedNode node : nodes) {
+      ClusterMap map = node.getNode().getMap();
+      if (map != null && map.isSuccessorOf(newestMap)) {
+        newestMap = map;
+      }
+    }
+    return Objects.requireNonNull(newestMap).shardLayout();
   }
 
   /**
@@ -251,7 +264,7 @@ public final class SimulatedCluster {
   /** Returns the shard on which {@code context} lives, or its hash shard if it does not exist. */
   public int findHomeShard(Ref<?> context) {
     ContextKey key = StoredNames.getContextKey(context);
-    int hashShard = key.getHashShard(shardCount);
+    int hashShard = getShardLayout().getHashShard(key);
     return Header.findHomeShard(
         hashShard, awaitLeaderStore(hashShard).getValue(key, UnitKeys.HEADER));
   }
@@ -347,7 +360,7 @@ public final class SimulatedCluster {
     } while (Quiescence.countLogEntries(this) != entryCount);
     getLoops().forEach(SimulatedLoop::checkVoters);
     List<ShardImage> shards = new ArrayList<>();
-    for (int shard = 0; shard < shardCount; shard++) {
+    for (int shard = 0; shard < getShardCount(); shard++) {
       Map<Address, ShardImage> replicas = new TreeMap<>();
       for (SimulatedLoop voter : Quiescence.getRunningVoters(this, shard)) {
         replicas.put(
@@ -356,13 +369,13 @@ public final class SimulatedCluster {
       }
       shards.add(ShardImage.requireEqualReplicas(shard, replicas));
     }
-    OwnershipChecker.checkShards(shards);
+    OwnershipChecker.checkShards(shards, getShardLayout());
   }
 
   /** Runs until the cluster has settled, and returns the follow-up events that were rejected. */
   public List<DeadLetter> listDeadLetters() {
     runUntilSettled();
-    return IntStream.range(0, shardCount)
+    return IntStream.range(0, getShardCount())
         .mapToObj(this::awaitLeaderStore)
         .flatMap(store -> store.getAllUnits(SystemContexts.DEAD_LETTERS).stream())
         .map(DeadLetter::decode)
@@ -377,7 +390,9 @@ public final class SimulatedCluster {
     Class<?> caller =
         StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
     runUntilSettled();
-    return PublishedMessages.listMessages(topic, shardCount, this::awaitLeaderStore).stream()
+    return PublishedMessages.listMessages(
+            topic, getShardLayout().hashShardCount(), this::awaitLeaderStore)
+        .stream()
         .map(Message.createDecoder(valueClass, caller))
         .toList();
   }

@@ -109,8 +109,17 @@ public final class BackupClient {
 
   private boolean tryFixCut() throws IOException {
     runOnOpenStreams(BackupSource.PAUSE, (_, arguments) -> arguments.writeVarInt(maxPauseMs));
-    runOnOpenStreams(BackupSource.RESUME, (_, _) -> {})
-        .forEach((shard, reply) -> streams.get(shard).endPosition = reply.readLong());
+    for (Map.Entry<Integer, ByteReader> reply :
+        runOnOpenStreams(BackupSource.RESUME, (_, _) -> {}).entrySet()) {
+      streams.get(reply.getKey()).endPosition = reply.getValue().readLong();
+      // No shard opens before every node knows it, so the cut has no context on an unknown one.
+      int shardCount = reply.getValue().readVarInt();
+      if (shardCount != streams.size()) {
+        throw new IOException(
+            "the cluster has grown from %d to %d shards during the backup; repeat the backup"
+                .formatted(streams.size(), shardCount));
+      }
+    }
     return areAllOpen()
         && streams.stream().noneMatch(stream -> stream.endPosition == BackupSource.PAUSE_EXPIRED);
   }

@@ -8,6 +8,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.store.WriteBatch;
 import dev.tenure.core.unit.Digests;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -159,9 +160,18 @@ public final class BackupFile {
               + ", expected 1 to "
               + BackupWriter.FORMAT_VERSION);
     }
+    long clusterId = version == 1 ? ClusterMap.NO_CLUSTER : input.readLong();
+    int shardCount = input.readInt();
+    int hashShardCount = version < 7 ? shardCount : input.readInt();
+    ShardLayout layout;
+    try {
+      layout = new ShardLayout(hashShardCount, shardCount, shardCount);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException(String.valueOf(e.getMessage()));
+    }
     return new BackupHeader(
-        version == 1 ? ClusterMap.NO_CLUSTER : input.readLong(),
-        input.readInt(),
+        clusterId,
+        layout,
         new ByteReader(new byte[] {input.readByte()}).readEnum(PlacementPolicy.values()),
         Instant.ofEpochMilli(input.readLong()));
   }

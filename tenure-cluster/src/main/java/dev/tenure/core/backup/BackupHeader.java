@@ -1,6 +1,7 @@
 package dev.tenure.core.backup;
 
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.unit.ShardLayout;
 import java.time.Instant;
 
 /**
@@ -10,4 +11,8 @@ import java.time.Instant;
  * @param startTime the backup has every event that was acknowledged before this time
  */
 public record BackupHeader(
-    long clusterId, int shardCount, PlacementPolicy policy, Instant startTime) {}
+    long clusterId, ShardLayout shardLayout, PlacementPolicy policy, Instant startTime) {
+  public int shardCount() {
+    return shardLayout.shardCount();
+  }
+}

@@ -12,12 +12,14 @@ import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ public final class BackupService {
   public static final String RECOVERING_SHARDS_GAUGE = "recovery.fenced_shards";
 
   private final Environment environment;
-  private final int shardCount;
+  private final Supplier<ShardLayout> layouts;
   private final Map<Integer, Term> termsByShard = new HashMap<>();
 
   private interface Handler {
@@ -48,9 +50,9 @@ public final class BackupService {
     CONFIRMED
   }
 
-  public BackupService(Environment environment, int shardCount) {
+  public BackupService(Environment environment, Supplier<ShardLayout> layouts) {
     this.environment = environment;
-    this.shardCount = shardCount;
+    this.layouts = layouts;
     environment
         .counters()
         .registerGauge(
@@ -80,7 +82,8 @@ public final class BackupService {
     // The confirmation proves that no other leader appended during the pause.
     registry.registerCommand(
         BackupSource.RESUME,
-        createCommand(ReplyMode.CONFIRMED, (term, input) -> term.source.handleResume(input)));
+        createCommand(
+            ReplyMode.CONFIRMED, (term, input) -> term.source.handleResume(input, layouts.get())));
     registry.registerCommand(
         BackupSource.CLOSE,
         createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleClose(input)));
@@ -159,7 +162,7 @@ public final class BackupService {
     Term(ReplicatedStore store, PausableReplica replica, int shard, long number) {
       this.replica = replica;
       this.log = store.getLog();
-      this.recovery = new RecoveryTarget(log, shard, shardCount, number);
+      this.recovery = new RecoveryTarget(log, shard, layouts, number);
       this.source = new BackupSource(environment, store, replica, recovery.isFenced());
       this.target = new RestoreTarget(log);
     }

@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.unit.ShardLayout;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class BackupSource {
   /** Pauses appends, unless the shard has a staged plan. Takes the timeout in milliseconds. */
   static final String PAUSE = "backup-pause";
 
-  /** Returns the position of the pause, or {@link #PAUSE_EXPIRED}. */
+  /** Returns the position of the pause or {@link #PAUSE_EXPIRED}, and the cluster's shard count. */
   static final String RESUME = "backup-resume";
 
   /** Only restarts the stream's idle timeout. */
@@ -117,11 +118,11 @@ final class BackupSource {
     return _ -> {};
   }
 
-  Message handleResume(ByteReader arguments) {
+  Message handleResume(ByteReader arguments, ShardLayout layout) {
     acceptCommand(arguments);
     long position = replica.isPaused() ? replica.getAppendedCount() : PAUSE_EXPIRED;
     replica.resumeAppends();
-    return encodeLong(position);
+    return writer -> writer.writeLong(position).writeVarInt(layout.shardCount());
   }
 
   Message handleKeepAlive(ByteReader arguments) {

@@ -12,6 +12,7 @@ import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.io.IOException;
@@ -94,8 +95,8 @@ public final class BackupView implements StateView {
   }
 
   @Override
-  public int getShardCount() {
-    return stores.size();
+  public ShardLayout getShardLayout() {
+    return backup.getHeader().shardLayout();
   }
 
   @Override
@@ -110,7 +111,7 @@ public final class BackupView implements StateView {
 
   @Override
   public int locateContext(ContextKey context) {
-    int hashShard = context.getHashShard(stores.size());
+    int hashShard = getShardLayout().getHashShard(context);
     return Header.findHomeShard(hashShard, readUnit(hashShard, context, UnitKeys.HEADER));
   }
 

@@ -13,12 +13,14 @@ import java.security.MessageDigest;
  * Writes the backup format. Numbers are big-endian.
  *
  * <pre>
- * backup = magic:8 version:4 clusterId:8 shardCount:4 policy:1 startTimeMs:8 record* END:4 sha256:32
+ * backup = magic:8 version:4 clusterId:8 shardCount:4 hashShardCount:4 policy:1 startTimeMs:8
+ *          record* END:4 sha256:32
  * record = shard:4 length:4 writeBatch
  * </pre>
  *
- * <p>Version 1 has no cluster id. A record of length 0 restarts its shard: the shard's earlier
- * records are void. The checksum covers every byte before it.
+ * <p>Version 1 has no cluster id, and versions 1 to 6 no {@code hashShardCount}. A record of length
+ * 0 restarts its shard: the shard's earlier records are void. The checksum covers every byte before
+ * it.
  */
 final class BackupWriter {
   /** "TenureBk" in ASCII. */
@@ -37,6 +39,7 @@ final class BackupWriter {
     output.writeInt(FORMAT_VERSION);
     output.writeLong(header.clusterId());
     output.writeInt(header.shardCount());
+    output.writeInt(header.shardLayout().hashShardCount());
     output.write(new ByteWriter().writeEnum(header.policy()).toByteArray());
     output.writeLong(header.startTime().toEpochMilli());
   }

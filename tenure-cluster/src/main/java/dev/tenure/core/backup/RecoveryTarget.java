@@ -11,6 +11,7 @@ import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -21,6 +22,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +159,7 @@ public final class RecoveryTarget {
   private final ShardLog log;
   private final UnitStore store;
   private final int shard;
-  private final int shardCount;
+  private final Supplier<ShardLayout> layouts;
   private final long term;
   private final boolean isTermFenced;
 
@@ -167,11 +169,11 @@ public final class RecoveryTarget {
   private long scanId;
   private int nextPageIndex;
 
-  RecoveryTarget(ShardLog log, int shard, int shardCount, long term) {
+  RecoveryTarget(ShardLog log, int shard, Supplier<ShardLayout> layouts, long term) {
     this.log = log;
     this.store = log.getStore();
     this.shard = shard;
-    this.shardCount = shardCount;
+    this.layouts = layouts;
     this.term = term;
     this.isTermFenced = RecoveryMarker.isFenced(store, term);
   }
@@ -236,7 +238,7 @@ public final class RecoveryTarget {
    */
   Message handleDropCopies(ByteReader arguments) {
     Set<Integer> fencedShards = readFencedShards(arguments);
-    for (int homeShard = 0; homeShard < shardCount; homeShard++) {
+    for (int homeShard = 0; homeShard < layouts.get().getCapacity(); homeShard++) {
       byte[] prefix = new ByteWriter().writeInt(homeShard).toByteArray();
       if ((isTermFenced || fencedShards.contains(homeShard))
           && deleteSomeUnits(
@@ -270,7 +272,7 @@ public final class RecoveryTarget {
       ContextKey context = scan.next();
       byte[] header = context.isSystem() ? null : store.getValue(context, UnitKeys.HEADER);
       if (header != null) {
-        int otherShard = Header.findHomeShard(context.getHashShard(shardCount), header);
+        int otherShard = Header.findHomeShard(layouts.get().getHashShard(context), header);
         if (otherShard != shard && (isTermFenced || fencedShards.contains(otherShard))) {
           placements.add(new Placement(context, header));
         }
@@ -297,6 +299,7 @@ public final class RecoveryTarget {
 
   Message handleCountCommits(ByteReader arguments) {
     readFencedShards(arguments);
+    int shardCount = arguments.readVarInt();
     ByteWriter counts = new ByteWriter();
     for (int otherShard = 0; otherShard < shardCount; otherShard++) {
       counts.writeVarLong(

@@ -6,6 +6,7 @@ import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ final class ApplicationUnits {
   private final @Nullable Application running;
   private final int ownShard;
   private final ContextUnits own;
+  private final ShardLayout layout;
 
   /** {@code running} is the current application if the event reads the descriptor. */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
@@ -33,6 +35,7 @@ final class ApplicationUnits {
     this.running = running;
     this.ownShard = transaction.getView().getCoordinatorShard();
     this.own = openShard(ownShard);
+    this.layout = transaction.getView().getShardLayout();
   }
 
   DeploymentStatus installVersion(Application initial) {
@@ -45,12 +48,17 @@ final class ApplicationUnits {
     if (ownShard == ApplicationKeys.PRIMARY_SHARD) {
       own.writeUnit(ApplicationKeys.DESCRIPTOR, SchemaDescriptor.of(initial).encode());
     } else {
-      // No deployment completes before every shard is installed, so the version has no history.
+
       ContextUnits primary = openShard(ApplicationKeys.PRIMARY_SHARD);
       encodedVersion = readInstalledUnit(primary, ApplicationKeys.VERSION);
       version = ApplicationVersion.decode(encodedVersion);
       if (!version.digest().equals(initial.bundle().getDigest())) {
         bundle = readInstalledUnit(primary, ApplicationKeys.createBundleKey(version.digest()));
+      }
+      // No deployment completes before the founding's shards are installed, so they have no
+      // history.
+      if (ownShard >= layout.hashShardCount()) {
+        joinDeployedVersion(primary, encodedVersion);
       }
     }
     own.writeUnit(ApplicationKeys.createBundleKey(version.digest()), bundle);
@@ -159,6 +167,36 @@ final class ApplicationUnits {
     return DeploymentStatus.of(current);
   }
 
+  /** Copies what deployments have written, and makes the later ones include this added shard. */
+  private void joinDeployedVersion(ContextUnits primary, byte[] encodedVersion) {
+    byte[] historyKey = ApplicationKeys.findHistoryKey(encodedVersion);
+    if (historyKey != null) {
+      own.writeUnit(historyKey, readInstalledUnit(primary, historyKey));
+    }
+    // A recovery takes the descriptor from the first shard that has the newest version.
+    byte[] descriptor = primary.readUnit(ApplicationKeys.DESCRIPTOR);
+    if (descriptor != null && hasDescriptorCopy(ownShard, descriptor)) {
+      own.writeUnit(ApplicationKeys.DESCRIPTOR, descriptor);
+    }
+    if (CounterCodec.decode(primary.readUnit(SystemContexts.SHARD_COUNT_KEY)) <= ownShard) {
+      primary.writeUnit(SystemContexts.SHARD_COUNT_KEY, CounterCodec.encode(layout.shardCount()));
+    }
+  }
+
+  /** Returns the shard count, and guards that no further shard has copied the version. */
+  private int countShards() {
+    ContextUnits primary = openShard(ApplicationKeys.PRIMARY_SHARD);
+    if (CounterCodec.decode(primary.readUnit(SystemContexts.SHARD_COUNT_KEY))
+        > layout.shardCount()) {
+      throw new IllegalStateException("the cluster is adding shards; deploy again");
+    }
+    return layout.shardCount();
+  }
+
+  private static boolean hasDescriptorCopy(int shard, byte[] descriptor) {
+    return shard <= Math.max(1, MAX_DESCRIPTOR_COPY_BYTES / descriptor.length);
+  }
+
   private DeploymentStatus createSwitchStatus(
       ApplicationVersion version, SchemaDescriptor descriptor) {
     return DeploymentStatus.of(
@@ -168,7 +206,7 @@ final class ApplicationUnits {
   private long sumGenerations() {
     List<Long> generations = new ArrayList<>();
     transaction.forEachBatchingMisses(
-        IntStream.range(0, transaction.getView().getShardCount()).boxed().toList(),
+        IntStream.range(0, countShards()).boxed().toList(),
         shard ->
             generations.add(
                 CounterCodec.decode(
@@ -185,13 +223,13 @@ final class ApplicationUnits {
     byte[] version = ApplicationKeys.encodeVersion(next, history);
     byte[] historyKey = ApplicationKeys.findHistoryKey(version);
     byte[] previousHistoryKey = findHistoryKey();
-    for (int shard = 0; shard < transaction.getView().getShardCount(); shard++) {
+    for (int shard = 0; shard < countShards(); shard++) {
       ContextUnits units = openShard(shard);
       if (!units.isUnitPresentOrAssume(ApplicationKeys.createBundleKey(next.digest()), true)) {
         throw new IllegalStateException(
             "a concurrent deployment replaced the code that was staged on shard "
                 + shard
-                + "; deploy again");
+                + ", or that shard was added meanwhile; deploy again");
       }
       if (!next.digest().equals(current.digest())) {
         units.deleteUnit(ApplicationKeys.createBundleKey(current.digest()));
@@ -208,9 +246,9 @@ final class ApplicationUnits {
 
   private void writeDescriptor(SchemaDescriptor descriptor) {
     byte[] bytes = descriptor.encode();
-    int lastShard = Math.max(1, MAX_DESCRIPTOR_COPY_BYTES / bytes.length);
-    for (int shard = 0; shard < transaction.getView().getShardCount(); shard++) {
-      if (shard <= lastShard) {
+
+    for (int shard = 0; shard < countShards(); shard++) {
+      if (hasDescriptorCopy(shard, bytes)) {
         openShard(shard).writeUnit(ApplicationKeys.DESCRIPTOR, bytes);
       } else {
         openShard(shard).deleteUnit(ApplicationKeys.DESCRIPTOR);

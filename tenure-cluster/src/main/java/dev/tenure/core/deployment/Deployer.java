@@ -3,6 +3,7 @@ package dev.tenure.core.deployment;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.unit.ShardLayout;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -25,10 +26,12 @@ public final class Deployer {
 
   private final CommandSender sender;
   private final int shardCount;
+  private final int hashShardCount;
 
-  public Deployer(CommandSender sender, int shardCount) {
+  public Deployer(CommandSender sender, ShardLayout layout) {
     this.sender = sender;
-    this.shardCount = shardCount;
+    this.shardCount = layout.shardCount();
+    this.hashShardCount = layout.hashShardCount();
   }
 
   /**
@@ -103,11 +106,11 @@ public final class Deployer {
       passes =
           passes.thenCompose(_ ->
               CompletableFuture.allOf(
-                  IntStream.range(0, shardCount)
+                  IntStream.range(0, hashShardCount)
                       .mapToObj(shard ->
                           new PurgeService.Pass(
                               shard,
-                              shardCount,
+                              hashShardCount,
                               version.number(),
                               status.generationSum(),
                               number,

@@ -112,11 +112,11 @@ public final class EdgeOrderService {
               return;
             }
             List<Integer> rootIds = SystemEvents.decodeRootIds(reply.body());
-            int shardCount = Objects.requireNonNull(node.getMap()).getShardCount();
+
             store.getContexts().stream()
                 .filter(context ->
                     rootIds.contains(context.getClassId())
-                        && context.getHashShard(shardCount) == shard)
+                        && host.getShardLayout().getHashShard(context) == shard)
                 .map(Task::ofAllEdges)
                 .forEach(tasks::add);
             runNextBatch();

@@ -44,7 +44,7 @@ final class PurgeService {
    */
   record Pass(
       int shard,
-      int shardCount,
+      int hashShardCount,
       int versionNumber,
       long generationSum,
       int number,
@@ -62,7 +62,7 @@ final class PurgeService {
     void writeTo(ByteWriter writer) {
       writer
           .writeInt(shard)
-          .writeInt(shardCount)
+          .writeInt(hashShardCount)
           .writeInt(versionNumber)
           .writeVarLong(generationSum)
           .writeInt(number);
@@ -177,7 +177,7 @@ final class PurgeService {
     return store.getContexts().stream()
         .filter(context ->
             pass.rootIds().contains(context.getClassId())
-                && context.getHashShard(pass.shardCount()) == pass.shard())
+                && context.getHashShard(pass.hashShardCount()) == pass.shard())
         .map(context -> new StatePurge.Task(context, UnitKeys.MIN))
         .collect(Collectors.toCollection(ArrayDeque::new));
   }

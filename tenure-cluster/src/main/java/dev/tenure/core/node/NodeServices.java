@@ -60,10 +60,10 @@ final class NodeServices implements ReplicationHost.Listener {
             environment,
             routing.getRouter(),
             runner,
-            map.getShardCount(),
+            map.shardLayout().hashShardCount(),
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
-    this.backups = new BackupService(environment, map.getShardCount());
+    this.backups = new BackupService(environment, shards::getShardLayout);
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(

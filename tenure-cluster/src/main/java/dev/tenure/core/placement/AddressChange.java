@@ -84,7 +84,9 @@ public final class AddressChange {
         map.replicationFactor(),
         map.members().stream().map(this::mapMember).toList(),
         map.assignments().stream().map(this::mapAssignment).toList(),
-        map.recoveredVersion());
+        map.recoveredVersion(),
+        map.shardLayout(),
+        map.sizedLoopCount());
   }
 
   /** Returns the content of the map files of the loop that was at {@code oldAddress}. */

@@ -67,9 +67,10 @@ public record FoundingPlan(
    */
   List<String> describeMismatches(ClusterMap map) {
     List<String> mismatches = new ArrayList<>();
-    if (shardCount > 0 && shardCount != map.getShardCount()) {
+    int hashShardCount = map.shardLayout().hashShardCount();
+    if (shardCount > 0 && shardCount != hashShardCount) {
       mismatches.add(
-          "--shards is %d, but the cluster has %d".formatted(shardCount, map.getShardCount()));
+          "--shards is %d, but the cluster has %d".formatted(shardCount, hashShardCount));
     }
     if (replicationFactor != map.replicationFactor() && (nodeCount > 0 || replicationFactor != 3)) {
       mismatches.add(

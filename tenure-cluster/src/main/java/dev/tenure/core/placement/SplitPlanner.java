@@ -24,7 +24,7 @@ final class SplitPlanner {
       return;
     }
     List<ReplicaReport> leaders =
-        IntStream.range(0, draft.getMap().getShardCount())
+        IntStream.range(0, draft.getMap().shardLayout().openShardCount())
             .mapToObj(shard -> Objects.requireNonNull(draft.getView().findLeader(shard)))
             .sorted(Comparator.comparingLong(ReplicaReport::sizeBytes))
             .toList();

@@ -151,7 +151,7 @@ final class DirectoryRepair {
 
   private int getOtherShard(Placement placement) {
     return Header.findHomeShard(
-        placement.context().getHashShard(session.getShardCount()), placement.header());
+        session.getShardLayout().getHashShard(placement.context()), placement.header());
   }
 
   private static Location locateHeader(ContextKey context) {

@@ -60,7 +60,7 @@ final class EdgeRepair {
         edges.stream()
             .collect(
                 Collectors.groupingBy(
-                    edge -> edge.owner().getHashShard(session.getShardCount()),
+                    edge -> session.getShardLayout().getHashShard(edge.owner()),
                     TreeMap::new,
                     Collectors.toList()));
     Map<Integer, List<Edge>> edgesByHomeShard = new TreeMap<>();

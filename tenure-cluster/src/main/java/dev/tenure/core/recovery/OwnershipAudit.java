@@ -109,6 +109,6 @@ final class OwnershipAudit {
     return homeShard != null
         ? session.isFenced(homeShard)
         : lostContexts.contains(context)
-            || session.isFenced(context.getHashShard(session.getShardCount()));
+            || session.isFenced(session.getShardLayout().getHashShard(context));
   }
 }

@@ -76,7 +76,11 @@ final class PartialEventAudit {
   List<Finding> findPartialEvents() throws IOException {
     Map<ShardPair, Long> differences = new LinkedHashMap<>();
     for (int shard : session.listShards()) {
-      ByteReader counts = session.runOnShard(RecoveryTarget.COUNT_COMMITS, shard, _ -> {});
+      ByteReader counts =
+          session.runOnShard(
+              RecoveryTarget.COUNT_COMMITS,
+              shard,
+              writer -> writer.writeVarInt(session.getShardLayout().shardCount()));
       for (int otherShard : session.listShards()) {
         addCount(differences, new ShardPair(shard, otherShard), counts.readVarLong());
         addCount(differences, new ShardPair(otherShard, shard), -counts.readVarLong());

@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -30,7 +31,7 @@ public final class RecoveryClient {
   private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(100);
 
   private final ClusterConnection connection;
-  private final int shardCount;
+  private final ShardLayout layout;
   private final long runId;
   private final Damage.Listener listener;
   private final Set<ContextKey> lostContexts = new HashSet<>();
@@ -38,9 +39,9 @@ public final class RecoveryClient {
 
   /** {@code runId} is a random number that distinguishes this run from others. */
   public RecoveryClient(
-      ClusterConnection connection, int shardCount, long runId, Damage.Listener listener) {
+      ClusterConnection connection, ShardLayout layout, long runId, Damage.Listener listener) {
     this.connection = connection;
-    this.shardCount = shardCount;
+    this.layout = layout;
     this.runId = runId;
     this.listener = listener;
   }
@@ -72,7 +73,7 @@ public final class RecoveryClient {
       return;
     }
     awaitResolution(generationsByFencedShard);
-    RecoverySession session = new RecoverySession(connection, shardCount, generationsByFencedShard);
+    RecoverySession session = new RecoverySession(connection, layout, generationsByFencedShard);
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     new VersionRepair(session).repairVersions();
     for (Finding finding : new PartialEventAudit(session).findPartialEvents()) {
@@ -146,6 +147,6 @@ public final class RecoveryClient {
   private SortedMap<Integer, ByteReader> runOnAllShards(String name, Message arguments)
       throws IOException {
     return RecoverySession.runCommand(
-        connection, name, IntStream.range(0, shardCount).boxed().toList(), _ -> arguments);
+        connection, name, IntStream.range(0, layout.shardCount()).boxed().toList(), _ -> arguments);
   }
 }

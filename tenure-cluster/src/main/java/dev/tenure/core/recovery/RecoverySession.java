@@ -7,6 +7,7 @@ import dev.tenure.core.backup.RecoveryTarget.Location;
 import dev.tenure.core.backup.RecoveryTarget.Write;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import java.io.IOException;
 import java.util.Collection;
@@ -26,15 +27,15 @@ import org.jspecify.annotations.Nullable;
 /** Runs the commands of {@link RecoveryTarget} for one attempt at a reconciliation. */
 final class RecoverySession {
   private final ClusterConnection connection;
-  private final int shardCount;
+  private final ShardLayout layout;
   private final SortedMap<Integer, Long> generationsByFencedShard;
 
   RecoverySession(
       ClusterConnection connection,
-      int shardCount,
+      ShardLayout layout,
       SortedMap<Integer, Long> generationsByFencedShard) {
     this.connection = connection;
-    this.shardCount = shardCount;
+    this.layout = layout;
     this.generationsByFencedShard = generationsByFencedShard;
   }
 
@@ -59,12 +60,12 @@ final class RecoverySession {
     return replies;
   }
 
-  int getShardCount() {
-    return shardCount;
+  ShardLayout getShardLayout() {
+    return layout;
   }
 
   List<Integer> listShards() {
-    return IntStream.range(0, shardCount).boxed().toList();
+    return IntStream.range(0, layout.shardCount()).boxed().toList();
   }
 
   List<Integer> listShardsWithFencedLast() {

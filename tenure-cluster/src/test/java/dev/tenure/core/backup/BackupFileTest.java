@@ -7,6 +7,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.store.WriteBatch;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupFileTest {
   private static final BackupHeader HEADER =
-      new BackupHeader(42, 2, PlacementPolicy.SCATTER, Instant.EPOCH);
+      new BackupHeader(42, ShardLayout.of(2), PlacementPolicy.SCATTER, Instant.EPOCH);
 
   @Test
   void refusesABackupWithAShardThatWasBeingRestored() {

@@ -56,7 +56,7 @@ final class ContextMover {
   private long byteCount;
 
   ContextMover(Transaction transaction, OwnershipGraph graph, int destination, Policy policy) {
-    int shardCount = transaction.getView().getShardCount();
+    int shardCount = transaction.getView().getShardLayout().openShardCount();
     if (destination < 0 || destination >= shardCount) {
       throw new IllegalArgumentException(
           "the destination shard must be from 0 to "
@@ -150,7 +150,7 @@ final class ContextMover {
           unitCount++;
           byteCount += unit.key().length + unit.value().length;
         });
-    int hashShard = source.getKey().getHashShard(transaction.getView().getShardCount());
+    int hashShard = transaction.getView().getShardLayout().getHashShard(source.getKey());
     Header forward = new Header.Forward(destination);
     source.writeHeader(source.getShard() == hashShard ? forward : null);
     if (hashShard != source.getShard() && hashShard != destination) {

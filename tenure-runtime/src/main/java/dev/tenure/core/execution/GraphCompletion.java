@@ -112,7 +112,7 @@ final class GraphCompletion {
   private void deleteUnits(ContextUnits context, List<Unit> units) {
     units.forEach(unit -> context.deleteUnit(unit.key()));
     context.writeHeader(null);
-    int hashShard = context.getKey().getHashShard(transaction.getView().getShardCount());
+    int hashShard = transaction.getView().getShardLayout().getHashShard(context.getKey());
     if (hashShard != context.getShard()) {
       transaction.openAtOtherShard(context, hashShard).writeHeader(null);
     }

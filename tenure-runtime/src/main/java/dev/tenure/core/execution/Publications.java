@@ -85,7 +85,7 @@ final class Publications {
 
   /** Adds the messages to the run's writes. */
   void storeMessages() {
-    int shardCount = transaction.getView().getShardCount();
+    int shardCount = transaction.getView().getShardLayout().hashShardCount();
     messagesByContext.forEach((context, messages) -> {
       transaction.countBytes(-messages.getSize());
       transaction

@@ -398,9 +398,9 @@ public final class ContextUnits extends ContextRow {
     getTransaction().prefetchContext(context);
   }
 
-  void bindKey(ContextKey newKey, int hashShard) {
+  void bindKey(ContextKey newKey, int homeShard) {
     key = newKey;
-    shard = hashShard;
+    shard = homeShard;
   }
 
   /** Passes to {@code action} the start of each scan, and the key of the last miss. */
@@ -450,7 +450,7 @@ public final class ContextUnits extends ContextRow {
     ContextKey context = getKey();
     if (isNew) {
       boolean isCreated = writtenHeader != null;
-      int hashShard = context.getHashShard(getTransaction().getView().getShardCount());
+      int hashShard = getTransaction().getView().getShardLayout().getHashShard(context);
       if (!isCreated || shard != hashShard) {
         footprint.writeHeaderGuard(UnitKeys.MIN, 0, 0);
         footprint.writeHeaderEffect(isCreated, new Header.Forward(shard));

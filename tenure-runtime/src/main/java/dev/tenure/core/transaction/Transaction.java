@@ -139,7 +139,7 @@ public final class Transaction implements AutoCloseable {
    * The header there follows from the directory's invariant, and so needs no fetch.
    */
   public ContextUnits openAtOtherShard(ContextUnits home, int shard) {
-    boolean isHashShard = shard == home.getKey().getHashShard(view.getShardCount());
+    boolean isHashShard = shard == view.getShardLayout().getHashShard(home.getKey());
     return openAwayFromHome(
         shard, home.getKey(), isHashShard ? new Header.Forward(home.getShard()).encode() : null);
   }
@@ -150,13 +150,13 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Gives the new context {@code created} its key and places it on its hash shard. An id that is
+   * Gives the new context {@code created} its key and places it on its default shard. An id that is
    * not cached is assumed to be free.
    *
    * @return false if a context has that key, or had it earlier in this run
    */
   public boolean bindKey(ContextUnits created, ContextKey key) {
-    int hashShard = key.getHashShard(view.getShardCount());
+    int hashShard = view.getShardLayout().getHashShard(key);
     if (isOpen(key) || view.readUnitOrAssume(hashShard, key, UnitKeys.HEADER, null) != null) {
       ContextUnits existing = openContext(key);
       if (existing.isNew() || existing.hasStoredHeader()) {
@@ -164,7 +164,7 @@ public final class Transaction implements AutoCloseable {
         return false;
       }
     }
-    registerNewContext(created, key, hashShard);
+    registerNewContext(created, key, view.getShardLayout().getDefaultShard(key));
     return true;
   }
 
@@ -429,7 +429,7 @@ public final class Transaction implements AutoCloseable {
       }
       units.loadHeader();
       if (units.isResident()
-          || (!units.hasStoredHeader() && shard == context.getHashShard(view.getShardCount()))) {
+          || (!units.hasStoredHeader() && shard == view.getShardLayout().getHashShard(context))) {
         return units;
       }
     } catch (CacheMissException e) {

@@ -64,7 +64,7 @@ final class BackupCommand implements Callable<Integer> {
   /** Returns the header of a backup that starts now. */
   static BackupHeader createHeader(AdminSession session) throws IOException {
     ClusterMap map = session.awaitMap();
-    return new BackupHeader(map.clusterId(), map.getShardCount(), map.policy(), Instant.now());
+    return new BackupHeader(map.clusterId(), map.shardLayout(), map.policy(), Instant.now());
   }
 
   /** The file gets its name only when it is durable and verified. Only its owner can read it. */

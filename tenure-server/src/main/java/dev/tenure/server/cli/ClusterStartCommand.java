@@ -91,7 +91,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       ClusterMap map = startCluster(cluster);
       if (!settings.nodeOptions().containsKey("--shards")) {
         // The default depends on the loops that the nodes have chosen, so only the map has it.
-        String shardCount = Integer.toString(map.getShardCount());
+        String shardCount = Integer.toString(map.shardLayout().hashShardCount());
         LocalCluster.open(directory, settings.withNodeOption("--shards", shardCount))
             .saveConfiguration();
       }

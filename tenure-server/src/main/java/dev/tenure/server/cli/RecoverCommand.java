@@ -143,7 +143,7 @@ final class RecoverCommand implements Callable<Integer> {
     }
     new RecoveryClient(
             new SessionConnection(session),
-            status.map().getShardCount(),
+            status.map().shardLayout(),
             new SecureRandom().nextLong(),
             (damage, contexts, id, omittedCount) ->
                 damage

@@ -90,7 +90,10 @@ public final class Migrator {
             model.getId(),
             findMethod(model, name.substring(separator + 1)).getId());
     this.concurrency = concurrency;
-    this.shards = IntStream.range(0, client.getShardCount()).mapToObj(ShardState::new).toList();
+    this.shards =
+        IntStream.range(0, client.getShardLayout().hashShardCount())
+            .mapToObj(ShardState::new)
+            .toList();
   }
 
   /**

@@ -90,7 +90,8 @@ public final class EventRoutes {
             .getType();
     CompletableFuture<Integer> shardCount = new CompletableFuture<>();
     connection.runWhenOpen(
-        request.getReceivedNs(), open -> shardCount.complete(open.getShardCount()));
+        request.getReceivedNs(),
+        open -> shardCount.complete(open.getShardLayout().hashShardCount()));
     return listing.readPage(
         type,
         submission -> submitEvent(request, submission, UnaryOperator.identity()),

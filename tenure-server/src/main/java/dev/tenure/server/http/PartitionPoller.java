@@ -56,7 +56,7 @@ final class PartitionPoller {
   PartitionPoller(Connection connection, SubscriptionName subscription) {
     this.connection = connection;
     this.subscription = subscription;
-    this.partitionCount = Topics.getPartitionCount(connection.getShardCount());
+    this.partitionCount = Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
   }
 
   /** Returns at most {@code limit} messages, or none if none is available by {@code deadlineNs}. */

@@ -82,7 +82,7 @@ public final class ClusterInspector {
 
   /** Has the shard to which a client would send {@code call} explain it. Changes nothing. */
   public ExplainReport explainCall(Invocation call) throws IOException {
-    int hashShard = call.findRoutingContext().getHashShard(session.awaitMap().getShardCount());
+    int hashShard = session.awaitMap().shardLayout().getHashShard(call.findRoutingContext());
     ExplainReport report = explainCall(call, hashShard);
     int homeShard = report.routingContext().shard();
     return homeShard == hashShard ? report : explainCall(call, homeShard);

@@ -218,7 +218,7 @@ public final class InspectionCommands {
       return;
     }
     shards.submitSystemEvent(
-        context.getHashShard(map.getShardCount()),
+        map.shardLayout().getHashShard(context),
         payload,
         reply -> callback.accept(AdminResult.ofReply(reply)));
   }

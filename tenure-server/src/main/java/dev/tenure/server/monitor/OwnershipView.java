@@ -58,7 +58,7 @@ record OwnershipView(
   private static byte[] queryContext(
       AdminSession session, String command, ContextKey context, Message arguments)
       throws IOException {
-    int shard = context.getHashShard(session.awaitMap().getShardCount());
+    int shard = session.awaitMap().shardLayout().getHashShard(context);
     Message request =
         writer -> {
           context.writeTo(writer);

@@ -145,7 +145,7 @@ public final class ClusterOperator {
   /** Returns the result of a {@link FieldInspection} of the context {@code name}. */
   public byte[] inspectContext(String name, boolean isComplete) throws IOException {
     ContextKey context = parseContextName(/* shard= */ 0, name);
-    int shard = context.getHashShard(session.awaitMap().getShardCount());
+    int shard = session.awaitMap().shardLayout().getHashShard(context);
     return awaitSuccess(
         session.sendToLeader(
             shard,

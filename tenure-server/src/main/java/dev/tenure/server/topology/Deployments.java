@@ -86,7 +86,7 @@ public final class Deployments {
   private static Deployer createDeployer(AdminSession session) throws IOException {
     return new Deployer(
         (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
-        session.awaitMap().getShardCount());
+        session.awaitMap().shardLayout());
   }
 
   private static ApplicationVersion awaitVersion(CompletableFuture<ApplicationVersion> version)

@@ -8,6 +8,7 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.core.unit.ShardLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -64,7 +65,8 @@ class BackupCommandTest {
   private void writeBackup(int bitMask) throws IOException {
     BackupCommand command = new BackupCommand();
     command.backupFile = directory.resolve("backup");
-    BackupHeader header = new BackupHeader(1, 0, PlacementPolicy.OWNERSHIP, Instant.EPOCH);
+    BackupHeader header =
+        new BackupHeader(1, ShardLayout.of(0), PlacementPolicy.OWNERSHIP, Instant.EPOCH);
     command.writeFile(new CorruptingConnection(directory, bitMask), header, directory);
   }
 }

@@ -30,7 +30,7 @@ final class Acknowledgments {
 
   Acknowledgments(LeaderTerm leader) {
     this.leader = leader;
-    this.batchesByShard = new Batch[leader.getLinks().getShardCount()];
+    this.batchesByShard = new Batch[leader.getLinks().getShardLayout().getCapacity()];
   }
 
   void addAttempt(Address coordinator, AttemptId attempt) {

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -39,7 +40,7 @@ public final class CommitHistory {
 
   private final ShardLog log;
   private final int shard;
-  private final int slotCount;
+  private final int hashShardCount;
   private final ByteWriter writer = new ByteWriter();
 
   // By the other shard, the last sequence number of its ring, once the rings have been read.
@@ -47,12 +48,12 @@ public final class CommitHistory {
   private final long[] sequencesByCoordinator;
   private boolean hasReadRings;
 
-  CommitHistory(ShardLog log, int shard, int shardCount) {
+  CommitHistory(ShardLog log, int shard, ShardLayout layout) {
     this.log = log;
     this.shard = shard;
-    slotCount = Math.clamp(MAX_SLOTS_PER_SHARD / (2 * shardCount), 1, MAX_SLOTS_PER_RING);
-    sequencesByParticipant = new long[shardCount];
-    sequencesByCoordinator = new long[shardCount];
+    hashShardCount = layout.hashShardCount();
+    sequencesByParticipant = new long[layout.getCapacity()];
+    sequencesByCoordinator = new long[layout.getCapacity()];
   }
 
   /** Returns the occupied slots of the ring of {@code coordinator} and {@code participant}. */
@@ -80,6 +81,7 @@ public final class CommitHistory {
       readSequences();
     }
     long sequence = ++sequences[otherShard];
+    int slotCount = countSlots(otherShard);
     writer.clear();
     int keyLength =
         writeRingId(writer, coordinator, participant).writeVarLong(sequence % slotCount).getSize();
@@ -97,10 +99,24 @@ public final class CommitHistory {
   /** Reads all rings at once, because the first read after a write sorts the whole history. */
   private void readSequences() {
     hasReadRings = true;
-    for (int otherShard = 0; otherShard < sequencesByParticipant.length; otherShard++) {
-      sequencesByParticipant[otherShard] = countEvents(readRing(log.getStore(), shard, otherShard));
-      sequencesByCoordinator[otherShard] = countEvents(readRing(log.getStore(), otherShard, shard));
+    for (Unit slot : log.getStore().getAllUnits(SystemContexts.COMMIT_HISTORY)) {
+      ByteReader key = new ByteReader(slot.key());
+      if (UnitKeys.hasPrefix(slot.key(), ESCAPE_PREFIX)) {
+        key.readRaw(ESCAPE_PREFIX.length);
+      }
+      int coordinator = key.readVarInt();
+      int participant = key.readVarInt();
+      long[] sequences = coordinator == shard ? sequencesByParticipant : sequencesByCoordinator;
+      int otherShard = coordinator == shard ? participant : coordinator;
+      sequences[otherShard] =
+          Math.max(sequences[otherShard], new ByteReader(slot.value()).readVarLong());
     }
+  }
+
+  /** Slots are stored keys, so a ring keeps the size of the least cluster with both its shards. */
+  private int countSlots(int otherShard) {
+    int shardCount = Math.max(hashShardCount, Math.max(shard, otherShard) + 1);
+    return Math.clamp(MAX_SLOTS_PER_SHARD / (2 * shardCount), 1, MAX_SLOTS_PER_RING);
   }
 
   private static ByteWriter writeRingId(ByteWriter writer, int coordinator, int participant) {

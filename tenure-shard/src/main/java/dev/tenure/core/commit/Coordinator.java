@@ -54,9 +54,9 @@ public final class Coordinator {
   public Coordinator(LeaderTerm leader, Participant participant) {
     this.leader = leader;
     this.carrier = new GrantCarrier(leader, participant, awaitedContexts);
-    this.watermarks = new CarryWatermarks(leader.getLinks().getShardCount());
+    this.watermarks = new CarryWatermarks(leader.getLinks().getShardLayout().getCapacity());
     this.decisions = new DecisionLog(leader);
-    this.partsByShard = new Part[leader.getLinks().getShardCount()];
+    this.partsByShard = new Part[leader.getLinks().getShardLayout().getCapacity()];
     List<Unit> records = leader.getStore().getAllUnits(SystemContexts.DECISIONS);
     records.forEach(leader.publications::recoverDecision);
     for (Unit record : records) {

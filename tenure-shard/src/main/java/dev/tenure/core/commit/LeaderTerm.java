@@ -91,10 +91,11 @@ public final class LeaderTerm implements FlowHost {
     this.ticker = new Ticker(environment.scheduler(), nowNs -> !isEnded && hooks.onTick(nowNs));
     this.memory = new TermMemory(nodeMemory, environment.scheduler());
     this.records = new AttemptRecords(log);
-    this.history = new CommitHistory(log, shard, links.getShardCount());
+    this.history = new CommitHistory(log, shard, links.getShardLayout());
     this.accessTable =
         new AccessTable(log.getStore(), environment.scheduler(), environment.counters());
-    this.partitions = new PartitionLog(log, links.getShardCount(), environment.counters());
+    this.partitions =
+        new PartitionLog(log, links.getShardLayout().hashShardCount(), environment.counters());
     this.subscriptions =
         new SubscriptionServer(log, partitions, environment.scheduler(), environment.counters());
     this.units = new ShardUnits(this, log, accessTable.getValidator());

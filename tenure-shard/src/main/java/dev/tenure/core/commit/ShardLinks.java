@@ -11,6 +11,7 @@ import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.routing.ShardRouter;
+import dev.tenure.core.unit.ShardLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class ShardLinks {
       long nowNs = scheduler.getNowNs();
       this.sendWindow = new SendWindow(scheduler, shardCount);
       this.handDownWindow = new SendWindow(scheduler, shardCount);
+      this.lastHeardNs = nowNs;
       this.answeringUntilNs = nowNs;
       this.resends = new ResendLimiter(nowNs);
     }
@@ -59,7 +61,8 @@ public final class ShardLinks {
 
   private final Environment environment;
   private final ShardRouter router;
-  private final Link[] links;
+  private final @Nullable Link[] links;
+  private ShardLayout layout;
 
   /** The moving average of the time in which any shard answers a prepare or a fetch. */
   private long meanRoundTripNs;
@@ -67,32 +70,56 @@ public final class ShardLinks {
   public ShardLinks(Environment environment, ShardRouter router, int shardCount) {
     this.environment = environment;
     this.router = router;
-    this.links = new Link[shardCount];
+    this.layout = ShardLayout.of(shardCount);
+    this.links = new Link[layout.getCapacity()];
     for (int shard = 0; shard < shardCount; shard++) {
-      links[shard] = new Link(environment.scheduler(), shardCount);
       recordContact(shard);
     }
   }
 
+  public ShardLayout getShardLayout() {
+    return layout;
+  }
+
+  /** Records added shards. The constructor's {@code shardCount} stays that of the hash shards. */
+  public void setShardLayout(ShardLayout newLayout) {
+    layout = newLayout;
+    for (Link link : links) {
+      if (link != null) {
+        link.sendWindow.setShardCount(layout.openShardCount());
+        link.handDownWindow.setShardCount(layout.openShardCount());
+      }
+    }
+  }
+
+  private Link getLink(int shard) {
+    Link link = links[shard];
+    if (link == null) {
+      link = new Link(environment.scheduler(), layout.openShardCount());
+      links[shard] = link;
+    }
+    return link;
+  }
+
   public SendWindow getSendWindow(int shard) {
-    return links[shard].sendWindow;
+    return getLink(shard).sendWindow;
   }
 
   /** Returns the window of the hand-downs to {@code shard} whose events have not started. */
   public SendWindow getHandDownWindow(int shard) {
-    return links[shard].handDownWindow;
+    return getLink(shard).handDownWindow;
   }
 
   /** Returns the refusal of an event because too many others wait for {@code shard}. */
   public Refusal createBacklogRefusal(int shard) {
-    return createBacklogRefusal(shard, links[shard].sendWindow, createOverloadRefusal(shard));
+    return createBacklogRefusal(shard, getLink(shard).sendWindow, createOverloadRefusal(shard));
   }
 
   /** Returns the refusal of an event because too many others wait to be handed to {@code shard}. */
   public Refusal createHandDownRefusal(int shard) {
     return createBacklogRefusal(
         shard,
-        links[shard].handDownWindow,
+        getLink(shard).handDownWindow,
         isSilent(shard)
             ? createOverloadRefusal(shard)
             : RefusalCause.PREPARE_BACKLOG.createRefusal(
@@ -102,7 +129,7 @@ public final class ShardLinks {
   }
 
   private Refusal createBacklogRefusal(int shard, SendWindow window, Refusal overloadRefusal) {
-    Link link = links[shard];
+    Link link = getLink(shard);
     return link.isSilent && link.lastReportNs - link.silentSinceNs > MAX_REPORT_GAP_NS
         ? createUnreachableRefusal(shard)
         : window.addRetryAfter(overloadRefusal);
@@ -129,31 +156,31 @@ public final class ShardLinks {
    * Returns whether {@link #checkSilence} has found {@code shard} silent since its last message.
    */
   public boolean isSilent(int shard) {
-    return links[shard].isSilent;
+    return getLink(shard).isSilent;
   }
 
   /** Notes that {@code shard} has answered a prepare or a hand-down. */
   public void recordRoundTrip(int shard) {
-    links[shard].answeringUntilNs = environment.scheduler().getNowNs() + SILENCE_TIMEOUT_NS;
+    getLink(shard).answeringUntilNs = environment.scheduler().getNowNs() + SILENCE_TIMEOUT_NS;
   }
 
   /**
    * Returns whether {@code shard} has answered a prepare or a hand-down within the silence timeout.
    */
   boolean isAnswering(int shard) {
-    return environment.scheduler().getNowNs() - links[shard].answeringUntilNs < 0;
+    return environment.scheduler().getNowNs() - getLink(shard).answeringUntilNs < 0;
   }
 
   void recordLeaderTerm(int shard, long term) {
-    links[shard].leaderTerm = Math.max(links[shard].leaderTerm, term);
+    getLink(shard).leaderTerm = Math.max(getLink(shard).leaderTerm, term);
   }
 
   public void forgetLeaderTerm(int shard) {
-    links[shard].leaderTerm = 0;
+    getLink(shard).leaderTerm = 0;
   }
 
   long getLeaderTerm(int shard) {
-    return links[shard].leaderTerm;
+    return getLink(shard).leaderTerm;
   }
 
   /** Returns how often to tell {@code shard} that others wait for one of its attempts. */
@@ -165,14 +192,15 @@ public final class ShardLinks {
     return router.isLeaderMissing(shard);
   }
 
+  /** Returns the number of shards that may hold contexts, which can rise within a term. */
   public int getShardCount() {
-    return links.length;
+    return layout.openShardCount();
   }
 
   /** Notes a message from the leader of {@code shard}. */
   public void recordContact(int shard) {
-    links[shard].lastHeardNs = environment.scheduler().getNowNs();
-    links[shard].isSilent = false;
+    getLink(shard).lastHeardNs = environment.scheduler().getNowNs();
+    getLink(shard).isSilent = false;
   }
 
   /**
@@ -180,7 +208,7 @@ public final class ShardLinks {
    * whether the shard is silent. Called on every tick while the answer is due.
    */
   public boolean checkSilence(int shard, long sinceNs, long nowNs) {
-    Link link = links[shard];
+    Link link = getLink(shard);
     // While all shards are slow, a search for each leader would only make them slower.
     long timeoutNs = Math.max(SILENCE_TIMEOUT_NS, getStuckTimeoutNs());
     if (nowNs - sinceNs < timeoutNs || nowNs - link.lastHeardNs < timeoutNs) {
@@ -202,7 +230,7 @@ public final class ShardLinks {
    */
   public boolean isUnreachable(int shard, long sinceNs, long nowNs) {
     return router.isMajorityLost(shard, sinceNs)
-        || (nowNs - links[shard].silentSinceNs > UNREACHABLE_TIMEOUT_NS
+        || (nowNs - getLink(shard).silentSinceNs > UNREACHABLE_TIMEOUT_NS
             && nowNs - sinceNs > MIN_WAIT_NS
             && router.hasSearchedSince(shard, sinceNs));
   }
@@ -231,12 +259,12 @@ public final class ShardLinks {
 
   void recordAnswer(int shard, long sentNs) {
     meanRoundTripNs += (environment.scheduler().getNowNs() - sentNs - meanRoundTripNs) / 64;
-    links[shard].resends.recordAnswer(sentNs);
+    getLink(shard).resends.recordAnswer(sentNs);
   }
 
   /** Returns whether to resend a request whose answer has been overdue since {@code dueNs}. */
   boolean tryResend(int shard, long dueNs, long nowNs) {
-    return links[shard].resends.tryResend(dueNs, router.getLagNs(shard) > 0, nowNs);
+    return getLink(shard).resends.tryResend(dueNs, router.getLagNs(shard) > 0, nowNs);
   }
 
   /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */

@@ -17,7 +17,7 @@ final class TermFences {
 
   TermFences(LeaderTerm leader) {
     this.leader = leader;
-    this.fencedTerms = new long[leader.getLinks().getShardCount()];
+    this.fencedTerms = new long[leader.getLinks().getShardLayout().getCapacity()];
     for (Unit unit : leader.getStore().getAllUnits(SystemContexts.TERM_FENCES)) {
       fencedTerms[new ByteReader(unit.key()).readInt()] = CounterCodec.decode(unit.value());
     }

@@ -339,7 +339,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
         return DryRun.runEvent(events.runner, input, runView);
       }
       return DirectoryScan.isScan(input)
-          ? DirectoryScan.runScan(events.leader, input, runView.getShardCount())
+          ? DirectoryScan.runScan(events.leader, input, runView.getShardLayout().hashShardCount())
           : events.runner.runEvent(input, runView);
     } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
       LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);

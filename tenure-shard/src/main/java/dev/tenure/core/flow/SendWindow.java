@@ -21,7 +21,7 @@ public final class SendWindow {
   }
 
   private final Scheduler scheduler;
-  private final int capacity;
+  private int capacity;
   private final Backlog<Waiter> backlog = new Backlog<>();
   private int unansweredCount;
   private long lastSentNs;
@@ -33,7 +33,12 @@ public final class SendWindow {
 
   public SendWindow(Scheduler scheduler, int shardCount) {
     this.scheduler = scheduler;
-    this.capacity = Math.ceilDiv(2 * LIMITS.maxUnansweredMessages(), shardCount);
+    setShardCount(shardCount);
+  }
+
+  /** Divides a shard's bound among the senders of a cluster with {@code shardCount}. */
+  public void setShardCount(int shardCount) {
+    capacity = Math.ceilDiv(2 * LIMITS.maxUnansweredMessages(), shardCount);
   }
 
   /**

@@ -117,6 +117,6 @@ final class Affinity {
 
   private int guessHomeShard(ContextKey context) {
     int shard = tree.isResident(context) ? leader.getShard() : cache.findHomeShard(context);
-    return shard >= 0 ? shard : context.getHashShard(leader.getLinks().getShardCount());
+    return shard >= 0 ? shard : leader.getLinks().getShardLayout().getDefaultShard(context);
   }
 }

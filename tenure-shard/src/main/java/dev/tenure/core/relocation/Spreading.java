@@ -126,14 +126,15 @@ final class Spreading {
         Integer.highestOneBit(Math.max(1, (int) (usesPerSecond / RETURN_RATE_DIVISOR)));
     Displacement.Cause cause =
         new Displacement.Cause(Displacement.Cause.NOT_GATHERED, minUsesPerSecond);
-    moves.addMoves(MoveQueue.Kind.SPREAD, new Relocation(getHashShard(root), cause), List.of(root));
+    moves.addMoves(
+        MoveQueue.Kind.SPREAD, new Relocation(getDefaultShard(root), cause), List.of(root));
   }
 
   private boolean isRootOfBusySubtree(ContextKey context, Map<ContextKey, Integer> counts) {
     ContextKey parent = isBusy(context, counts) ? tree.findParent(context) : null;
     return parent != null
         && !isBusy(parent, counts)
-        && getHashShard(context) != leader.getShard()
+        && getDefaultShard(context) != leader.getShard()
         && tree.findDisplacement(context) == null
         && leader.getStore().getByteCount(context) <= MAX_ROOT_BYTES;
   }
@@ -147,7 +148,7 @@ final class Spreading {
     return counts.getOrDefault(context, 0);
   }
 
-  private int getHashShard(ContextKey context) {
-    return context.getHashShard(leader.getLinks().getShardCount());
+  private int getDefaultShard(ContextKey context) {
+    return leader.getLinks().getShardLayout().getDefaultShard(context);
   }
 }

@@ -151,7 +151,7 @@ final class CacheWarmer {
   /** Returns a number that changes with each request, message and write of this node's leaders. */
   private long countActivity() {
     long count = 0;
-    for (int shard = 0; shard < host.nodeState.getShardCount(); shard++) {
+    for (int shard = 0; shard < host.links.getShardCount(); shard++) {
       ShardLeader leader = host.getLeader(shard);
       if (leader != null) {
         count +=

@@ -51,7 +51,7 @@ final class ShardGauges {
   private static long sumBacklogs(ShardHost host, ToLongFunction<PartitionBacklog> measure) {
     return host.getLeaders().stream()
         .map(leader -> leader.getLeaderTerm().getStore())
-        .map(store -> new PartitionReader(store, host.links.getShardCount()))
+        .map(store -> new PartitionReader(store, host.links.getShardLayout().hashShardCount()))
         .flatMap(reader -> reader.listSubscriptionBacklogs().stream())
         .mapToLong(measure)
         .sum();

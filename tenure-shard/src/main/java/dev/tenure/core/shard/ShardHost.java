@@ -30,6 +30,7 @@ import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.StorageMeter;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ClaimCursor;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -67,29 +68,32 @@ public final class ShardHost {
   private final long[] messageCounts;
   private final ClaimCursor cursor = new ClaimCursor();
 
+  /** The elements of {@link #leaders} that are not null. */
+  private List<ShardLeader> sortedLeaders = List.of();
+
   /** Registers the handlers of the commit and client channels. */
   public ShardHost(
       Environment environment,
       ShardRouter router,
       EventRunner runner,
-      int shardCount,
+      int hashShardCount,
       boolean isPlacedByOwnership,
       ProtocolOptions options) {
     this.environment = environment;
     this.router = router;
     this.runner = runner;
     this.options = options;
-    this.links = new ShardLinks(environment, router, shardCount);
+    this.links = new ShardLinks(environment, router, hashShardCount);
     this.nodeState =
         new NodeState(
-            shardCount,
+            hashShardCount,
             isPlacedByOwnership,
             options.computeCacheBytes(environment.process().getLoopCount()),
             options.storeLayout());
     this.memory =
         new NodeMemory(environment, options.heapBytes(), new StorageMonitor(this)::onNearlyFull);
-    this.leaders = new ShardLeader[shardCount];
-    this.messageCounts = new long[shardCount];
+    this.leaders = new ShardLeader[links.getShardLayout().getCapacity()];
+    this.messageCounts = new long[leaders.length];
     this.largeRuns = new LargeRunQueue(environment.workers());
     this.cacheWarmer = new CacheWarmer(this);
     ShardGauges.registerGauges(this, environment.counters());
@@ -99,6 +103,12 @@ public final class ShardHost {
     // work.
     router.addLeaderListener(
         shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
+    router.addLayoutListener(links::setShardLayout);
+    router.addLayoutListener(nodeState::setShardLayout);
+  }
+
+  public ShardLayout getShardLayout() {
+    return links.getShardLayout();
   }
 
   /** Creates the state machine of this node's replica of {@code shard}. */
@@ -143,12 +153,12 @@ public final class ShardHost {
 
   /** Returns the leaders that are on this node. */
   public List<ShardLeader> getLeaders() {
-    return Arrays.stream(leaders).filter(Objects::nonNull).toList();
+    return sortedLeaders;
   }
 
   /** Returns the leader of {@code shard} if it is on this node, else null. */
   public @Nullable ShardLeader getLeader(int shard) {
-    return leaders[checkShard(shard)];
+    return leaders[checkShard(shard, getShardLayout().shardCount())];
   }
 
   /**
@@ -274,10 +284,15 @@ public final class ShardHost {
         || message instanceof ShardMessage.Release;
   }
 
+  /** The sender of a message may know added shards that this node does not. */
   private int checkShard(int shard) {
-    if (shard < 0 || shard >= leaders.length) {
+    return checkShard(shard, leaders.length);
+  }
+
+  private static int checkShard(int shard, int shardCount) {
+    if (shard < 0 || shard >= shardCount) {
       throw new MalformedDataException(
-          "expected a shard from 0 to " + (leaders.length - 1) + ", got " + shard);
+          "expected a shard from 0 to " + (shardCount - 1) + ", got " + shard);
     }
     return shard;
   }
@@ -286,11 +301,12 @@ public final class ShardHost {
     links.forgetLeaderTerm(shard);
     cacheWarmer.reportCensusesTo(router.getLeader(shard));
     fencedLeaders.values().forEach(leader -> leader.onLeaderChanged(shard));
-    for (ShardLeader leader : leaders) {
-      if (leader != null) {
-        leader.onLeaderChanged(shard);
-      }
-    }
+    sortedLeaders.forEach(leader -> leader.onLeaderChanged(shard));
+  }
+
+  private void setLeader(int shard, @Nullable ShardLeader leader) {
+    leaders[shard] = leader;
+    sortedLeaders = Arrays.stream(leaders).filter(Objects::nonNull).toList();
   }
 
   private final class Leadership implements ReplicatedStore.LeadershipListener {
@@ -311,7 +327,7 @@ public final class ShardHost {
         return;
       }
       nodeState.setLedStore(shard, log.getStore());
-      leaders[shard] = new ShardLeader(ShardHost.this, shard, term, log);
+      setLeader(shard, new ShardLeader(ShardHost.this, shard, term, log));
       cacheWarmer.requestCheck();
     }
 
@@ -325,7 +341,7 @@ public final class ShardHost {
       if (leader == null) {
         return; // The term was fenced.
       }
-      leaders[shard] = null;
+      setLeader(shard, null);
       nodeState.setLedStore(shard, null);
       leader.close();
     }

@@ -3,6 +3,7 @@ package dev.tenure.core.cache;
 import dev.tenure.core.store.StoreLayout;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ public final class NodeState {
   private final AtomicReferenceArray<@Nullable UnitStore> ledStores;
   private final UnitCache cache;
   private final boolean isPlacedByOwnership;
+  private volatile ShardLayout shardLayout;
   private volatile int[] ledShards = {};
   private volatile boolean hasRecoveredShard;
 
@@ -24,13 +26,19 @@ public final class NodeState {
 
   public NodeState(
       int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes, StoreLayout layout) {
-    this.ledStores = new AtomicReferenceArray<>(shardCount);
+    this.shardLayout = ShardLayout.of(shardCount);
+    this.ledStores = new AtomicReferenceArray<>(shardLayout.getCapacity());
     this.cache = new UnitCache(shardCount, cacheCapacityBytes, layout);
     this.isPlacedByOwnership = isPlacedByOwnership;
   }
 
-  public int getShardCount() {
-    return ledStores.length();
+  public ShardLayout getShardLayout() {
+    return shardLayout;
+  }
+
+  /** Records added shards. The constructor's {@code shardCount} stays that of the hash shards. */
+  public void setShardLayout(ShardLayout layout) {
+    shardLayout = layout;
   }
 
   public UnitCache getCache() {

@@ -10,6 +10,7 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -58,8 +59,8 @@ public final class PlanningView implements StateView {
   }
 
   @Override
-  public int getShardCount() {
-    return state.getShardCount();
+  public ShardLayout getShardLayout() {
+    return state.getShardLayout();
   }
 
   @Override
@@ -296,7 +297,7 @@ public final class PlanningView implements StateView {
 
   /** Returns the home shard of {@code context}, or records a miss and returns -1. */
   private int findHomeShard(ContextKey context) {
-    int hashShard = context.getHashShard(state.getShardCount());
+    int hashShard = getShardLayout().getHashShard(context);
     if (state.getLedStore(hashShard) == null) {
       int homeShard = findCopy(hashShard, context).moveToHome(context);
       if (homeShard >= 0 && state.getLedStore(homeShard) == null) {

@@ -19,7 +19,12 @@ public final class SnapshotCache {
   public SnapshotCache(NodeState node, int coordinatorShard, UnitStore store, StoreLayout layout) {
     this.coordinatorShard = coordinatorShard;
     this.state =
-        new NodeState(node.getShardCount(), node.isPlacedByOwnership(), Long.MAX_VALUE, layout);
+        new NodeState(
+            node.getShardLayout().hashShardCount(),
+            node.isPlacedByOwnership(),
+            Long.MAX_VALUE,
+            layout);
+    state.setShardLayout(node.getShardLayout());
     state.setLedStore(coordinatorShard, store);
     if (node.hasRecoveredShard()) {
       state.recordRecoveredShard();

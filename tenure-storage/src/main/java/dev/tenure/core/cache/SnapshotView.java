@@ -8,6 +8,7 @@ import dev.tenure.core.store.RowCursor;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
@@ -89,7 +90,7 @@ public final class SnapshotView implements StateView {
       byte[] header = readUnit(ownShard, context, UnitKeys.HEADER);
       if (Header.isResident(header)) {
         return ownShard;
-      } else if (hasRemoteSnapshots && context.getHashShard(getShardCount()) == ownShard) {
+      } else if (hasRemoteSnapshots && getShardLayout().getHashShard(context) == ownShard) {
         return Header.findHomeShard(ownShard, header);
       }
     }
@@ -150,8 +151,8 @@ public final class SnapshotView implements StateView {
   }
 
   @Override
-  public int getShardCount() {
-    return base.getShardCount();
+  public ShardLayout getShardLayout() {
+    return base.getShardLayout();
   }
 
   @Override

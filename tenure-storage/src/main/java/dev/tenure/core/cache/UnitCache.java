@@ -35,7 +35,7 @@ public final class UnitCache {
   private static final int BYTES_PER_REFERENCE_MARK = 64;
 
   private final CopyStore copies;
-  private final int shardCount;
+  private final int hashShardCount;
   private final long capacityBytes;
 
   /** By {@link CopyStore#computeCopyId}, how many {@link Pins} exempt a copy from eviction. */
@@ -68,9 +68,9 @@ public final class UnitCache {
     }
   }
 
-  public UnitCache(int shardCount, long capacityBytes, StoreLayout layout) {
+  public UnitCache(int hashShardCount, long capacityBytes, StoreLayout layout) {
     this.copies = new CopyStore(layout);
-    this.shardCount = shardCount;
+    this.hashShardCount = hashShardCount;
     this.capacityBytes = capacityBytes;
   }
 
@@ -109,7 +109,7 @@ public final class UnitCache {
   /** Returns how many summaries that no run has asked for a node selects at most. */
   public long getMaxWarmContextCount() {
     return Math.min(
-        Math.min(MAX_WARM_CONTEXTS, MAX_WARM_CONTEXTS_TIMES_SHARDS / shardCount),
+        Math.min(MAX_WARM_CONTEXTS, MAX_WARM_CONTEXTS_TIMES_SHARDS / hashShardCount),
         capacityBytes / TYPICAL_SUMMARY_BYTES);
   }
 
@@ -147,7 +147,7 @@ public final class UnitCache {
     forgetContext(shard, context);
     putValue(shard, context, UnitKeys.HEADER, header);
     pins.pinContext(shard, context);
-    int hashShard = context.getHashShard(shardCount);
+    int hashShard = context.getHashShard(hashShardCount);
     if (header != null && shard != hashShard) {
       // Without a directory entry, a run that creates this id would assume again that it is free.
       putValue(hashShard, context, UnitKeys.HEADER, new Header.Forward(shard).encode());
@@ -170,7 +170,7 @@ public final class UnitCache {
   public void forgetContext(int shard, ContextKey context) {
     copies.removeCopy(shard, context);
     copies.removeHomeCopy(context);
-    copies.removeCopy(context.getHashShard(shardCount), context);
+    copies.removeCopy(context.getHashShard(hashShardCount), context);
   }
 
   /**

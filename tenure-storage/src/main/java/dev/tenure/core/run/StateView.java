@@ -2,6 +2,7 @@ package dev.tenure.core.run;
 
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public interface StateView {
     return page.size() < limit && Unit.countBytes(page) < MAX_PAGE_BYTES;
   }
 
-  int getShardCount();
+  ShardLayout getShardLayout();
 
   /** Returns the shard that coordinates this run. Reads of it never miss. */
   int getCoordinatorShard();

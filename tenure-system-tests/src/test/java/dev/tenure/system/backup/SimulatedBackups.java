@@ -42,7 +42,7 @@ public final class SimulatedBackups {
     BackupHeader header =
         new BackupHeader(
             cluster.getNodes().getFirst().getNode().getStatus().clusterId(),
-            cluster.getShardCount(),
+            cluster.getShardLayout(),
             cluster.getNodes().getFirst().getNode().getMap().policy(),
             cluster.getTime());
     new BackupClient(

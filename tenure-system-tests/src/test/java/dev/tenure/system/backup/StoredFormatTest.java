@@ -83,7 +83,7 @@ class StoredFormatTest {
     DiskArchives.importDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
     cluster.addClient(); // The first client has the map of the cluster that the disks replaced.
     Deployer deployer =
-        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount());
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardLayout());
     Map<String, byte[]> classFiles = ApplicationJars.readClassFiles(Archive.class);
 
     Map<String, byte[]> renamed = new TreeMap<>(classFiles);

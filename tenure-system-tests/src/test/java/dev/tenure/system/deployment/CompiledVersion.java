@@ -141,7 +141,7 @@ final class CompiledVersion {
   private String tryDeploy(
       SimulatedCluster cluster, Deployer.CommandSender sender, Confirmations confirmations) {
     return cluster.await(
-        new Deployer(sender, cluster.getShardCount())
+        new Deployer(sender, cluster.getShardLayout())
             .deployBundle(bundle, confirmations)
             .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
   }

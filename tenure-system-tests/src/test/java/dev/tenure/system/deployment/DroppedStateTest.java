@@ -394,7 +394,7 @@ class DroppedStateTest {
       cluster.runFor(Duration.ofMillis(5));
       if (round == 150) {
         deployment =
-            new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount())
+            new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardLayout())
                 .deployBundle(second.getBundle(), List.of("Badge.card"));
       }
     }

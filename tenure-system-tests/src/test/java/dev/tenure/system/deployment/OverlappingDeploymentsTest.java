@@ -41,7 +41,7 @@ class OverlappingDeploymentsTest {
               purgeCommandCount.addAndGet(command.startsWith("purge") ? 1 : 0);
               return sender.sendToLeader(shard, command, arguments);
             },
-            cluster.getShardCount());
+            cluster.getShardLayout());
 
     CompletableFuture<ApplicationVersion> earlier =
         deployer.deployBundle(second.getBundle(), List.of("Card.count"));

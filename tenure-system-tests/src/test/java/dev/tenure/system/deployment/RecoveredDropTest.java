@@ -119,7 +119,7 @@ class RecoveredDropTest {
         1,
         () -> {
           var _ =
-              new Deployer(delayingSender, cluster.getShardCount())
+              new Deployer(delayingSender, cluster.getShardLayout())
                   .deployBundle(second.getBundle(), List.of("Account.amount", "Account.numbers"))
                   .whenComplete((_, exception) -> failure.complete(String.valueOf(exception)));
           cluster.runUntil(() -> recovery.getNumberOfDependents() > 0, "every pass has ended");

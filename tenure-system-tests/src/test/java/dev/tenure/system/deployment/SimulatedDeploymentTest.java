@@ -192,7 +192,7 @@ class SimulatedDeploymentTest {
                   completion::complete);
           return new CompletableFuture<>();
         };
-    new Deployer(clientSender, cluster.getShardCount()).deployBundle(SECOND, List.of());
+    new Deployer(clientSender, cluster.getShardLayout()).deployBundle(SECOND, List.of());
     assertThat(cluster.await(completion).status()).isEqualTo(Completion.Status.REJECTED);
   }
 
@@ -310,7 +310,7 @@ class SimulatedDeploymentTest {
   private static CompletableFuture<ApplicationVersion> startDeployment(
       SimulatedCluster cluster, JournalHistory history) {
     Deployer deployer =
-        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount());
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardLayout());
     CompletableFuture<ApplicationVersion> deployment = deployer.deployBundle(SECOND, List.of());
     deployment.thenAccept(version -> history.recordVersion(version.number()));
     return deployment;

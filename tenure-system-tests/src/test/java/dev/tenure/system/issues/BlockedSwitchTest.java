@@ -56,7 +56,7 @@ class BlockedSwitchTest {
             .getNetwork()
             .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.Commit);
     cluster.await(
-        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount())
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardLayout())
             .deployBundle(CodeBundle.of(classFiles), List.of()));
 
     replicas.subList(0, lostReplicaCount).forEach(SimulatedNode::crash);

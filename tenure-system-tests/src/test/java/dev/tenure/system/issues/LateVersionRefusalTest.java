@@ -81,7 +81,7 @@ class LateVersionRefusalTest {
     cluster.runFor(runDuration.minusMillis(800));
     cluster.awaitLeader(job).setWorkerDuration(Duration.ZERO);
     cluster.await(
-        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardCount())
+        new Deployer(ApplicationJars.createCommandSender(cluster), cluster.getShardLayout())
             .deployBundle(CodeBundle.of(classFiles), List.of()));
 
     assertThat(cluster.getTime()).as("end of the deployment").isBefore(startTime.plus(runDuration));

@@ -3,16 +3,17 @@ package dev.tenure.testkit.state;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The images of all shards, indexed by shard, as a view that never misses. */
-record ClusterImage(List<ShardImage> shards) implements StateView {
+record ClusterImage(List<ShardImage> shards, ShardLayout layout) implements StateView {
   @Override
-  public int getShardCount() {
-    return shards.size();
+  public ShardLayout getShardLayout() {
+    return layout;
   }
 
   @Override
@@ -27,7 +28,7 @@ record ClusterImage(List<ShardImage> shards) implements StateView {
 
   @Override
   public int locateContext(ContextKey context) {
-    int hashShard = context.getHashShard(shards.size());
+    int hashShard = layout.getHashShard(context);
     return Header.findHomeShard(hashShard, readUnit(hashShard, context, UnitKeys.HEADER));
   }
 

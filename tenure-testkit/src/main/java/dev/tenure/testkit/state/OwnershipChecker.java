@@ -4,6 +4,7 @@ import dev.tenure.core.ownership.Dominators;
 import dev.tenure.core.ownership.OwnershipEdge;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.Members;
@@ -34,13 +35,18 @@ public final class OwnershipChecker {
   private record Vertex(
       long level, Set<ContextKey> members, Map<ContextKey, Long> referencesByOwner) {}
 
-  private OwnershipChecker(List<ShardImage> shards) {
-    this.image = new ClusterImage(shards);
+  private OwnershipChecker(List<ShardImage> shards, ShardLayout layout) {
+    this.image = new ClusterImage(shards, layout);
   }
 
   /** Throws a {@link Violation} unless {@code shards}, indexed by shard, are consistent. */
   public static void checkShards(List<ShardImage> shards) {
-    OwnershipChecker checker = new OwnershipChecker(shards);
+    checkShards(shards, ShardLayout.of(shards.size()));
+  }
+
+  /** Checks the {@code shards} of a cluster that may have added some. */
+  public static void checkShards(List<ShardImage> shards, ShardLayout layout) {
+    OwnershipChecker checker = new OwnershipChecker(shards, layout);
     for (int shard = 0; shard < shards.size(); shard++) {
       for (ContextKey context : shards.get(shard).contexts().keySet()) {
         if (!context.isSystem()) {
@@ -59,7 +65,7 @@ public final class OwnershipChecker {
     int homeShard = image.locateContext(context);
     byte[] header = image.readUnit(homeShard, context, UnitKeys.HEADER);
     boolean isForwardOnly =
-        shard == context.getHashShard(image.getShardCount()) && units.size() == 1;
+        shard == image.getShardLayout().getHashShard(context) && units.size() == 1;
     if (header != null
         && Header.decode(header) instanceof Header.Resident resident
         && (shard == homeShard || isForwardOnly)) {

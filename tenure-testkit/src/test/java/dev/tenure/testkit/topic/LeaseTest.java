@@ -16,6 +16,7 @@ import dev.tenure.core.topic.TopicRequest;
 import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.topic.TopicResponse.Batch;
 import dev.tenure.core.topic.Topics;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.SimulatedClient;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
@@ -146,8 +147,8 @@ class LeaseTest {
     }
 
     @Override
-    public int getShardCount() {
-      return delegate.getShardCount();
+    public ShardLayout getShardLayout() {
+      return delegate.getShardLayout();
     }
 
     @Override

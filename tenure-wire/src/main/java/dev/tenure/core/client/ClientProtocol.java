@@ -20,13 +20,16 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.unit.Digests;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +61,11 @@ public final class ClientProtocol {
 
   private final Scheduler scheduler;
   private final HomeShardCache homeShards;
-  private final ShardClient[] shards;
+  private final IntFunction<ShardClient> shardFactory;
+
+  /** Other threads read the epochs of keyed calls. */
+  private final List<ShardClient> shards = new CopyOnWriteArrayList<>();
+
   private final HomeLocator homeLocator;
   private final UnresolvedKeys unresolvedKeys = new UnresolvedKeys();
   private final PendingTotals totals = new PendingTotals();
@@ -68,6 +75,7 @@ public final class ClientProtocol {
 
   private final Supplier<TopicClient> topicClientFactory;
   private @Nullable TopicClient topicClient;
+  private volatile ShardLayout layout;
   private volatile int blockedCount;
   private boolean isTickScheduled;
   private boolean isClosed;
@@ -81,18 +89,19 @@ public final class ClientProtocol {
       RandomGenerator random,
       Counters counters,
       ShardRouter router,
-      int shardCount) {
+      int hashShardCount) {
     this.scheduler = scheduler;
-    this.homeShards = new HomeShardCache(shardCount);
-    this.shards = new ShardClient[shardCount];
+    this.homeShards = new HomeShardCache(hashShardCount);
+    this.layout = ShardLayout.of(hashShardCount);
     PathRoundTrip path = new PathRoundTrip();
-    for (int shard = 0; shard < shardCount; shard++) {
-      shards[shard] = new ShardClient(shard, network, router, homeShards, path, random, counters);
-    }
+    this.shardFactory =
+        shard -> new ShardClient(shard, network, router, homeShards, path, random, counters);
+    setLayout(layout);
+    router.addLayoutListener(this::setLayout);
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
     this.topicClientFactory = () -> new TopicClient(scheduler, network, router, random);
     network.registerHandler(Channel.CLIENT, this::handleReply);
-    router.addLeaderListener(shard -> shards[shard].handleLeaderChange(scheduler.getNowNs()));
+    router.addLeaderListener(this::handleLeaderChange);
     router.setRefreshListener(this::refreshEpochs);
   }
 
@@ -112,12 +121,12 @@ public final class ClientProtocol {
 
   /** Returns how many shards have a leader that answered the latest probe. */
   public int countAnsweringShards() {
-    return (int) Arrays.stream(shards).filter(shard -> shard.getContact().isConfirmed()).count();
+    return (int) shards.stream().filter(shard -> shard.getContact().isConfirmed()).count();
   }
 
   /** Unlike the other methods, any thread may call this. */
-  public int getShardCount() {
-    return shards.length;
+  public ShardLayout getShardLayout() {
+    return layout;
   }
 
   public TopicClient getTopicClient() {
@@ -168,7 +177,7 @@ public final class ClientProtocol {
     RequestId id = createKeyedId(idempotencyKey, submission.payload());
     int shard = id.shard();
     boolean hasRoom =
-        shards[shard].getPendingCount() < MAX_PENDING_COUNT_PER_SHARD
+        shards.get(shard).getPendingCount() < MAX_PENDING_COUNT_PER_SHARD
             && totals.requestCount < MAX_PENDING_COUNT
             && totals.byteCount + payloadSize <= MAX_PENDING_BYTES;
     PendingRequest request =
@@ -194,12 +203,12 @@ public final class ClientProtocol {
       lookUpOutcome(routed, submittedNs, callback);
       return;
     }
-    if (id.shard() < 0 || id.shard() >= shards.length) {
+    if (id.shard() < 0 || id.shard() >= shards.size()) {
       String reason =
           "invalid request id: it names shard "
               + id.shard()
               + ", and this cluster has "
-              + shards.length
+              + shards.size()
               + " shards";
       deferCompletion(() -> callback.accept(Completion.createUnknown(id, reason)));
       return;
@@ -253,20 +262,33 @@ public final class ClientProtocol {
         refusal.reason());
   }
 
+  private void setLayout(ShardLayout newLayout) {
+    shards.addAll(
+        IntStream.range(shards.size(), newLayout.shardCount()).mapToObj(shardFactory).toList());
+    homeShards.setLayout(newLayout);
+    layout = newLayout;
+  }
+
+  private void handleLeaderChange(int shard) {
+    if (shard < shards.size()) {
+      shards.get(shard).handleLeaderChange(scheduler.getNowNs());
+    }
+  }
+
   private static UUID hashKey(String key) {
     ByteReader digest = new ByteReader(Digests.digestValue(Wtf8.encode(key)));
     return new UUID(digest.readLong(), digest.readLong());
   }
 
   private int selectShard(UUID keyHash) {
-    return Math.floorMod(keyHash.getLeastSignificantBits(), shards.length);
+    return Math.floorMod(keyHash.getLeastSignificantBits(), layout.hashShardCount());
   }
 
   private RequestId createKeyedId(String key, byte[] payload) {
     UUID keyHash = hashKey(key);
     int shard = selectShard(keyHash);
     // A request that is never sent keeps this epoch, which is a lower bound.
-    long epoch = shards[shard].getContact().getEpoch();
+    long epoch = shards.get(shard).getContact().getEpoch();
     return new RequestId(shard, keyHash, 0, epoch, CallFingerprint.computeFingerprint(payload));
   }
 
@@ -284,12 +306,12 @@ public final class ClientProtocol {
   }
 
   private void addRequest(int shard, PendingRequest request, long nowNs) {
-    Refusal refusal = findRefusal(shards[shard], request, nowNs);
+    Refusal refusal = findRefusal(shards.get(shard), request, nowNs);
     if (refusal == null) {
-      shards[shard].addRequest(request, nowNs);
+      shards.get(shard).addRequest(request, nowNs);
       scheduleTick();
     } else {
-      deferCompletion(() -> shards[shard].abandonUnsentRequest(request, refusal));
+      deferCompletion(() -> shards.get(shard).abandonUnsentRequest(request, refusal));
     }
   }
 
@@ -329,14 +351,14 @@ public final class ClientProtocol {
   private void handleReply(Address sender, ByteReader reader) {
     Reply reply = Reply.readFrom(reader);
     int shard = reply.id().shard();
-    if (shard >= shards.length || reply.homeShard() >= shards.length) {
+    if (shard >= shards.size() || reply.homeShard() >= layout.getCapacity()) {
       throw new MalformedDataException(
           "reply names shard "
               + shard
               + " and homeShard "
               + reply.homeShard()
               + ", but shardCount is "
-              + shards.length);
+              + shards.size());
     }
     if (topicClient != null && topicClient.handleReply(reply)) {
       return;
@@ -344,7 +366,7 @@ public final class ClientProtocol {
     if (reply.status() == Reply.Status.READY && reply.body().length > 0) {
       homeLocator.handleAnswer(shard, reply.body(), scheduler.getNowNs());
     } else {
-      shards[shard].handleReply(sender, reply, scheduler.getNowNs());
+      shards.get(shard).handleReply(sender, reply, scheduler.getNowNs());
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.unit.ContextKey;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -15,11 +16,11 @@ import java.util.Set;
 final class HomeLocator {
   private static final long PROBE_INTERVAL_NS = 100_000_000;
 
-  private final ShardClient[] shards;
+  private final List<ShardClient> shards;
   private final HomeShardCache homeShards;
   private long nextProbeNs;
 
-  HomeLocator(ShardClient[] shards, HomeShardCache homeShards, long nowNs) {
+  HomeLocator(List<ShardClient> shards, HomeShardCache homeShards, long nowNs) {
     this.shards = shards;
     this.homeShards = homeShards;
     this.nextProbeNs = nowNs;
@@ -58,11 +59,11 @@ final class HomeLocator {
       return;
     }
     residents.forEach(context -> homeShards.putHomeShard(context, homeShard));
-    for (int shard = 0; shard < shards.length; shard++) {
-      for (PendingRequest request : shards[shard].listBlockedRequests(nowNs)) {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (PendingRequest request : shards.get(shard).listBlockedRequests(nowNs)) {
         if (shard != homeShard && residents.contains(request.getRoutingContext())) {
-          shards[shard].removeHeldRequest(request);
-          shards[homeShard].addRequest(request, nowNs);
+          shards.get(shard).removeHeldRequest(request);
+          shards.get(homeShard).addRequest(request, nowNs);
         }
       }
     }

@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveredVersion the version from which the last forced recovery of the metadata group
  *     continued, or that of a later {@link #withUnacknowledgedRemoval}; 0 if none is recorded. An
  *     unlisted node whose assignments are no later counts as drained
+ * @param sizedLoopCount the number of loops for which the shard count was last chosen
  */
 public record ClusterMap(
     long clusterId,
@@ -40,7 +42,9 @@ public record ClusterMap(
     int replicationFactor,
     List<Member> members,
     List<Assignment> assignments,
-    long recoveredVersion)
+    long recoveredVersion,
+    ShardLayout shardLayout,
+    int sizedLoopCount)
     implements Message {
   /** The id of the metadata group, which is placed and routed to like any shard. */
   public static final int METADATA_SHARD = -1;
@@ -50,17 +54,24 @@ public record ClusterMap(
 
   public static final long FOUNDING_VERSION = 1;
 
-  /** Format 3 adds {@code recoveredVersion}. A map in which that is 0 is written in format 2. */
-  public static final int FORMAT_VERSION = 3;
+  /**
+   * Format 3 adds {@code recoveredVersion}, and format 4 the components after it. A map is written
+   * in the first format, from 2 on, that can express it.
+   */
+  public static final int FORMAT_VERSION = 4;
 
   private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
 
   public ClusterMap {
     members = List.copyOf(members);
     assignments = List.copyOf(assignments);
+    if (shardLayout.shardCount() != assignments.size() - 1) {
+      throw new IllegalArgumentException(
+          shardLayout + " does not fit " + assignments.size() + " assignments");
+    }
   }
 
-  /** Creates a map that records no {@code recoveredVersion}. */
+  /** Creates the map of a cluster that has neither been recovered nor added shards. */
   public ClusterMap(
       long clusterId,
       long version,
@@ -68,7 +79,16 @@ public record ClusterMap(
       int replicationFactor,
       List<Member> members,
       List<Assignment> assignments) {
-    this(clusterId, version, policy, replicationFactor, members, assignments, 0);
+    this(
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        members,
+        assignments,
+        0,
+        ShardLayout.of(assignments.size() - 1),
+        members.size());
   }
 
   /** Returns {@code clusterId} as operators see it: 16 hexadecimal digits. */
@@ -76,7 +96,7 @@ public record ClusterMap(
     return HexFormat.of().toHexDigits(clusterId);
   }
 
-  /** Returns the number of shards that hold contexts, which never changes. */
+  /** Returns the number of shards other than the metadata group. */
   public int getShardCount() {
     return assignments.size() - 1;
   }
@@ -148,7 +168,16 @@ public record ClusterMap(
 
   /** Returns whether this map should replace {@code current}, which is null if there is none. */
   public boolean isSuccessorOf(@Nullable ClusterMap current) {
-    return current == null || (clusterId == current.clusterId && version > current.version);
+    return current == null
+        || (clusterId == current.clusterId
+            && version > current.version
+            && !current.hasStartedShardFrom(getShardCount()));
+  }
+
+  /** A recovery of the metadata group from old disks can lose added shards, and so their data. */
+  private boolean hasStartedShardFrom(int firstShard) {
+    return IntStream.range(firstShard, getShardCount())
+        .anyMatch(shard -> !getAssignment(shard).isFounding());
   }
 
   /** Returns the generation of the last forced recovery of the metadata group, or 0. */
@@ -158,7 +187,15 @@ public record ClusterMap(
 
   public ClusterMap withNextVersion() {
     return new ClusterMap(
-        clusterId, version + 1, policy, replicationFactor, members, assignments, recoveredVersion);
+        clusterId,
+        version + 1,
+        policy,
+        replicationFactor,
+        members,
+        assignments,
+        recoveredVersion,
+        shardLayout,
+        sizedLoopCount);
   }
 
   /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
@@ -189,7 +226,9 @@ public record ClusterMap(
             replicationFactor,
             members,
             assignments,
-            shard == METADATA_SHARD ? version : recoveredVersion)
+            shard == METADATA_SHARD ? version : recoveredVersion,
+            shardLayout,
+            sizedLoopCount)
         .withAssignment(
             shard,
             assignment.replicas().contains(leader)
@@ -205,7 +244,15 @@ public record ClusterMap(
     return getMetadataGeneration() == 0
         ? this
         : new ClusterMap(
-            clusterId, version, policy, replicationFactor, members, assignments, version);
+            clusterId,
+            version,
+            policy,
+            replicationFactor,
+            members,
+            assignments,
+            version,
+            shardLayout,
+            sizedLoopCount);
   }
 
   private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
@@ -218,8 +265,50 @@ public record ClusterMap(
             version + 1,
             handoverVersion,
             assignment.generation()));
+    return withPlacement(members, newAssignments);
+  }
+
+  /** Returns the map with further shards, which hold no contexts until they are opened. */
+  public ClusterMap withAddedShards(List<Assignment> addedAssignments) {
+    List<Assignment> newAssignments = new ArrayList<>(assignments);
+    newAssignments.addAll(addedAssignments);
     return new ClusterMap(
-        clusterId, version, policy, replicationFactor, members, newAssignments, recoveredVersion);
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        members,
+        newAssignments,
+        recoveredVersion,
+        shardLayout.withShardCount(newAssignments.size() - 1),
+        getActiveMembers().size());
+  }
+
+  public ClusterMap withAllShardsOpen() {
+    return new ClusterMap(
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        members,
+        assignments,
+        recoveredVersion,
+        shardLayout.withAllShardsOpen(),
+        sizedLoopCount);
+  }
+
+  /** Returns the map with other members, and other assignments of the same shards. */
+  public ClusterMap withPlacement(List<Member> newMembers, List<Assignment> newAssignments) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        newMembers,
+        newAssignments,
+        recoveredVersion,
+        shardLayout,
+        sizedLoopCount);
   }
 
   /** Returns the map with {@code member} added, or replacing the member with its address. */
@@ -235,14 +324,14 @@ public record ClusterMap(
   }
 
   public ClusterMap withMembers(List<Member> newMembers) {
-    return new ClusterMap(
-        clusterId, version, policy, replicationFactor, newMembers, assignments, recoveredVersion);
+    return withPlacement(newMembers, assignments);
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
+    int formatVersion = chooseFormatVersion();
     writer
-        .writeByte(recoveredVersion == 0 ? 2 : FORMAT_VERSION)
+        .writeByte(formatVersion)
         .writeLong(clusterId)
         .writeVarLong(version)
         .writeEnum(policy)
@@ -259,9 +348,25 @@ public record ClusterMap(
           .writeVarLong(assignment.handoverVersion())
           .writeVarLong(assignment.generation());
     }
-    if (recoveredVersion != 0) {
+    if (formatVersion >= 3) {
       writer.writeVarLong(recoveredVersion);
     }
+    if (formatVersion >= 4) {
+      shardLayout.writeTo(writer).writeVarInt(sizedLoopCount);
+    }
+  }
+
+  private int chooseFormatVersion() {
+    if (shardLayout.hashShardCount() < getShardCount()
+        || sizedLoopCount != inferSizedLoopCount(getShardCount())) {
+      return FORMAT_VERSION;
+    }
+    return recoveredVersion == 0 ? 2 : 3;
+  }
+
+  /** Formats 1 to 3 imply the default of two shards for each loop. */
+  private static int inferSizedLoopCount(int shardCount) {
+    return Math.ceilDiv(shardCount, 2);
   }
 
   public static ClusterMap readFrom(ByteReader reader) {
@@ -288,8 +393,24 @@ public record ClusterMap(
       throw new MalformedDataException("the cluster map has no shard, or a shard with no replica");
     }
     long recoveredVersion = formatVersion < 3 ? 0 : reader.readVarLong();
+    int shardCount = assignments.size() - 1;
+    ShardLayout layout =
+        formatVersion < 4 ? ShardLayout.of(shardCount) : ShardLayout.readFrom(reader);
+    if (layout.shardCount() != shardCount) {
+      throw new MalformedDataException(layout + " does not fit " + shardCount + " shards");
+    }
+
+    int sizedLoopCount = formatVersion < 4 ? inferSizedLoopCount(shardCount) : reader.readVarInt();
     return new ClusterMap(
-        clusterId, version, policy, replicationFactor, members, assignments, recoveredVersion);
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        members,
+        assignments,
+        recoveredVersion,
+        layout,
+        sizedLoopCount);
   }
 
   private static void writeNodes(

@@ -15,6 +15,7 @@ import dev.tenure.core.routing.RoutingMessage.LeaderQuery;
 import dev.tenure.core.routing.RoutingMessage.LeaderReply;
 import dev.tenure.core.routing.RoutingMessage.MapQuery;
 import dev.tenure.core.routing.RoutingMessage.MapReply;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -152,6 +153,12 @@ public final class ClusterRouter implements ShardRouter {
     mapListeners.add(listener);
   }
 
+  @Override
+  public void addLayoutListener(Consumer<ShardLayout> listener) {
+    listener.accept(getMap().shardLayout());
+    addMapListener(newMap -> listener.accept(newMap.shardLayout()));
+  }
+
   /** Sets the listener that receives each replica that has not answered a query of a search. */
   public void setSuspicionListener(Consumer<Address> listener) {
     suspicionListener = listener;
@@ -174,7 +181,7 @@ public final class ClusterRouter implements ShardRouter {
 
   @Override
   public @Nullable String describeHandshakeFailure(int shard) {
-    return describeHandshakeFailure(getMap().getAssignment(shard).getHosts());
+    return describeHandshakeFailure(getHosts(shard));
   }
 
   /** Returns the newest map that this router has seen. */
@@ -203,7 +210,7 @@ public final class ClusterRouter implements ShardRouter {
 
   @Override
   public List<Address> getHosts(int shard) {
-    return getMap().getAssignment(shard).getHosts();
+    return getAssignment(shard).getHosts();
   }
 
   @Override
@@ -278,7 +285,7 @@ public final class ClusterRouter implements ShardRouter {
     if (!isSearchLong(route)) {
       return false;
     }
-    List<Address> hosts = getMap().getAssignment(shard).getHosts();
+    List<Address> hosts = getHosts(shard);
     return 2 * handshakeFailures.countFailedNodes(hosts, sinceNs) > hosts.size();
   }
 
@@ -306,7 +313,7 @@ public final class ClusterRouter implements ShardRouter {
                 reply.map().clusterId(), ClusterMap.METADATA_SHARD, scheduler.getNowNs()));
       }
       updateMap(reply.map());
-    } else if (message instanceof LeaderReply reply && map != null && map.hasShard(reply.shard())) {
+    } else if (message instanceof LeaderReply reply && map != null) {
       handleLeaderReply(sender, reply);
     }
   }
@@ -318,11 +325,13 @@ public final class ClusterRouter implements ShardRouter {
     map = newMap;
     mapListeners.forEach(listener -> listener.accept(newMap));
     if (routes.isEmpty()) {
-      createRoutes(newMap);
+      addRoutesThrough(newMap.getShardCount() - 1);
+      readyCallbacks.forEach(Runnable::run);
+      readyCallbacks.clear();
       return;
     }
     for (Route route : routes) {
-      Assignment assignment = newMap.getAssignment(route.shard);
+      Assignment assignment = getAssignment(route.shard);
       long minTerm = Generations.getFirstTerm(assignment.generation());
       if (!assignment.isHostedBy(route.leader) || route.term < minTerm) {
         setLeader(route, assignment.getPreferredLeader(), Math.max(route.term, minTerm));
@@ -333,15 +342,31 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
-  private void createRoutes(ClusterMap firstMap) {
-    for (int shard = ClusterMap.METADATA_SHARD; shard < firstMap.getShardCount(); shard++) {
-      routes.add(new Route(shard, firstMap.getAssignment(shard), scheduler.getNowNs()));
+  private void addRoutesThrough(int lastShard) {
+    int capacity = getMap().shardLayout().getCapacity();
+    if (lastShard >= capacity) {
+      throw new IndexOutOfBoundsException(
+          "expected a shard below " + capacity + ", got " + lastShard);
     }
-    readyCallbacks.forEach(Runnable::run);
-    readyCallbacks.clear();
+    for (int shard = routes.size() - 1; shard <= lastShard; shard++) {
+      routes.add(new Route(shard, getAssignment(shard), scheduler.getNowNs()));
+    }
+  }
+
+  /**
+   * A shard that was added after this router's map is sought at the metadata group, whose answers
+   * announce the newer map.
+   */
+  private Assignment getAssignment(int shard) {
+    return getMap().hasShard(shard)
+        ? getMap().getAssignment(shard)
+        : getMap().getAssignment(ClusterMap.METADATA_SHARD).withGeneration(0);
   }
 
   private Route getRoute(int shard) {
+    if (shard + 1 >= routes.size()) {
+      addRoutesThrough(shard);
+    }
     return routes.get(shard + 1);
   }
 
@@ -350,6 +375,9 @@ public final class ClusterRouter implements ShardRouter {
         && (reply.mapVersion() > highestAnnouncedVersion || isMapQueryDue())) {
       highestAnnouncedVersion = Math.max(highestAnnouncedVersion, reply.mapVersion());
       queryMap(sender);
+    }
+    if (!getMap().hasShard(reply.shard())) {
+      return;
     }
     Route route = getRoute(reply.shard());
     route.respondents.add(sender);
@@ -428,7 +456,7 @@ public final class ClusterRouter implements ShardRouter {
   /** The silent replica of a long search may be a leader that only this process cannot reach. */
   private void reportSilentReplicas(Route route) {
     long durationNs = scheduler.getNowNs() - route.searchStartNs;
-    for (Address host : getMap().getAssignment(route.shard).getHosts()) {
+    for (Address host : getHosts(route.shard)) {
       if (route.respondents.contains(host)) {
         continue;
       }
@@ -461,7 +489,7 @@ public final class ClusterRouter implements ShardRouter {
     route.previousQueryNs = route.lastQueryNs;
     route.lastQueryNs = scheduler.getNowNs();
     LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard, route.lastQueryNs);
-    for (Address host : getMap().getAssignment(route.shard).getHosts()) {
+    for (Address host : getHosts(route.shard)) {
       network.send(host, Channel.ROUTING, query);
     }
   }

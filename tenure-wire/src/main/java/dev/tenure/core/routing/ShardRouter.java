@@ -1,7 +1,9 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,4 +102,7 @@ public interface ShardRouter {
    * Calls {@code listener} with a shard whenever its presumed leader or that leader's term changes.
    */
   void addLeaderListener(IntConsumer listener);
+
+  /** Calls {@code listener} with the current layout, and with that of each later map. */
+  default void addLayoutListener(Consumer<ShardLayout> listener) {}
 }

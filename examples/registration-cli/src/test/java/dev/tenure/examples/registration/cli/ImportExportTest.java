@@ -16,6 +16,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.examples.registration.CatalogImport;
 import dev.tenure.examples.registration.Course;
 import dev.tenure.examples.registration.Department;
@@ -83,8 +84,8 @@ class ImportExportTest {
     }
 
     @Override
-    public int getShardCount() {
-      return cluster.getClients().getFirst().getShardCount();
+    public ShardLayout getShardLayout() {
+      return cluster.getClients().getFirst().getShardLayout();
     }
 
     @Override
