@@ -62,7 +62,8 @@ final class ConnectionPool implements WritePacer.Clock {
     writtenBytes = counters.getCounter("network.written_bytes");
     writeDuration = counters.getCounter("network.write_ns");
     connectionErrors = counters.getCounter("network.connection_errors");
-    counters.registerGauge("network.write_interval_us", () -> writePacer.getIntervalNs() / 1_000);
+    counters.registerGauge(
+        "network.write_interval_microseconds", () -> writePacer.getIntervalNs() / 1_000);
     nextErrorLogNs = loop.getNowNs();
   }
 

@@ -7,12 +7,15 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -24,6 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +41,19 @@ import org.jspecify.annotations.Nullable;
 final class Connector {
   /** Above this, the oldest is closed, so that idle sockets cannot use up the file descriptors. */
   static final int MAX_UNAUTHENTICATED_CONNECTIONS = ConnectionLimit.computeLimit();
+
+  /**
+   * Computes the signatures and keys of TLS handshakes, which take milliseconds each and would
+   * delay every open connection. Its one thread ends when it is idle.
+   */
+  private static final Executor TLS_HANDSHAKE_EXECUTOR =
+      new ThreadPoolExecutor(
+          /* corePoolSize= */ 0,
+          /* maximumPoolSize= */ 1,
+          /* keepAliveTime= */ 10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("tenure-tls").daemon().factory());
 
   private final ConnectionPool pool;
   private final SequencedSet<SocketChannel> unauthenticatedSockets = new LinkedHashSet<>();
@@ -145,10 +165,26 @@ final class Connector {
     SslContext tls = pool.getCredentials().getAcceptorTls();
     if (tls != null) {
       // Plaintext gets as far as the Connection only so that it can be told why it is rejected.
-      socket.pipeline().addLast(new OptionalSslHandler(tls));
+      socket
+          .pipeline()
+          .addLast(
+              new OptionalSslHandler(tls) {
+                @Override
+                protected SslHandler newSslHandler(
+                    ChannelHandlerContext context, SslContext unused) {
+                  return tls.newHandler(context.alloc(), selectTlsExecutor());
+                }
+              });
     }
     addUnauthenticated(socket);
     addConnection(socket, null);
+  }
+
+  /** A client often closes its loop amid handshakes, whose results Netty would report as errors. */
+  private Executor selectTlsExecutor() {
+    return pool.getCredentials().getRole() == Role.NODE
+        ? TLS_HANDSHAKE_EXECUTOR
+        : ImmediateExecutor.INSTANCE;
   }
 
   private void addUnauthenticated(SocketChannel socket) {
@@ -214,7 +250,11 @@ final class Connector {
       Address address = destination.getAddress();
       SslContext tls = pool.getCredentials().getInitiatorTls();
       if (tls != null) {
-        socket.pipeline().addLast(tls.newHandler(socket.alloc(), address.host(), address.port()));
+        socket
+            .pipeline()
+            .addLast(
+                tls.newHandler(
+                    socket.alloc(), address.host(), address.port(), selectTlsExecutor()));
       }
       addConnection(socket, destination);
     }

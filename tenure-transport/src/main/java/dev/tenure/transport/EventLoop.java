@@ -51,7 +51,8 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private long inputSliceEndNs;
 
   private boolean hasInput;
-  private volatile @Nullable EventLoop dependent;
+  private boolean isRunningInputTasks;
+  private volatile @Nullable EventLoop ioLoop;
   private volatile boolean isStopped;
 
   /**
@@ -168,16 +169,21 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
-    EventLoop dependentLoop = dependent;
-    if (dependentLoop != null) {
-      dependentLoop.close();
+    EventLoop closedLoop = ioLoop;
+    if (closedLoop != null) {
+      closedLoop.close();
     }
   }
 
-  /** Creates the one loop that is closed with this one, and whose failure stops this one too. */
-  EventLoop createDependent(String threadName) {
+  /**
+   * Creates the I/O loop of this loop's process. It is closed with this loop, and its failure stops
+   * both.
+   */
+  EventLoop createIoLoop(String threadName) {
     EventLoop created = new EventLoop(threadName, this::reportFailure);
-    dependent = created;
+    // The other loops' heartbeats must not wait for a long batch of input.
+    created.inputSliceTask = created::runInputTasks;
+    ioLoop = created;
     return created;
   }
 
@@ -229,6 +235,19 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     } catch (Throwable failure) {
       reportFailure(failure);
     }
+  }
+
+  private void runInputTasks() {
+    if (isRunningInputTasks) {
+      return;
+    }
+    isRunningInputTasks = true;
+    // Input that arrives meanwhile belongs to the next iteration.
+    for (int remaining = inputTasks.size(); remaining > 0; remaining--) {
+      beginInput();
+      runGuarded(inputTasks.remove());
+    }
+    isRunningInputTasks = false;
   }
 
   private void finishIteration() {
@@ -294,11 +313,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     protected int runIo() {
       hasInput = false;
       int eventCount = super.runIo();
-      // Input that arrives meanwhile belongs to the next iteration.
-      for (int remaining = inputTasks.size(); remaining > 0; remaining--) {
-        beginInput();
-        runGuarded(inputTasks.remove());
-      }
+      runInputTasks();
       return eventCount;
     }
 

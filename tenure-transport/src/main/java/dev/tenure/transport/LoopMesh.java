@@ -37,7 +37,7 @@ public final class LoopMesh {
   TcpNetwork addNetwork(
       EventLoop loop, Address address, Credentials credentials, Counters counters) {
     if (address.loop() == 0) {
-      EventLoop ioLoop = getLoopCount() == 1 ? loop : loop.createDependent("tenure-network");
+      EventLoop ioLoop = getLoopCount() == 1 ? loop : loop.createIoLoop("tenure-network");
       pool =
           loop.callAndWait(() -> new ConnectionPool(ioLoop, this, address, credentials, counters));
     }

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -40,20 +41,27 @@ class InvalidInputTest {
   private Address validClientAddress;
 
   private final class RawConnection implements AutoCloseable {
-    final Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), node.getAddress().port());
-    final DataInputStream input = new DataInputStream(socket.getInputStream());
+    final Address destination;
+    final Socket socket;
+    final DataInputStream input;
     final Handshake handshake;
 
     RawConnection(Role role) throws IOException {
+      this(role, node.getAddress());
+    }
+
+    RawConnection(Role role, Address destination) throws IOException {
+      this.destination = destination;
+      socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), destination.port());
       socket.setSoTimeout(30_000);
       socket.setTcpNoDelay(true);
+      input = new DataInputStream(socket.getInputStream());
       handshake =
-          new Handshake(
-              Credentials.load(tokens, role), node.getAddress(), 1, ClusterMap.NO_CLUSTER);
+          new Handshake(Credentials.load(tokens, role), destination, 1, ClusterMap.NO_CLUSTER);
     }
 
     byte[] createHelloFrame() {
-      return createFrame(Connection.HANDSHAKE_FRAME, handshake.createHello(node.getAddress()));
+      return createFrame(Connection.HANDSHAKE_FRAME, handshake.createHello(destination));
     }
 
     RawConnection completeHandshake() throws IOException {
@@ -192,6 +200,53 @@ class InvalidInputTest {
     try (RawConnection connection = new RawConnection(Role.CLIENT).completeHandshake()) {
       connection.writeBytes(createFrame(Channel.CLIENT.ordinal(), new byte[] {100, 1}));
       assertThat(connection.readFinalError()).contains("expected 100 more bytes");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0xFA,0,2,there is no stream from loop 0 to loop 2",
+    "0xFA,1,0,there is no stream from loop 1 to loop 0",
+    "0xF9,0,1,credit of 1 exceeds what has been spent",
+    "4,0,0,expected a frame of a stream"
+  })
+  void rejectsInvalidFrameOfAStream(int type, byte senderLoop, byte receiverLoop, String expected)
+      throws IOException {
+    List<TestEndpoint> loops = TestEndpoint.startLoops(tokens, 2);
+    try (RawConnection connection = new RawConnection(Role.CLIENT, loops.getFirst().getAddress())) {
+      connection.completeHandshake();
+      connection.writeBytes(createFrame(type, new byte[] {senderLoop, receiverLoop, 1}));
+      assertThat(connection.readFinalError()).startsWith(expected);
+    } finally {
+      loops.forEach(TestEndpoint::close);
+    }
+  }
+
+  @Test
+  void rejectsEmptySegmentsBeyondTheCreditOfABlockedLoop() throws IOException {
+    List<TestEndpoint> loops = TestEndpoint.startLoops(tokens, 2);
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    loops
+        .getLast()
+        .loop
+        .execute(() -> {
+          start.complete(null);
+          release.join();
+        });
+    start.join();
+    ByteWriter segments = new ByteWriter();
+    for (int count = 0;
+        count <= Multiplexer.REQUEST_WINDOW_BYTES / StreamQueue.computeCost(0);
+        count++) {
+      segments.writeRaw(createFrame(Multiplexer.SEGMENT_FRAME, new byte[] {0, 1}));
+    }
+    try (RawConnection connection = new RawConnection(Role.CLIENT, loops.getFirst().getAddress())) {
+      connection.completeHandshake().writeBytes(segments.toByteArray());
+      assertThat(connection.readFinalError()).endsWith("exceeds the credit of 0");
+    } finally {
+      release.complete(null);
+      loops.forEach(TestEndpoint::close);
     }
   }
 
