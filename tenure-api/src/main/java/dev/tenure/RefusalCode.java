@@ -25,7 +25,9 @@ public enum RefusalCode {
   /** The runtime has a defect. The node's log has the stack trace. */
   INTERNAL_ERROR(false),
   /** The refusal has no code, as when a version before format 5 stored it. */
-  UNSPECIFIED(true);
+  UNSPECIFIED(true),
+  /** The token is revoked, lacks a role that the method requires, or is read-only. */
+  FORBIDDEN(false);
 
   private final boolean isRetryable;
 

@@ -61,6 +61,15 @@ public final class Tenure {
     return CurrentEvent.getRuntime().getTime();
   }
 
+  /**
+   * Returns the name of the token with which a client has started the current event: that of a
+   * named token, {@code client} or {@code admin}. It is empty in a follow-up, a timer and a
+   * migration.
+   */
+  public static Optional<String> getCaller() {
+    return CurrentEvent.getRuntime().findCallerName();
+  }
+
   /** Returns the current event's random generator. It is not cryptographically secure. */
   public static RandomGenerator getRandom() {
     return CurrentEvent.getRuntime().getRandom();

@@ -27,6 +27,9 @@ public interface EventRuntime {
   /** Returns the wall-clock time of this run. */
   Instant getTime();
 
+  /** Returns the name of the client's token, if a client has started the event. */
+  Optional<String> findCallerName();
+
   /** Returns the random generator of this run. */
   RandomGenerator getRandom();
 

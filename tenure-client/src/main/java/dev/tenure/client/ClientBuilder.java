@@ -32,7 +32,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the content of the cluster's {@code client.token}. */
+  /** Sets a named token, or the content of the cluster's {@code client.token}. */
   public ClientBuilder token(String clientToken) {
     token = Objects.requireNonNull(clientToken, "the token must not be null");
     return this;

@@ -7,6 +7,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ShardLayout;
+import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,17 @@ public interface Connection {
   /** Connects like {@link TenureClient#connect}. */
   static Connection open(Path descriptorFile) throws IOException {
     return SocketConnection.open(descriptorFile);
+  }
+
+  /** Connects to the cluster of {@code descriptor} with other credentials than its client's. */
+  static Connection open(ClusterDescriptor descriptor, Credentials credentials, String origin)
+      throws IOException {
+    return SocketConnection.open(
+        descriptor.getAddresses(),
+        descriptor.clusterId(),
+        credentials,
+        origin,
+        /* probesShards= */ true);
   }
 
   /** Submits an event, and calls {@code callback} exactly once. */

@@ -7,11 +7,11 @@ import dev.tenure.core.topic.TopicResponse.FailureKind;
 public final class SubscriptionException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  private final boolean isSubscriptionMissing;
+  private final FailureKind kind;
 
-  SubscriptionException(String message, boolean isSubscriptionMissing) {
+  SubscriptionException(String message, FailureKind kind) {
     super(message);
-    this.isSubscriptionMissing = isSubscriptionMissing;
+    this.kind = kind;
   }
 
   /** Returns the exception that stands for {@code failure}. Not for applications. */
@@ -19,14 +19,18 @@ public final class SubscriptionException extends RuntimeException {
     return switch (failure.kind()) {
       case INVALID -> new IllegalArgumentException(failure.reason());
       case CLOSED -> new IllegalStateException(failure.reason());
-      case NO_SUBSCRIPTION, LEASE_LOST, UNAVAILABLE ->
-          new SubscriptionException(
-              failure.reason(), failure.kind() == FailureKind.NO_SUBSCRIPTION);
+      case NO_SUBSCRIPTION, LEASE_LOST, UNAVAILABLE, FORBIDDEN ->
+          new SubscriptionException(failure.reason(), failure.kind());
     };
   }
 
-  /** Returns true if the subscription does not exist, and false if a shard is unavailable. */
+  /** Returns whether the subscription does not exist. */
   public boolean isSubscriptionMissing() {
-    return isSubscriptionMissing;
+    return kind == FailureKind.NO_SUBSCRIPTION;
+  }
+
+  /** Returns whether the client's token is revoked, or lacks the role {@code subscriber}. */
+  public boolean isForbidden() {
+    return kind == FailureKind.FORBIDDEN;
   }
 }

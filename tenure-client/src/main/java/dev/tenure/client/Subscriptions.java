@@ -4,6 +4,7 @@ import dev.tenure.core.topic.PartitionBacklog;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicRequest;
 import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.TopicResponse.FailureKind;
 import dev.tenure.core.topic.Topics;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class Subscriptions {
             .toList();
     if (creationIds.isEmpty()) {
       throw new SubscriptionException(
-          subscription + " does not exist", /* isSubscriptionMissing= */ true);
+          subscription + " does not exist", FailureKind.NO_SUBSCRIPTION);
     }
     for (long creationId : creationIds) {
       sendToAll(unused -> new TopicRequest.Delete(subscription, creationId));
@@ -119,8 +120,7 @@ public final class Subscriptions {
     try {
       return Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
     } catch (RefusedException e) {
-      throw new SubscriptionException(
-          String.valueOf(e.getMessage()), /* isSubscriptionMissing= */ false);
+      throw new SubscriptionException(String.valueOf(e.getMessage()), FailureKind.UNAVAILABLE);
     }
   }
 }

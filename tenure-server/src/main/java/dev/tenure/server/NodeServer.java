@@ -239,7 +239,9 @@ public final class NodeServer implements Closeable {
     EventRoutes.addRoutes(
         endpoint,
         new NodeSchemas(runner, this::openAdminSession).createCache(),
-        () -> openClientConnection(clientCredentials));
+        caller ->
+            openClientConnection(
+                clientCredentials.withClientToken(credentials.createToken(caller))));
     MetricRoutes.addRoutes(
         endpoint,
         loops,

@@ -153,7 +153,7 @@ class GatewayConnectionIT {
       EventRoutes.addRoutes(
           endpoint,
           new SchemaCache(() -> new PinnedSchema(new VersionPin(1), schema), null),
-          () -> CompletableFuture.supplyAsync(() -> connection, slowOpener).join());
+          _ -> CompletableFuture.supplyAsync(() -> connection, slowOpener).join());
       endpoint.start();
       Path tokenFile =
           cluster.getDescriptor().credentialsDirectory().resolve(Role.CLIENT.getTokenFileName());

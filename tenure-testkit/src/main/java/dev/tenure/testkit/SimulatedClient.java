@@ -11,6 +11,7 @@ import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.node.TokenRegistry;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ClientRelayNetwork;
 import dev.tenure.core.routing.ClusterRouter;
@@ -105,6 +106,15 @@ public final class SimulatedClient implements Connection {
       int shard, String name, Message arguments, Consumer<AdminResult> callback) {
     process.execute(() ->
         admin.sendToLeader(router, shard, name, arguments, OutcomeChecker.DEADLINE, callback));
+  }
+
+  public TokenRegistry getTokenRegistry() {
+    return new TokenRegistry(arguments -> {
+      CompletableFuture<AdminResult> result = new CompletableFuture<>();
+      sendAdminCommand(
+          TokenRegistry.COORDINATOR_SHARD, TokenRegistry.COMMAND, arguments, result::complete);
+      return result;
+    });
   }
 
   @Override

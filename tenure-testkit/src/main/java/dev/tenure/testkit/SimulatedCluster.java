@@ -15,6 +15,7 @@ import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.replication.ReplicationOptions;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
@@ -218,10 +219,23 @@ public final class SimulatedCluster {
    * Connects another client process. Pass it to {@link TenureClient}'s constructor for typed calls.
    */
   public SimulatedClient addClient() {
-    clients.add(
-        new SimulatedClient(
-            this, new Address("client" + clients.size(), PORT), seeds, clientCounters));
+    return addClient(Caller.SHARED);
+  }
+
+  /** Connects a client that holds the token of {@code caller}, whether or not that is valid. */
+  public SimulatedClient addClient(Caller caller) {
+    Address address = new Address(caller.createAddress("client" + clients.size()).host(), PORT);
+    clients.add(new SimulatedClient(this, address, seeds, clientCounters));
     return clients.getLast();
+  }
+
+  /** Creates a named token with {@code roles}, and returns a client that holds it. */
+  public TenureClient connectWithToken(String name, String... roles) {
+    Caller caller =
+        Caller.createNamed(name, clients.size(), List.of(roles), /* isReadOnly= */ false);
+    SimulatedClient client = addClient(caller);
+    await(client.getTokenRegistry().editCallers(List.of(caller), List.of()));
+    return new TenureClient(client);
   }
 
   /** Starts a node with an empty disk, which joins the cluster as time passes. */

@@ -117,7 +117,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   Session createSession(
       TcpNetwork network, int remoteLoop, Carrier carrier, FrameDecoder sessionDecoder) {
     Role role = handshake.getRemoteRole();
-    Peer peer = network.acceptPeer(role, handshake.getRemoteAddress().withLoop(remoteLoop));
+    Peer peer = network.acceptPeer(handshake, remoteLoop);
     return new Session(network, peer, carrier, sessionDecoder, role);
   }
 

@@ -2,6 +2,7 @@ package dev.tenure.transport;
 
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.request.Caller;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -85,10 +86,18 @@ public final class Credentials {
 
   /** Loads the client's credentials, or the administrator's if the directory has only those. */
   public static Credentials loadForEvents(Path directory) {
-    boolean hasOnlyAdminToken =
-        Files.notExists(directory.resolve(Role.CLIENT.getTokenFileName()))
-            && Files.exists(directory.resolve(Role.ADMIN.getTokenFileName()));
-    return load(directory, hasOnlyAdminToken ? Role.ADMIN : Role.CLIENT);
+    return loadPreferring(directory, Role.CLIENT, Role.ADMIN);
+  }
+
+  /**
+   * Loads the credentials of {@code preferred}, unless the directory has only those of {@code
+   * other}.
+   */
+  public static Credentials loadPreferring(Path directory, Role preferred, Role other) {
+    boolean hasOnlyOther =
+        Files.notExists(directory.resolve(preferred.getTokenFileName()))
+            && Files.exists(directory.resolve(other.getTokenFileName()));
+    return load(directory, hasOnlyOther ? other : preferred);
   }
 
   /**
@@ -99,7 +108,7 @@ public final class Credentials {
   public static Credentials createForClient(String token, @Nullable Path caCertificate) {
     if (token.strip().length() < MIN_TOKEN_LENGTH) {
       throw new IllegalArgumentException(
-          "the token must be the content of client.token, which has at least "
+          "the token must be a named token or the content of client.token, which has at least "
               + MIN_TOKEN_LENGTH
               + " characters");
     }
@@ -119,12 +128,52 @@ public final class Credentials {
     return role;
   }
 
+  /**
+   * Returns the token of {@code caller}. These must be an administrator's or a node's credentials.
+   */
+  public String createToken(Caller caller) {
+    return caller.equals(Caller.SHARED)
+        ? getToken(Role.CLIENT)
+        : NamedToken.createToken(caller, Objects.requireNonNull(tokens.get(Role.ADMIN)));
+  }
+
+  /** Returns a client's credentials with these certificates and {@code token}. */
+  public Credentials withClientToken(String token) {
+    Credentials credentials = createForClient(token, /* caCertificate= */ null);
+    credentials.initiatorTls = initiatorTls;
+    return credentials;
+  }
+
+  /**
+   * Returns the caller of {@code token}, or null if it is none of this node's cluster. It may be
+   * revoked.
+   */
+  public @Nullable Caller authenticateToken(String token) {
+    Caller named = NamedToken.findCaller(token);
+    if (named != null) {
+      byte[] expected = createToken(named).getBytes(StandardCharsets.UTF_8);
+      return MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), expected) ? named : null;
+    } else if (isValidToken(Role.ADMIN, token)) {
+      return Caller.ADMIN;
+    }
+    return isValidToken(Role.CLIENT, token) ? Caller.SHARED : null;
+  }
+
+  /** Returns the caller of a client's named token, or null for any other credentials. */
+  @Nullable Caller findNamedCaller() {
+    return role == Role.CLIENT ? NamedToken.findCaller(getToken(Role.CLIENT)) : null;
+  }
+
+  private String getToken(Role tokenRole) {
+    return new String(Objects.requireNonNull(tokens.get(tokenRole)), StandardCharsets.UTF_8);
+  }
+
   public boolean usesTls() {
     return initiatorTls != null;
   }
 
   /** Compares in constant time. */
-  public boolean isValidToken(Role tokenRole, String token) {
+  private boolean isValidToken(Role tokenRole, String token) {
     return MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), tokens.get(tokenRole));
   }
 
@@ -170,8 +219,11 @@ public final class Credentials {
    * Returns all tokens that {@code signerRole} holds. A node with a wrong client token, which no
    * client could use, therefore cannot connect to the other nodes either.
    */
-  byte[] getSigningKey(Role signerRole) {
+  byte[] getSigningKey(Role signerRole, @Nullable Caller namedCaller) {
     ByteWriter key = new ByteWriter();
+    if (namedCaller != null && role == Role.NODE) {
+      return key.writeString(createToken(namedCaller)).toByteArray();
+    }
     signerRole
         .getHeldTokens()
         .forEach(held -> key.writeBytes(Objects.requireNonNull(tokens.get(held))));

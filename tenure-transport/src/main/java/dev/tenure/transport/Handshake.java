@@ -5,9 +5,11 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.request.Caller;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>hello, from the initiator: magic, wire version, role, address, loop count, cluster id,
- *       nonce;
+ *       nonce, and the descriptor of a named token;
  *   <li>challenge, from the acceptor: address, loop count, cluster id, nonce, signature;
  *   <li>response, from the initiator: signature. Messages follow it without a further round trip.
  * </ol>
@@ -60,6 +62,7 @@ final class Handshake {
   private final ByteWriter transcript = new ByteWriter();
   private State state = State.EXPECTING_HELLO;
   private Role initiatorRole;
+  private @Nullable Caller namedCaller;
   private Role remoteRole = Role.NODE;
   private Address remoteAddress;
   private int remoteLoopCount = 1;
@@ -73,6 +76,7 @@ final class Handshake {
     this.credentials = credentials;
     this.localAddress = localAddress;
     this.initiatorRole = credentials.getRole();
+    this.namedCaller = credentials.findNamedCaller();
     this.remoteAddress = localAddress;
   }
 
@@ -83,6 +87,13 @@ final class Handshake {
   /** Returns the other end's role, which is authenticated once the handshake is complete. */
   Role getRemoteRole() {
     return remoteRole;
+  }
+
+  /** Returns the caller of an initiator that is no node. */
+  Caller getCaller() {
+    return initiatorRole == Role.ADMIN
+        ? Caller.ADMIN
+        : Objects.requireNonNullElse(namedCaller, Caller.SHARED);
   }
 
   Address getRemoteAddress() {
@@ -139,7 +150,14 @@ final class Handshake {
     remoteAddress = Address.readFrom(hello);
     remoteLoopCount = readLoopCount(hello, remoteRole);
     remoteClusterId = hello.readLong();
-    appendHello(remoteAddress, remoteLoopCount, remoteClusterId, hello.readRaw(NONCE_BYTES));
+    byte[] nonce = hello.readRaw(NONCE_BYTES);
+    if (hello.hasRemaining()) {
+      if (initiatorRole != Role.CLIENT) {
+        throw new MalformedDataException("the " + initiatorRole + " role has no named token");
+      }
+      namedCaller = Caller.readFrom(hello);
+    }
+    appendHello(remoteAddress, remoteLoopCount, remoteClusterId, nonce);
 
     ByteWriter challenge = new ByteWriter();
     localAddress.writeTo(challenge);
@@ -187,10 +205,19 @@ final class Handshake {
     initiator.writeTo(
         transcript.writeInt(MAGIC).writeVarInt(WIRE_VERSION).writeEnum(initiatorRole));
     transcript.writeByte(loopCount).writeLong(clusterId).writeRaw(nonce);
+    if (namedCaller != null) {
+      namedCaller.writeTo(transcript);
+    }
   }
 
   private void verifySignature(ByteReader frame, Signer signer) {
     if (!MessageDigest.isEqual(frame.readRaw(SIGNATURE_BYTES), signTranscript(signer))) {
+      if (namedCaller != null) {
+        throw new HandshakeException(
+            "invalid credentials: the token "
+                + namedCaller.getTokenName()
+                + " is damaged, or was created with another admin.token");
+      }
       throw new HandshakeException(
           "invalid credentials: the two ends hold a different "
               + initiatorRole.getHeldTokens().stream()
@@ -200,11 +227,16 @@ final class Handshake {
   }
 
   private byte[] signTranscript(Signer signer) {
+    Mac mac = createMac(credentials.getSigningKey(initiatorRole, namedCaller));
+    mac.update((byte) signer.ordinal());
+    return mac.doFinal(transcript.toByteArray());
+  }
+
+  static Mac createMac(byte[] key) {
     try {
       Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
-      mac.init(new SecretKeySpec(credentials.getSigningKey(initiatorRole), SIGNATURE_ALGORITHM));
-      mac.update((byte) signer.ordinal());
-      return mac.doFinal(transcript.toByteArray());
+      mac.init(new SecretKeySpec(key, SIGNATURE_ALGORITHM));
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(SIGNATURE_ALGORITHM + " is unavailable", e);
     }

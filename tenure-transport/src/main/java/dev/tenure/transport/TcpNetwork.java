@@ -241,9 +241,11 @@ public final class TcpNetwork implements Network {
   }
 
   /** Returns the peer for an authenticated connection. Only nodes choose their address. */
-  Peer acceptPeer(Role role, Address claimedAddress) {
+  Peer acceptPeer(Handshake handshake, int remoteLoop) {
     return getOrCreatePeer(
-        role == Role.NODE ? claimedAddress : new Address("client-" + nextClientNumber++, 0));
+        handshake.getRemoteRole() == Role.NODE
+            ? handshake.getRemoteAddress().withLoop(remoteLoop)
+            : handshake.getCaller().createAddress("client-" + nextClientNumber++));
   }
 
   void removePeer(Address address) {

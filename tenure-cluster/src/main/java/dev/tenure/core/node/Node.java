@@ -208,6 +208,7 @@ public final class Node {
       services = new NodeServices(environment, disk, config, runner, maps, routing);
       ClusterCommands.registerCommands(adminRegistry, services);
       DeadLetterCommands.registerCommands(adminRegistry, services);
+      TokenRegistry.registerCommand(adminRegistry, services);
       DataCommands.registerCommands(adminRegistry, services);
       services.getBackups().registerCommands(adminRegistry);
       services.start();

@@ -9,15 +9,19 @@ import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.hook.RunHandler;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.listing.ContextFilter;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
+import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.value.StackTraces;
 import dev.tenure.spi.CurrentEvent;
 import java.util.List;
@@ -39,9 +43,14 @@ final class EventRun implements RunHandler {
   private final ContextTable table;
   private final Outbox outbox;
   private final EventServices services;
+  private final Caller caller;
   private @Nullable Invocation invocation;
   private byte[] result = {};
   private boolean isRejected;
+
+  /** Set if the caller lacks a role, so that no code has run. */
+  private @Nullable Refusal roleRefusal;
+
   private String rejectionReason = "";
 
   /** That of a follow-up's rejection. */
@@ -66,6 +75,7 @@ final class EventRun implements RunHandler {
     this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
     this.outbox = new Outbox(table, input);
     this.services = new EventServices(table, outbox, input);
+    this.caller = table.isClientInput() ? CallerStamp.readCaller(input.payload()) : Caller.ADMIN;
   }
 
   /**
@@ -195,6 +205,12 @@ final class EventRun implements RunHandler {
       table.enterTarget(event.target());
       target = table.resolveContext(event.target(), method.getDeclaringClass());
     }
+    roleRefusal =
+        Permissions.findRoleRefusal(
+            caller, method, target == null ? method.getDeclaringClass() : target.getClass());
+    if (roleRefusal != null) {
+      return new byte[0];
+    }
     @Nullable Object[] arguments =
         method.decodeArguments(
             event.arguments(), isFollowUp() ? new FollowUpResolver(table) : table);
@@ -277,11 +293,13 @@ final class EventRun implements RunHandler {
       return new RunResult.LimitExceeded(
           transaction.buildFootprint(false), cause.createRefusal(scope.getAbortMessage()));
     }
-    return new RunResult.Planned(
-        transaction.buildResultFootprint(!isRejected),
-        isRejected,
-        result,
-        createReport(/* isDeadLetter= */ false));
+    Footprint footprint = transaction.buildResultFootprint(!isRejected);
+    Refusal refusal =
+        roleRefusal == null ? Permissions.findWriteRefusal(caller, footprint) : roleRefusal;
+    return refusal == null
+        ? new RunResult.Planned(
+            footprint, isRejected, result, createReport(/* isDeadLetter= */ false))
+        : new RunResult.LimitExceeded(transaction.buildFootprint(false), refusal);
   }
 
   private RunResult planDeadLetter(String reason) {

@@ -4,6 +4,7 @@ import dev.tenure.MethodReference;
 import dev.tenure.Ref;
 import dev.tenure.Timer;
 import dev.tenure.core.run.EventInput;
+import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
@@ -66,6 +67,13 @@ final class EventServices implements EventRuntime {
     hasReadTimeOrSeed = true;
     table.getTransaction().getView().recordTimeRead();
     return input.getTime();
+  }
+
+  @Override
+  public Optional<String> findCallerName() {
+    return table.isClientInput()
+        ? Optional.of(CallerStamp.readCaller(input.payload()).name())
+        : Optional.empty();
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class SystemEvents {
   private static final int MIGRATION_CALL = 13;
   private static final int LIST_MEMBERS = 14;
   private static final int RELOCATE = 15;
+  private static final int EDIT_TOKENS = 30;
 
   /** The shard's leader runs this event around a client's call. It is never stored. */
   public static final int DRY_RUN = 32;
@@ -145,6 +146,10 @@ public final class SystemEvents {
         .encode();
   }
 
+  public static byte[] encodeTokenEdit(TokenEdit edit) {
+    return Invocation.ofSystemEvent(SystemContexts.TOKENS, EDIT_TOKENS, edit.encode()).encode();
+  }
+
   /** Returns the payload of a {@link StatePurge} event. */
   public static byte[] encodePurge(List<StatePurge.Task> tasks) {
     return Invocation.ofSystemEvent(
@@ -225,6 +230,7 @@ public final class SystemEvents {
           new FieldInspection(
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
               .recordFields();
+      case EDIT_TOKENS -> TokenEdit.readFrom(arguments).applyEdit(table.getTransaction());
       case FILTER -> FilterEvent.selectIds(arguments, table, graph);
       case MIGRATION_STEP ->
           Migration.performStep(Migration.Step.readFrom(arguments), table).encode();

@@ -1,8 +1,11 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.client.Connection;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.transport.ClusterDescriptor;
+import dev.tenure.transport.Credentials;
+import dev.tenure.transport.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -18,6 +21,16 @@ final class ClusterOption {
 
   ClusterDescriptor readDescriptor() {
     return ClusterDescriptor.read(descriptorFile);
+  }
+
+  /**
+   * Connects for events, with the admin token if there is one, since client.token may be revoked.
+   */
+  Connection openConnection() throws IOException {
+    ClusterDescriptor descriptor = readDescriptor();
+    Credentials credentials =
+        Credentials.loadPreferring(descriptor.credentialsDirectory(), Role.ADMIN, Role.CLIENT);
+    return Connection.open(descriptor, credentials, descriptorFile.toString());
   }
 
   AdminSession openAdminSession() throws IOException {

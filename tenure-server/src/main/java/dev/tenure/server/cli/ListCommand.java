@@ -45,7 +45,7 @@ final class ListCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ContextFilter filter = fetchFilter();
-    Connection connection = Connection.open(cluster.descriptorFile);
+    Connection connection = cluster.openConnection();
     try {
       Stream<String> ids = ContextLister.of(connection, filter).streamIds();
       if (isCountOnly) {

@@ -46,7 +46,7 @@ final class MigrateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
       Schema schema = Deployments.downloadSchema(session);
-      Connection client = Connection.open(cluster.descriptorFile);
+      Connection client = cluster.openConnection();
       try {
         runMigration(
             new Migrator(new SessionConnection(session), client, schema, name, concurrency));

@@ -85,7 +85,7 @@ final class SubscriptionsCommand {
 
   private static void useSubscriptions(ClusterOption cluster, Consumer<Subscriptions> action)
       throws IOException {
-    try (TenureClient client = TenureClient.connect(cluster.descriptorFile)) {
+    try (TenureClient client = new TenureClient(cluster.openConnection())) {
       action.accept(client.getSubscriptions());
     } catch (SubscriptionException e) {
       throw new IOException(e.getMessage(), e);

@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       FoundCommand.class,
       ClusterCommand.class,
       CredentialsCommand.class,
+      TokensCommand.class,
       DeployCommand.class,
       DeadLettersCommand.class,
       SubscriptionsCommand.class,

@@ -1,31 +1,36 @@
 package dev.tenure.server.http;
 
+import dev.tenure.core.request.Caller;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The credential that a route requires. */
 public enum Access {
   /** The metrics token, the client token or the admin token. */
   METRICS,
-  /** The client token or the admin token. */
+  /** The client token, a named token or the admin token. */
   CLIENT,
   /** The admin token. */
   ADMIN;
 
-  /** Throws {@link HttpException} unless the Authorization {@code header} grants this access. */
-  void authorizeRequest(String method, @Nullable String header, Credentials credentials) {
+  /**
+   * Returns the caller of the Authorization {@code header}, or throws {@link HttpException} unless
+   * that has this access.
+   */
+  Caller authorizeRequest(String method, @Nullable String header, Credentials credentials) {
     // A browser also attaches Basic credentials to the requests of other sites. Those must not
     // change anything, and even a client's GET does: a look-up refuses its request for good.
     boolean allowsBasic = method.equals("GET") && this != CLIENT;
     String token = header == null ? "" : parseToken(header, allowsBasic);
-    if (credentials.isValidToken(Role.ADMIN, token)
-        || (this == METRICS && credentials.isValidMetricsToken(token))) {
-      return;
+    if (this == METRICS && credentials.isValidMetricsToken(token)) {
+      return Caller.SHARED;
     }
-    if (!credentials.isValidToken(Role.CLIENT, token)) {
+    Caller caller = credentials.authenticateToken(token);
+    if (caller == null) {
       throw new HttpException(
               HttpStatus.UNAUTHORIZED,
               "expected 'Authorization: Bearer TOKEN' with the content of " + getTokenFileName())
@@ -33,9 +38,15 @@ public enum Access {
           .addHeader(
               "WWW-Authenticate", (this == METRICS ? "Basic" : "Bearer") + " realm=\"tenure\"");
     }
-    if (this == ADMIN) {
-      throw new HttpException(HttpStatus.FORBIDDEN, "this path requires the admin token");
+    // Only shards know whether a named token is revoked, and these routes ask none.
+    if (this != CLIENT
+        && !caller.equals(Caller.ADMIN)
+        && (this == ADMIN || !caller.equals(Caller.SHARED))) {
+      throw new HttpException(
+          HttpStatus.FORBIDDEN,
+          "this path requires the " + name().toLowerCase(Locale.ROOT) + " token");
     }
+    return caller;
   }
 
   private String getTokenFileName() {

@@ -4,6 +4,7 @@ import dev.tenure.client.Connection;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.VersionPin;
@@ -36,7 +37,7 @@ public final class EventRoutes {
   /** Connects to the cluster, blocking until that succeeds or fails. */
   @FunctionalInterface
   public interface ConnectionOpener {
-    Connection openConnection() throws IOException;
+    Connection openConnection(Caller caller) throws IOException;
   }
 
   /**
@@ -49,9 +50,9 @@ public final class EventRoutes {
       Submission submission, int resultId, @Nullable RuntimeException conversionError) {}
 
   private final SchemaCache schemas;
-  private final LazyConnection connection;
+  private final CallerConnections connection;
 
-  private EventRoutes(SchemaCache schemas, LazyConnection connection) {
+  private EventRoutes(SchemaCache schemas, CallerConnections connection) {
     this.schemas = schemas;
     this.connection = connection;
   }
@@ -59,7 +60,7 @@ public final class EventRoutes {
   /** Adds the routes. {@code opener} is called by a request that finds no open connection. */
   public static void addRoutes(
       HttpEndpoint endpoint, SchemaCache schemas, ConnectionOpener opener) {
-    EventRoutes routes = new EventRoutes(schemas, new LazyConnection(opener));
+    EventRoutes routes = new EventRoutes(schemas, new CallerConnections(opener));
     endpoint.addRoute("GET", "/v1/openapi.json", Access.CLIENT, routes::describeApplication);
     endpoint.addRoute("GET", "/v1/contexts", Access.CLIENT, routes::listClasses);
     endpoint.addRoute("GET", "/v1/contexts/{class}", Access.CLIENT, routes::listContexts);
@@ -90,8 +91,7 @@ public final class EventRoutes {
             .getType();
     CompletableFuture<Integer> shardCount = new CompletableFuture<>();
     connection.runWhenOpen(
-        request.getReceivedNs(),
-        open -> shardCount.complete(open.getShardLayout().hashShardCount()));
+        request, open -> shardCount.complete(open.getShardLayout().hashShardCount()));
     return listing.readPage(
         type,
         submission -> submitEvent(request, submission, UnaryOperator.identity()),
@@ -255,7 +255,9 @@ public final class EventRoutes {
         return schema;
       }
       VersionPin current = findCurrentPin(completion);
-      if (current == null) {
+      if (JsonOutcomes.isForbidden(completion)) {
+        throw new HttpException(HttpStatus.FORBIDDEN, completion.getReason());
+      } else if (current == null) {
         throw new HttpException(
             HttpStatus.BAD_GATEWAY,
             "this node cannot confirm the cluster's application: " + completion.getReason());
@@ -270,7 +272,7 @@ public final class EventRoutes {
     long startNs = request.getReceivedNs();
     CompletableFuture<Completion> future = new CompletableFuture<>();
     connection.runWhenOpen(
-        startNs,
+        request,
         open ->
             open.submit(
                 submission, startNs, completion -> future.complete(filter.apply(completion))));
@@ -282,7 +284,7 @@ public final class EventRoutes {
     CompletableFuture<Completion> future = new CompletableFuture<>();
     Consumer<Completion> callback =
         completion -> future.complete(outcomes.admitCompletion(completion));
-    connection.runWhenOpen(startNs, open -> open.lookUpOutcome(id, startNs, callback));
+    connection.runWhenOpen(request, open -> open.lookUpOutcome(id, startNs, callback));
     return future.join();
   }
 

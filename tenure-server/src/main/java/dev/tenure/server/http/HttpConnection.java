@@ -144,9 +144,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     isKeptAlive = HttpUtil.isKeepAlive(head) && !awaitsContinue;
     RequestTarget target = RequestTarget.parse(head.uri());
-    Route route =
+    RouteTable.Selection selection =
         routes.selectRoute(
             head.method().name(), target.segments(), head.headers().get("Authorization"));
+    Route route = selection.route();
     long length = HttpUtil.getContentLength(head, 0L);
     RouteRequest.checkBodyLength(length);
     if (route instanceof PublicRoute && (length > 0 || !codings.isEmpty())) {
@@ -154,7 +155,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     isKeptAlive = HttpUtil.isKeepAlive(head);
     reception =
-        new Reception(route, new RouteRequest(route.template(), target, head.headers(), capacity));
+        new Reception(
+            route,
+            new RouteRequest(
+                route.template(), target, head.headers(), selection.caller(), capacity));
     if (awaitsContinue) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.refusal.Refusal;
@@ -62,6 +63,11 @@ final class JsonOutcomes {
       throw new IllegalArgumentException("expected longs=string or longs=number, got " + longs);
     }
     return "string".equals(longs);
+  }
+
+  static boolean isForbidden(Completion completion) {
+    return completion.status() == Completion.Status.REFUSED
+        && completion.getRefusal().getCode() == RefusalCode.FORBIDDEN;
   }
 
   /** Returns whether {@code completion} has a result or an exception. */
@@ -176,7 +182,7 @@ final class JsonOutcomes {
     RouteResponse.Producer producer =
         output -> JsonTreeWriter.writeLine(output, quotesLongs, content);
     return new RouteResponse(
-        getHttpStatus(completion.status()),
+        isForbidden(completion) ? HttpStatus.FORBIDDEN : getHttpStatus(completion.status()),
         RouteResponse.JSON_CONTENT_TYPE,
         JsonBuffer.createBody(request, producer),
         Map.of());

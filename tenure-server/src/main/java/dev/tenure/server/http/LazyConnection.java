@@ -1,7 +1,7 @@
 package dev.tenure.server.http;
 
 import dev.tenure.client.Connection;
-import dev.tenure.server.http.EventRoutes.ConnectionOpener;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class LazyConnection {
   private static final long TIMEOUT_SECONDS = 5;
 
-  private final ConnectionOpener opener;
+  private final Callable<Connection> opener;
 
   /** Fair, so that callers that wait for the connection submit, and so time out, in order. */
   private final ReentrantLock waitLock = new ReentrantLock(true);
 
   private @Nullable FutureTask<Connection> attempt;
 
-  LazyConnection(ConnectionOpener opener) {
+  LazyConnection(Callable<Connection> opener) {
     this.opener = opener;
   }
 
@@ -58,11 +58,19 @@ final class LazyConnection {
     }
   }
 
+  /** Closes the connection, unless it is still being opened. */
+  synchronized boolean tryClose() {
+    if (attempt != null && attempt.state() == Future.State.SUCCESS) {
+      attempt.resultNow().close();
+    }
+    return attempt == null || attempt.isDone();
+  }
+
   private synchronized Future<Connection> getOrStartAttempt() {
     if (attempt == null
         || attempt.state() == Future.State.FAILED
         || (attempt.state() == Future.State.SUCCESS && attempt.resultNow().isClosed())) {
-      attempt = new FutureTask<>(opener::openConnection);
+      attempt = new FutureTask<>(opener);
       Thread.startVirtualThread(attempt);
     }
     return attempt;

@@ -2,6 +2,7 @@ package dev.tenure.server.http;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.unit.Digests;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -21,6 +22,7 @@ public final class RouteRequest {
   private final List<String> template;
   private final RequestTarget target;
   private final HttpHeaders headers;
+  private final Caller caller;
   private final HttpCapacity capacity;
   private byte[] body = {};
   private int bodyLength;
@@ -31,10 +33,15 @@ public final class RouteRequest {
   private long receivedNs;
 
   RouteRequest(
-      List<String> template, RequestTarget target, HttpHeaders headers, HttpCapacity capacity) {
+      List<String> template,
+      RequestTarget target,
+      HttpHeaders headers,
+      Caller caller,
+      HttpCapacity capacity) {
     this.template = template;
     this.target = target;
     this.headers = headers;
+    this.caller = caller;
     this.capacity = capacity;
   }
 
@@ -76,6 +83,10 @@ public final class RouteRequest {
       throw new IllegalArgumentException("the request has more than one " + name + " header");
     }
     return headers.get(name);
+  }
+
+  Caller getCaller() {
+    return caller;
   }
 
   byte[] getBody() {

@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import dev.tenure.core.request.Caller;
 import dev.tenure.server.http.HttpEndpoint.Handler;
 import dev.tenure.transport.Credentials;
 import java.util.List;
@@ -26,6 +27,9 @@ final class RouteTable {
       String method, List<String> template, Supplier<CompletableFuture<RouteResponse>> responder)
       implements Route {}
 
+  /** The route of a request, and its caller. That of a public route has no meaning. */
+  record Selection(Route route, Caller caller) {}
+
   private final Credentials credentials;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
@@ -43,17 +47,18 @@ final class RouteTable {
   }
 
   /** Throws {@link HttpException} if there is no such route, or the request may not use it. */
-  Route selectRoute(String method, List<String> segments, @Nullable String authorization) {
+  Selection selectRoute(String method, List<String> segments, @Nullable String authorization) {
     List<Route> candidates = routes.stream().filter(route -> matchesPath(route, segments)).toList();
     if (candidates.isEmpty()) {
       throw new HttpException(HttpStatus.NOT_FOUND, "unknown path " + String.join("/", segments));
     }
     for (Route route : candidates) {
       if (route.method().equals(method)) {
-        if (route instanceof HandlerRoute protectedRoute) {
-          protectedRoute.access().authorizeRequest(method, authorization, credentials);
-        }
-        return route;
+        return new Selection(
+            route,
+            route instanceof HandlerRoute protectedRoute
+                ? protectedRoute.access().authorizeRequest(method, authorization, credentials)
+                : Caller.SHARED);
       }
     }
     String methods = candidates.stream().map(Route::method).collect(Collectors.joining(", "));

@@ -33,11 +33,12 @@ final class TopicRoutes {
   private static final int MAX_LIMIT = 10 * TopicRequest.MAX_BATCH_COUNT;
   private static final int DEFAULT_LEASE_SECONDS = 30;
 
-  private final LazyConnection connection;
+  private final CallerConnections connection;
   private final BiFunction<RouteRequest, Integer, Schema> schemaSource;
 
   /** {@code schemaSource} returns the application that a shard runs during the call. */
-  TopicRoutes(LazyConnection connection, BiFunction<RouteRequest, Integer, Schema> schemaSource) {
+  TopicRoutes(
+      CallerConnections connection, BiFunction<RouteRequest, Integer, Schema> schemaSource) {
     this.connection = connection;
     this.schemaSource = schemaSource;
   }
@@ -81,12 +82,13 @@ final class TopicRoutes {
           }
           request.checkQueryParameters(List.of(parameterNames));
           CompletableFuture<Connection> opened = new CompletableFuture<>();
-          connection.runWhenOpen(request.getReceivedNs(), opened::complete);
+          connection.runWhenOpen(request, opened::complete);
           try {
             return handler.apply(request, opened.join());
           } catch (SubscriptionException e) {
+            HttpStatus status = e.isForbidden() ? HttpStatus.FORBIDDEN : HttpStatus.BAD_GATEWAY;
             throw new HttpException(
-                e.isSubscriptionMissing() ? HttpStatus.NOT_FOUND : HttpStatus.BAD_GATEWAY,
+                e.isSubscriptionMissing() ? HttpStatus.NOT_FOUND : status,
                 String.valueOf(e.getMessage()));
           }
         });

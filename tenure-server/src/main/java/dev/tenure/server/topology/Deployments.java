@@ -10,6 +10,7 @@ import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Member;
+import dev.tenure.core.node.TokenRegistry;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
@@ -49,14 +50,14 @@ public final class Deployments {
   public static ApplicationVersion deployBundle(
       AdminSession session, CodeBundle bundle, Confirmations confirmations) throws IOException {
     ApplicationVersion version =
-        awaitVersion(createDeployer(session).deployBundle(bundle, confirmations));
+        awaitResult(createDeployer(session).deployBundle(bundle, confirmations));
     loadStoredVersion(session);
     return version;
   }
 
   /** Returns the version that the cluster runs. */
   public static ApplicationVersion fetchVersion(AdminSession session) throws IOException {
-    return awaitVersion(createDeployer(session).fetchVersion());
+    return awaitResult(createDeployer(session).fetchVersion());
   }
 
   /**
@@ -89,10 +90,15 @@ public final class Deployments {
         session.awaitMap().shardLayout());
   }
 
-  private static ApplicationVersion awaitVersion(CompletableFuture<ApplicationVersion> version)
-      throws IOException {
+  public static TokenRegistry openTokenRegistry(AdminSession session) {
+    return new TokenRegistry(arguments ->
+        sendToLeader(session, TokenRegistry.COORDINATOR_SHARD, TokenRegistry.COMMAND, arguments));
+  }
+
+  /** Waits for {@code operation}, which fails with an {@link IOException}. */
+  public static <T> T awaitResult(CompletableFuture<T> operation) throws IOException {
     try {
-      return version.join();
+      return operation.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }

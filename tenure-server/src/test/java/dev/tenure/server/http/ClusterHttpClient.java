@@ -20,9 +20,13 @@ final class ClusterHttpClient implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   ClusterHttpClient(LocalCluster cluster) throws IOException {
-    token =
+    this(
         Files.readString(cluster.getCredentialsDirectory().resolve(Role.CLIENT.getTokenFileName()))
-            .strip();
+            .strip());
+  }
+
+  ClusterHttpClient(String token) {
+    this.token = token;
   }
 
   HttpResponse<String> sendGet(LocalNode node, String path)

@@ -621,7 +621,7 @@ class EventRoutesTest {
         (_, _, _) -> {
           throw new IOException("timed out");
         };
-    EventRoutes.addRoutes(endpoint, new SchemaCache(() -> schema, fetcher), this::openConnection);
+    EventRoutes.addRoutes(endpoint, new SchemaCache(() -> schema, fetcher), _ -> openConnection());
     endpoint.addRoute("GET", "/admin", Access.ADMIN, _ -> RouteResponse.ofText(HttpStatus.OK, ""));
     endpoint.addRoute(
         "GET", "/metrics", Access.METRICS, _ -> RouteResponse.ofText(HttpStatus.OK, ""));

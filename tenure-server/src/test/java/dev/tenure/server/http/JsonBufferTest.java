@@ -2,6 +2,7 @@ package dev.tenure.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.request.Caller;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.IOException;
 import java.util.List;
@@ -12,7 +13,8 @@ class JsonBufferTest {
 
   private final HttpCapacity capacity = new HttpCapacity();
   private final RouteRequest request =
-      new RouteRequest(List.of(), RequestTarget.parse("/"), EmptyHttpHeaders.INSTANCE, capacity);
+      new RouteRequest(
+          List.of(), RequestTarget.parse("/"), EmptyHttpHeaders.INSTANCE, Caller.SHARED, capacity);
 
   @Test
   void jsonIsKeptAndCountedUntilTheRequestEnds() throws IOException {

@@ -319,6 +319,8 @@ public final class RequestAdmission {
 
   private void admitRequest(PendingRequest pending) {
     Request request = pending.request;
+    Refusal revocation =
+        TokenCheck.findRevocation(pending.copies.getFirst().client(), leader.getStore());
     if (outcomes.mayHaveLostOutcome(request.id(), pending.outcomeKey)) {
       expireRequest(pending);
     } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
@@ -347,6 +349,8 @@ public final class RequestAdmission {
                       + " bytes; the limit is "
                       + Request.MAX_PAYLOAD_BYTES)),
           -1);
+    } else if (revocation != null) {
+      settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
     } else {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
       pending.trace.enterPhase(Phase.QUEUEING);
@@ -567,6 +571,7 @@ public final class RequestAdmission {
     long durationNs = leader.getNowNs() - pending.arrivalNs;
     leader.getEnvironment().counters().getRequestLatency().recordDuration(durationNs);
     events.getDiagnostics().countRequest(pending.request.payload(), outcome.status(), durationNs);
+    events.getDiagnostics().auditRequest(pending.request, outcome, isLogged);
     pending.trace.endTrace(outcome.status().name());
     int homeShard = routingShard < 0 ? pending.routingShard : routingShard;
     sendReply(pending, outcome, isLogged, homeShard == leader.getShard() ? -1 : homeShard);

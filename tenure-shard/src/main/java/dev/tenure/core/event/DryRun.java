@@ -5,11 +5,13 @@ import dev.tenure.core.event.Explanation.ContextUse;
 import dev.tenure.core.event.Explanation.Verdict;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.read.SnapshotReads;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -37,7 +39,8 @@ public final class DryRun {
     if (call.kind() == Invocation.Kind.SYSTEM_EVENT) {
       throw new IllegalArgumentException("expected a call or a creation, got a system event");
     }
-    return UnitKeys.concatenate(PAYLOAD_PREFIX, call.encode());
+    return UnitKeys.concatenate(
+        PAYLOAD_PREFIX, CallerStamp.stampPayload(call.encode(), Caller.ADMIN.toString()));
   }
 
   static boolean isDryRun(EventInput input) {

@@ -1,16 +1,20 @@
 package dev.tenure.core.event;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.LogLine;
 import dev.tenure.core.environment.MethodMetrics;
+import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.run.RunReport;
+import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -29,6 +33,7 @@ import org.slf4j.event.Level;
 public final class EventDiagnostics {
   private static final String EXCEPTION_LOGGER_NAME = "dev.tenure.UndeclaredException";
   private static final String SLOW_EVENT_LOGGER_NAME = "dev.tenure.SlowEvent";
+  private static final String AUDIT_LOGGER_NAME = "dev.tenure.Audit";
   private static final int MAX_TARGET_LENGTH = 200;
 
   private final LeaderTerm leader;
@@ -52,6 +57,37 @@ public final class EventDiagnostics {
     if (methodId != 0) {
       countOutcome(getEntry(methodId), status, durationNs);
     }
+  }
+
+  /**
+   * Logs the answer to a request of a named token or the admin token, and any request that was
+   * forbidden.
+   *
+   * @param isStored whether the log has the outcome, as it does of every event that has written
+   */
+  public void auditRequest(Request request, EventOutcome outcome, boolean isStored) {
+    Refusal refusal = outcome.findRefusal();
+    if (refusal != null && refusal.getCode() == RefusalCode.FORBIDDEN) {
+      log.writeLimitedLine(
+          CallerStamp.readCaller(request.payload()).getTokenName(),
+          AUDIT_LOGGER_NAME,
+          leader.getNowNs(),
+          () -> createAuditLine(Level.WARN, request, refusal.reason()));
+    } else if (CallerStamp.isStamped(request.payload())) {
+      boolean mayHaveWritten = isStored && outcome.status() == Reply.Status.COMMITTED;
+      log.writeLine(
+          createAuditLine(
+              mayHaveWritten ? Level.INFO : Level.DEBUG,
+              request,
+              outcome.status().name().toLowerCase(Locale.ROOT)
+                  + " for the token "
+                  + CallerStamp.readCaller(request.payload()).getTokenName()));
+    }
+  }
+
+  private LogLine createAuditLine(Level level, Request request, String message) {
+    String event = describeInvocation(request.payload(), "request " + request.id().formatPrefix());
+    return new LogLine(level, AUDIT_LOGGER_NAME, event, message);
   }
 
   /**
@@ -187,8 +223,12 @@ public final class EventDiagnostics {
     if (report.target() != null) {
       return describeCall(report.methodId(), report.target()) + ", " + origin;
     }
+    return describeInvocation(spec.getInvocation(), origin);
+  }
+
+  private String describeInvocation(byte[] payload, String origin) {
     try {
-      Invocation invocation = Invocation.decode(spec.getInvocation());
+      Invocation invocation = Invocation.decode(payload);
       return describeCall(invocation.methodId(), invocation.target()) + ", " + origin;
     } catch (MalformedDataException _) {
       // A malformed request, or a follow-up without a completed run.

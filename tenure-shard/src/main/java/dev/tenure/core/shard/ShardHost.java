@@ -2,6 +2,7 @@ package dev.tenure.core.shard;
 
 import dev.tenure.core.admission.LongRunSlots;
 import dev.tenure.core.admission.RequestAdmission;
+import dev.tenure.core.admission.TokenCheck;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
@@ -29,6 +30,7 @@ import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.StorageMeter;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.Arrays;
@@ -231,20 +233,23 @@ public final class ShardHost {
       ResidentQuery.answerQuery(leader.getLeaderTerm(), sender, request);
     } else {
       messageCounts[shard]++;
-      leader.admission.handleRequest(sender, request);
+      leader.admission.handleRequest(sender, TokenCheck.stampRequest(sender, request));
     }
   }
 
   private void handleTopicRequest(LeaderTerm leader, Address client, Request request) {
-    leader
-        .getSubscriptions()
-        .handleRequest(
-            request.payload(),
-            response -> {
-              byte[] body = response.encode();
-              Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
-              environment.network().send(client, Channel.CLIENT, reply);
-            });
+    Consumer<TopicResponse> responder =
+        response -> {
+          byte[] body = response.encode();
+          Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
+          environment.network().send(client, Channel.CLIENT, reply);
+        };
+    String problem = TokenCheck.findSubscriberProblem(client, leader.getStore());
+    if (problem == null) {
+      leader.getSubscriptions().handleRequest(request.payload(), responder);
+    } else {
+      responder.accept(new TopicResponse.Failure(TopicResponse.FailureKind.FORBIDDEN, problem));
+    }
   }
 
   private void handleEnvelope(Address sender, ByteReader reader) {

@@ -45,7 +45,8 @@ public enum RefusalCause {
   CLOSED(RefusalCode.CLOSED, 0),
   INTERNAL_ERROR(RefusalCode.INTERNAL_ERROR, 0),
   /** The event publishes to a topic that has a full backlog. */
-  BACKLOG_FULL(RefusalCode.STORAGE_FULL, 1_000);
+  BACKLOG_FULL(RefusalCode.STORAGE_FULL, 1_000),
+  FORBIDDEN(RefusalCode.FORBIDDEN, 0);
 
   private final RefusalCode code;
   private final int retryAfterMs;

@@ -71,6 +71,10 @@ public record Request(
         reader.readBytes());
   }
 
+  public Request withPayload(byte[] newPayload) {
+    return new Request(kind, id, copy, acknowledgedBelow, timeoutMs, isExclusive, newPayload);
+  }
+
   public Request withEpoch(long epoch) {
     return new Request(
         kind, id.withEpoch(epoch), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);

@@ -100,6 +100,7 @@ public record Invocation(
 
   public static Invocation decode(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
+    CallerStamp.skipStamp(reader, payload);
     int typesHash = skipMarker(reader, payload, TYPES_MARKER) ? reader.readInt() : 0;
     long resultTypeHash = skipMarker(reader, payload, RESULT_TYPE_MARKER) ? reader.readLong() : 0;
     int formatVersion = reader.readFormatVersion("invocation", FORMAT_VERSION);
@@ -124,6 +125,7 @@ public record Invocation(
     }
     reader.reset(payload, pinLength, payload.length - pinLength);
     try {
+      CallerStamp.skipStamp(reader, payload);
       reader.skipBytes(skipMarker(reader, payload, TYPES_MARKER) ? Integer.BYTES : 0);
       reader.skipBytes(skipMarker(reader, payload, RESULT_TYPE_MARKER) ? Long.BYTES : 0);
       reader.readFormatVersion("invocation", FORMAT_VERSION);

@@ -2,6 +2,7 @@ package dev.tenure.core.schema;
 
 import dev.tenure.Internal;
 import dev.tenure.Ref;
+import dev.tenure.RolesAllowed;
 import dev.tenure.core.value.ArgumentsCodec;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.ExceptionCodec;
@@ -34,6 +35,7 @@ public final class MethodModel {
   private final long fingerprint;
   private final long resultTypeHash;
   private final boolean isInternal;
+  private final @Nullable RolesAllowed rolesAllowed;
   private final List<ValueType> parameterTypes;
   private final ArgumentsCodec argumentsCodec;
   private final ValueCodec resultCodec;
@@ -53,6 +55,7 @@ public final class MethodModel {
     this.fingerprint = Fingerprints.computeFingerprint(shape, listParameterNames());
     this.resultTypeHash = Fingerprints.computeResultTypeHash(shape);
     this.isInternal = executable.isAnnotationPresent(Internal.class);
+    this.rolesAllowed = executable.getAnnotation(RolesAllowed.class);
     this.parameterTypes =
         Arrays.stream(executable.getGenericParameterTypes()).map(ValueType::of).toList();
     List<ValueCodec> parameterCodecs = parameterTypes.stream().map(codecs::getCodec).toList();
@@ -138,6 +141,11 @@ public final class MethodModel {
   /** Returns whether only a follow-up may start at this method. */
   public boolean isInternal() {
     return isInternal;
+  }
+
+  /** Returns the declaration's own annotation, which replaces that of the target's class. */
+  public @Nullable RolesAllowed findRolesAllowed() {
+    return rolesAllowed;
   }
 
   /** Returns the declaring type: a context class, or one of its superclasses or interfaces. */

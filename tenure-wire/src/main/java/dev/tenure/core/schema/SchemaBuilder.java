@@ -80,6 +80,7 @@ final class SchemaBuilder {
     }
     buildMethods(PublicMethods.listDeclarations(type));
     PublicMethods.groupOverrides(type).forEach(this::checkInternalOverrides);
+    problems.addAll(RoleDeclarations.listProblems(type));
     List<Constructor<?>> constructors =
         Modifier.isAbstract(type.getModifiers())
             ? List.of()

@@ -27,7 +27,9 @@ public sealed interface TopicResponse extends Message {
     LEASE_LOST,
     /** No leader answered in time. The request may have taken effect. */
     UNAVAILABLE,
-    CLOSED
+    CLOSED,
+    /** The token is revoked, or lacks the role of a subscriber. */
+    FORBIDDEN
   }
 
   /** A success without data. */

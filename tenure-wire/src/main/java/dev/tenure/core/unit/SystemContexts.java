@@ -71,6 +71,12 @@ public final class SystemContexts {
   /** The published messages of this shard's partitions. */
   public static final ContextKey MESSAGES = new ContextKey(52, "");
 
+  /**
+   * The valid named tokens, and the shared one if it is revoked. All shards have the same, and no
+   * secret.
+   */
+  public static final ContextKey TOKENS = new ContextKey(90, "");
+
   /** The class of the unstored contexts, one for each topic and key, that publishers write. */
   public static final int PUBLICATION_CLASS_ID = 53;
 
