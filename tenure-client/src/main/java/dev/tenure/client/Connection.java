@@ -3,6 +3,7 @@ package dev.tenure.client;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.client.TopicClient;
+import dev.tenure.core.client.WatchClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.request.RequestId;
@@ -84,7 +85,15 @@ public interface Connection {
     throw new UnsupportedOperationException("this connection carries only events");
   }
 
-  /** Runs {@code task}, which calls a subscriber's handler, without delaying any request. */
+  /** Like {@link #useTopicClient}, for watches. */
+  default void useWatchClient(Consumer<WatchClient> task) {
+    throw new UnsupportedOperationException("this connection carries only events");
+  }
+
+  /**
+   * Runs {@code task}, which calls a subscriber's handler or a watch's listener, without delaying
+   * any request.
+   */
   default void runHandler(Runnable task) {
     task.run();
   }

@@ -2,6 +2,7 @@ package dev.tenure.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.refusal.Refusal;
@@ -131,6 +132,22 @@ final class OutcomeDecoder<R extends @Nullable Object> {
               completion.status() == Completion.Status.EXPIRED,
               this);
     };
+  }
+
+  /** The end of its own client is no failure of a watch. */
+  void notifyListener(Completion completion, WatchListener<R> listener) {
+    Outcome<R> outcome = decode(completion);
+    if (outcome instanceof Outcome.Refused<R> refused && refused.code() == RefusalCode.CLOSED) {
+      return;
+    }
+    R value;
+    try {
+      value = outcome.getOrThrow();
+    } catch (Throwable failure) {
+      listener.onFailure(failure);
+      return;
+    }
+    listener.onValue(value);
   }
 
   static <R> Outcome.Refused<R> convertRefusal(Refusal refusal) {

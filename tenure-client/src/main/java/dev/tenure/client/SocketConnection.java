@@ -4,6 +4,7 @@ import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.client.TopicClient;
+import dev.tenure.core.client.WatchClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.refusal.Refusal;
@@ -224,6 +225,11 @@ final class SocketConnection implements Connection {
             task.accept(protocol.resultNow().getTopicClient());
           }
         });
+  }
+
+  @Override
+  public void useWatchClient(Consumer<WatchClient> task) {
+    useTopicClient(unused -> task.accept(protocol.resultNow().getWatchClient()));
   }
 
   @Override

@@ -251,6 +251,36 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     return new Subscriptions(connection);
   }
 
+  /**
+   * Passes the result of {@code method}, which must not write, to {@code listener}: now, and
+   * whenever it has changed. Quick changes are coalesced.
+   *
+   * @throws RefusedException if the client has never reached its cluster
+   */
+  public <T, R> Watch watch(
+      Ref<T> target, MethodReference.Function0<T, R> method, WatchListener<? super R> listener) {
+    return startWatch(target, method, new Object[] {}, listener);
+  }
+
+  /** Watches a method with one argument. */
+  public <T, A, R> Watch watch(
+      Ref<T> target,
+      MethodReference.Function1<T, A, R> method,
+      A first,
+      WatchListener<? super R> listener) {
+    return startWatch(target, method, new Object[] {first}, listener);
+  }
+
+  /** Watches a method with two arguments. */
+  public <T, A, B, R> Watch watch(
+      Ref<T> target,
+      MethodReference.Function2<T, A, B, R> method,
+      A first,
+      B second,
+      WatchListener<? super R> listener) {
+    return startWatch(target, method, new Object[] {first, second}, listener);
+  }
+
   /** Closes this client and all its views. Pending requests complete as refused or unknown. */
   @Override
   public void close() {
@@ -278,6 +308,17 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     connection.requireBlockingAllowed();
     // A direct completion, so that a blocking call never waits behind another request's callback.
     return connection.await(request.apply(withDirectCallbacks())).getOrThrow();
+  }
+
+  private <R> Watch startWatch(
+      Ref<?> target, MethodReference method, Object[] arguments, WatchListener<R> receiver) {
+    MethodModel model = MethodReferences.resolve(method);
+    Placeholders.requireGuardedResult(model);
+    Invocation call = Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER);
+    return Watch.start(
+        connection,
+        new Submission(call.findRoutingContext(), call.encodeWatched(), false, null),
+        completion -> OutcomeDecoder.<R>forMethod(model).notifyListener(completion, receiver));
   }
 
   private ContextLister createLister(Class<?> type, boolean isUnownedOnly) {

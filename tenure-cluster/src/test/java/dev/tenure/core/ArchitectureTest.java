@@ -24,7 +24,7 @@ class ArchitectureTest {
       List.of(
           Set.of("codec"),
           Set.of("environment", "refusal", "unit"),
-          Set.of("escrow", "log", "map", "request", "run", "topic", "value"),
+          Set.of("escrow", "log", "map", "request", "run", "topic", "value", "watch"),
           Set.of("replication", "schema"),
           Set.of("hook", "listing", "placement", "store"),
           Set.of("access", "cache", "partition", "routing", "transaction"),

@@ -8,6 +8,7 @@ import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.client.TopicClient;
+import dev.tenure.core.client.WatchClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
@@ -78,6 +79,11 @@ public final class SimulatedClient implements Connection {
   @Override
   public void useTopicClient(Consumer<TopicClient> task) {
     process.execute(() -> task.accept(protocol.getTopicClient()));
+  }
+
+  @Override
+  public void useWatchClient(Consumer<WatchClient> task) {
+    process.execute(() -> task.accept(protocol.getWatchClient()));
   }
 
   @Override

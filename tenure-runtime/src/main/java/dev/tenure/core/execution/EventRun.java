@@ -23,7 +23,9 @@ import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.value.StackTraces;
+import dev.tenure.core.watch.WatchedResult;
 import dev.tenure.spi.CurrentEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -296,6 +298,14 @@ final class EventRun implements RunHandler {
     Footprint footprint = transaction.buildResultFootprint(!isRejected);
     Refusal refusal =
         roleRefusal == null ? Permissions.findWriteRefusal(caller, footprint) : roleRefusal;
+    if (refusal == null && table.isClientInput() && Invocation.isWatched(input.payload())) {
+      List<WatchedResult.Source> sources = new ArrayList<>();
+      transaction.forEachOpenContext(
+          units -> sources.add(new WatchedResult.Source(units.getShard(), units.getKey())));
+      WatchedResult watched = new WatchedResult(sources, result);
+      refusal = Permissions.findWatchRefusal(footprint, watched);
+      result = watched.encode();
+    }
     return refusal == null
         ? new RunResult.Planned(
             footprint, isRejected, result, createReport(/* isDeadLetter= */ false))

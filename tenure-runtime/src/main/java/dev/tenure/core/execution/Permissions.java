@@ -7,10 +7,11 @@ import dev.tenure.core.request.Caller;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.watch.WatchedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a client's {@link Caller} may run. */
+/** What a client's {@link Caller} or watch may run. */
 final class Permissions {
   private Permissions() {}
 
@@ -33,9 +34,30 @@ final class Permissions {
 
   /** Returns the refusal of a run with {@code footprint} if it writes and must not, or null. */
   static @Nullable Refusal findWriteRefusal(Caller caller, Footprint footprint) {
-    return caller.isReadOnly() && footprint.contexts().stream().anyMatch(ContextClaims::hasEffect)
+    return caller.isReadOnly() && hasEffect(footprint)
         ? RefusalCause.FORBIDDEN.createRefusal(
             "forbidden: the event writes, and the token " + caller.getTokenName() + " is read-only")
         : null;
+  }
+
+  /** Returns the refusal of a watch whose run has {@code footprint} and {@code result}, or null. */
+  static @Nullable Refusal findWatchRefusal(Footprint footprint, WatchedResult result) {
+    if (hasEffect(footprint)) {
+      return RefusalCause.FORBIDDEN.createRefusal("forbidden: a watched method must not write");
+    }
+    return result.sources().size() > WatchedResult.MAX_SOURCE_COUNT
+            || result.value().length > WatchedResult.MAX_VALUE_BYTES
+        ? RefusalCause.EVENT_SIZE.createRefusal(
+            "too large: a watch may use %d contexts and return %d bytes, got %d and %d"
+                .formatted(
+                    WatchedResult.MAX_SOURCE_COUNT,
+                    WatchedResult.MAX_VALUE_BYTES,
+                    result.sources().size(),
+                    result.value().length))
+        : null;
+  }
+
+  private static boolean hasEffect(Footprint footprint) {
+    return footprint.contexts().stream().anyMatch(ContextClaims::hasEffect);
   }
 }

@@ -4,13 +4,14 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.request.Caller;
+import dev.tenure.core.run.StateView;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -25,21 +26,40 @@ public record TokenEdit(List<Caller> added, List<Caller> removed) implements Mes
     writer.writeList(added, Caller::writeTo).writeList(removed, Caller::writeTo);
   }
 
-  /** Returns the callers that any shard then has, since a recovery can lose one shard's edit. */
+  /**
+   * Edits the coordinator's callers, copies them to every shard, and returns them. So an empty edit
+   * also brings an added or recovered shard up to date.
+   */
   byte[] applyEdit(Transaction transaction) {
-    SortedSet<Caller> callers = new TreeSet<>(Comparator.comparing(Caller::toString));
+    StateView view = transaction.getView();
+    Set<Caller> callers =
+        readCallers(
+            transaction.openSystemContext(view.getCoordinatorShard(), SystemContexts.TOKENS));
+    callers.addAll(added);
+    removed.forEach(callers::remove);
     transaction.forEachBatchingMisses(
-        IntStream.range(0, transaction.getView().getShardLayout().shardCount()).boxed().toList(),
-        shard -> {
-          ContextUnits units = transaction.openSystemContext(shard, SystemContexts.TOKENS);
-          added.forEach(
-              caller -> units.writeUnit(Caller.createUnitKey(caller.toString()), caller.encode()));
-          removed.forEach(caller -> units.deleteUnit(Caller.createUnitKey(caller.toString())));
-          units.forEachUnit(
-              Caller.KEY_PREFIX,
-              UnitKeys.getPrefixEnd(Caller.KEY_PREFIX),
-              unit -> callers.add(Caller.readFrom(new ByteReader(unit.value()))));
-        });
+        IntStream.range(0, view.getShardLayout().shardCount()).boxed().toList(),
+        shard ->
+            storeCallers(transaction.openSystemContext(shard, SystemContexts.TOKENS), callers));
     return new ByteWriter().writeList(List.copyOf(callers), Caller::writeTo).toByteArray();
+  }
+
+  private static void storeCallers(ContextUnits units, Set<Caller> callers) {
+    Set<Caller> stored = readCallers(units);
+    for (Caller caller : callers) {
+      if (!stored.remove(caller)) {
+        units.writeUnit(Caller.createUnitKey(caller.toString()), caller.encode());
+      }
+    }
+    stored.forEach(caller -> units.deleteUnit(Caller.createUnitKey(caller.toString())));
+  }
+
+  private static Set<Caller> readCallers(ContextUnits units) {
+    Set<Caller> callers = new TreeSet<>(Comparator.comparing(Caller::toString));
+    units.forEachUnit(
+        Caller.KEY_PREFIX,
+        UnitKeys.getPrefixEnd(Caller.KEY_PREFIX),
+        unit -> callers.add(Caller.readFrom(new ByteReader(unit.value()))));
+    return callers;
   }
 }

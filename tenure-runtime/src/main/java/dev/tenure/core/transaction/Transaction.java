@@ -250,6 +250,13 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Passes each context that the run has used or found absent to {@code action}. */
+  public void forEachOpenContext(Consumer<ContextUnits> action) {
+    for (ContextUnits units = firstOpened; units != null; units = units.next) {
+      action.accept(units);
+    }
+  }
+
   /** Returns the run's guards and, if {@code hasEffects}, its writes. */
   public Footprint buildFootprint(boolean hasEffects) {
     if (!hasEffects) {

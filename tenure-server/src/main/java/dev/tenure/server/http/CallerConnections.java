@@ -37,8 +37,12 @@ final class CallerConnections {
     if (!entries.containsKey(request.getCaller())) {
       closeIdleConnections();
     }
-    entries
-        .compute(
+    markUsed(request).runWhenOpen(request.getReceivedNs(), action);
+  }
+
+  /** Returns the connection of {@code request}, which then stays open for minutes. */
+  LazyConnection markUsed(RouteRequest request) {
+    return entries.compute(
             request.getCaller(),
             (caller, known) -> {
               Entry entry =
@@ -48,8 +52,7 @@ final class CallerConnections {
               entry.lastUseNs = System.nanoTime();
               return entry;
             })
-        .connection
-        .runWhenOpen(request.getReceivedNs(), action);
+        .connection;
   }
 
   /** Each rotation brings a new caller, and leaves the connection of an old one. */

@@ -12,11 +12,14 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
 import dev.tenure.server.http.SchemaCache.PinnedSchema;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +70,8 @@ public final class EventRoutes {
     endpoint.addRoute("POST", "/v1/contexts/{class}", Access.CLIENT, routes::createContext);
     endpoint.addRoute(
         "POST", "/v1/contexts/{class}/{id}/{method}", Access.CLIENT, routes::callMethod);
+    endpoint.addRoute(
+        "GET", "/v1/contexts/{class}/{id}/{method}/watch", Access.CLIENT, routes::watchMethod);
     endpoint.addRoute("GET", "/v1/outcomes/{request_id}", Access.CLIENT, routes::lookUpOutcome);
     new TopicRoutes(
             routes.connection, (request, shard) -> routes.confirmSchema(request, shard).schema())
@@ -107,13 +112,37 @@ public final class EventRoutes {
 
   private RouteResponse callMethod(RouteRequest request) {
     return runEvent(
-        request,
-        (invocations, arguments) ->
-            invocations.createCall(
-                request.getPathParameter("class"),
-                request.getContextId(),
-                request.getPathParameter("method"),
-                arguments));
+        request, (invocations, arguments) -> convertCall(request, invocations, arguments));
+  }
+
+  private RouteResponse watchMethod(RouteRequest request) throws IOException {
+    request.checkQueryParameters(List.of("arguments", "id", "longs", "stack_trace"));
+    request.reserveStream();
+    JsonOutcomes outcomes = new JsonOutcomes(request);
+    PinnedSchema pinned = confirmSchema(request, 0);
+    Invocation call =
+        JsonArguments.convertBody(
+            Objects.toString(request.findQueryParameter("arguments"), "")
+                .getBytes(StandardCharsets.UTF_8),
+            arguments -> convertCall(request, new JsonInvocations(pinned.schema()), arguments));
+    Function<Completion, RouteResponse> encoder =
+        outcome -> outcomes.createResponse(pinned.schema(), call.computeResultId(), outcome);
+    byte[] payload = pinned.pin().pinPayload(call.encodeWatched());
+    return new WatchStream(
+            request,
+            connection,
+            new Submission(call.findRoutingContext(), payload, false, null),
+            encoder)
+        .createResponse();
+  }
+
+  private static Invocation convertCall(
+      RouteRequest request, JsonInvocations invocations, JsonArguments arguments) {
+    return invocations.createCall(
+        request.getPathParameter("class"),
+        request.getContextId(),
+        request.getPathParameter("method"),
+        arguments);
   }
 
   private RouteResponse runEvent(
@@ -289,7 +318,7 @@ public final class EventRoutes {
   }
 
   /** Returns null unless {@code completion} was ended by the refusal of a stale pin. */
-  private static @Nullable VersionPin findCurrentPin(Completion completion) {
+  static @Nullable VersionPin findCurrentPin(Completion completion) {
     return JsonOutcomes.hasValue(completion)
         ? null
         : VersionPin.findInRefusal(completion.getRefusal());

@@ -40,6 +40,9 @@ final class HttpCapacity {
   /** For all other responses. They are apart, so that large results cannot block the metrics. */
   final Semaphore documentBytePermits = new Semaphore(MAX_DOCUMENT_BYTES);
 
+  /** Event streams leave half of the connections to other requests. */
+  final Semaphore streamPermits = new Semaphore(MAX_CONNECTIONS / 2);
+
   private final Semaphore runningPermits = new Semaphore(MAX_RUNNING_REQUESTS);
 
   /** The connections without a running request, the least recently active first. */

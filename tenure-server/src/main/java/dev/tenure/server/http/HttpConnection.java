@@ -279,7 +279,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (capacity.isStopping()) {
       isKeptAlive = false;
     }
-    return new ResponseWriter(channel, isKeptAlive, isHeadRequest);
+    return new ResponseWriter(
+        channel, isKeptAlive, isHeadRequest, () -> restartTimeout(RESPONSE_TIMEOUT_SECONDS));
   }
 
   private void completeRequest() {

@@ -38,7 +38,7 @@ public final class HttpEndpoint implements AutoCloseable {
   private static final Duration NOTICE_PERIOD = Duration.ofSeconds(1);
 
   /** The deadline of a request. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   /** Netty accepts up to this many connections in each pass over the sockets. */
   private static final int ACCEPTS_PER_PASS = 16;

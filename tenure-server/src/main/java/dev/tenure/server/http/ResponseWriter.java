@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.BufferedOutputStream;
@@ -18,11 +19,16 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.Date;
 
-/** Writes one response to a channel. */
-record ResponseWriter(Channel channel, boolean isKeptAlive, boolean omitsBody) {
+/**
+ * Writes one response to a channel.
+ *
+ * @param onEventsSent runs on the channel's thread whenever the socket has taken server-sent events
+ */
+record ResponseWriter(
+    Channel channel, boolean isKeptAlive, boolean omitsBody, Runnable onEventsSent) {
   private static final int CHUNK_BYTES = 16 << 10;
 
-  /** Starts to write {@code response}. Only a {@link RouteResponse.Stream} blocks. */
+  /** Starts to write {@code response}. Only a stream and events block. */
   ChannelFuture writeResponse(RouteResponse response) {
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.status().getCode());
     return switch (response.body()) {
@@ -33,7 +39,18 @@ record ResponseWriter(Channel channel, boolean isKeptAlive, boolean omitsBody) {
       case RouteResponse.Stream stream -> {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
         var _ = channel.write(addHeaders(head, response, stream.length()));
-        yield writeStream(stream);
+        yield writeStream(response, () -> {});
+      }
+      case RouteResponse.Events events -> {
+        try (events) {
+          HttpResponse head =
+              addHeaders(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status), response, 0);
+          HttpUtil.setTransferEncodingChunked(head, true);
+          // Tells nginx not to buffer.
+          head.headers().set("X-Accel-Buffering", "no");
+          var _ = channel.write(head);
+          yield writeStream(response, () -> channel.eventLoop().execute(onEventsSent));
+        }
       }
     };
   }
@@ -46,9 +63,10 @@ record ResponseWriter(Channel channel, boolean isKeptAlive, boolean omitsBody) {
     return channel.writeAndFlush(addHeaders(message, response, content.readableBytes()));
   }
 
-  private ChannelFuture writeStream(RouteResponse.Stream stream) {
-    try (OutputStream output = new BufferedOutputStream(new ChunkOutput(channel), CHUNK_BYTES)) {
-      stream.producer().writeTo(output);
+  private ChannelFuture writeStream(RouteResponse response, Runnable onChunkSent) {
+    try (OutputStream output =
+        new BufferedOutputStream(new ChunkOutput(channel, onChunkSent), CHUNK_BYTES)) {
+      response.writeBodyTo(output);
     } catch (IOException e) {
       return channel.newFailedFuture(e);
     }
@@ -72,9 +90,11 @@ record ResponseWriter(Channel channel, boolean isKeptAlive, boolean omitsBody) {
   /** Blocks until the socket has taken each chunk, so a slow reader holds only one. */
   private static final class ChunkOutput extends OutputStream {
     private final Channel channel;
+    private final Runnable onChunkSent;
 
-    ChunkOutput(Channel channel) {
+    ChunkOutput(Channel channel, Runnable onChunkSent) {
       this.channel = channel;
+      this.onChunkSent = onChunkSent;
     }
 
     @Override
@@ -90,6 +110,7 @@ record ResponseWriter(Channel channel, boolean isKeptAlive, boolean omitsBody) {
       if (!write.awaitUninterruptibly().isSuccess()) {
         throw new IOException("the connection has ended", write.cause());
       }
+      onChunkSent.run();
     }
   }
 }

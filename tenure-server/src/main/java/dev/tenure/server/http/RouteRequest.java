@@ -30,6 +30,7 @@ public final class RouteRequest {
   private int reservedResultBytes;
   private int reservedDocumentBytes;
   private int reservedJsonBytes;
+  private boolean hasStreamPermit;
   private long receivedNs;
 
   RouteRequest(
@@ -197,6 +198,20 @@ public final class RouteRequest {
     return true;
   }
 
+  /** Lets this request run without an end, or throws. */
+  void reserveStream() {
+    hasStreamPermit = capacity.streamPermits.tryAcquire();
+    if (!hasStreamPermit) {
+      throw new HttpException(
+          HttpStatus.TOO_MANY_REQUESTS,
+          "overloaded: this node has " + HttpCapacity.MAX_CONNECTIONS / 2 + " event streams");
+    }
+  }
+
+  boolean isEndpointStopping() {
+    return capacity.isStopping();
+  }
+
   void releaseJsonBytes() {
     capacity.jsonBytePermits.release(reservedJsonBytes);
     reservedJsonBytes = 0;
@@ -207,6 +222,7 @@ public final class RouteRequest {
     capacity.requestBytePermits.release(reservedRequestBytes);
     capacity.resultBytePermits.release(reservedResultBytes);
     capacity.documentBytePermits.release(reservedDocumentBytes);
+    capacity.streamPermits.release(hasStreamPermit ? 1 : 0);
     releaseJsonBytes();
   }
 

@@ -24,6 +24,15 @@ public record RouteResponse(
   /** Content of {@code length} bytes that is produced only as fast as the client reads it. */
   record Stream(long length, Producer producer) implements Body {}
 
+  /** Server-sent events, of which there may be no end. Whoever takes the response closes them. */
+  non-sealed interface Events extends Body, AutoCloseable {
+    /** Flushes {@code output} at least every few seconds. */
+    void writeTo(OutputStream output) throws IOException;
+
+    @Override
+    void close();
+  }
+
   /** Writes the same bytes on every call. */
   @FunctionalInterface
   interface Producer {
@@ -46,6 +55,19 @@ public record RouteResponse(
 
   public static RouteResponse ofError(HttpStatus status, String message) {
     return ofJson(status, Map.of("error", message));
+  }
+
+  void writeBodyTo(OutputStream output) throws IOException {
+    switch (body) {
+      case Document(byte[] bytes) -> output.write(bytes);
+      case Chunks(byte[][] chunks) -> {
+        for (byte[] chunk : chunks) {
+          output.write(chunk);
+        }
+      }
+      case Stream stream -> stream.producer().writeTo(output);
+      case Events events -> events.writeTo(output);
+    }
   }
 
   RouteResponse withHeaders(Map<String, String> newHeaders) {

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.stream.Stream;
 
 /** Sends HTTP requests with the client token to the nodes of a local cluster. */
 final class ClusterHttpClient implements AutoCloseable {
@@ -35,6 +36,11 @@ final class ClusterHttpClient implements AutoCloseable {
   }
 
   /** Sends a request without a body. */
+  HttpResponse<Stream<String>> openStream(LocalNode node, String path)
+      throws IOException, InterruptedException {
+    return client.send(startRequest(node, path).build(), BodyHandlers.ofLines());
+  }
+
   HttpResponse<String> sendRequest(LocalNode node, String method, String path)
       throws IOException, InterruptedException {
     return client.send(

@@ -9,6 +9,7 @@ import dev.tenure.Tenure;
 public class Vault {
   @Id private final String id;
   private String lastVisitor = "";
+  private long balance;
 
   public Vault(String id) {
     this.id = id;
@@ -17,6 +18,18 @@ public class Vault {
   @RolesAllowed("teller")
   public void visit() {
     lastVisitor = Tenure.getCaller().orElseThrow();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public void deposit(long amount) {
+    balance += amount;
+  }
+
+  public long getBalance() {
+    return balance;
   }
 
   public String getLastVisitor() {

@@ -18,6 +18,7 @@ import dev.tenure.core.commit.SystemKeyMigration;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.event.ContendedUnits;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.LargeRunQueue;
@@ -33,6 +34,8 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ShardLayout;
+import dev.tenure.core.watch.WatchRequest;
+import dev.tenure.core.watch.WatchResponse;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -229,6 +232,8 @@ public final class ShardHost {
                   new byte[0]));
     } else if (request.kind() == Request.Kind.TOPIC) {
       handleTopicRequest(leader.getLeaderTerm(), sender, request);
+    } else if (request.kind() == Request.Kind.WATCH) {
+      handleWatchRequest(leader, sender, request);
     } else if (request.kind() == Request.Kind.LOCATE) {
       ResidentQuery.answerQuery(leader.getLeaderTerm(), sender, request);
     } else {
@@ -238,18 +243,29 @@ public final class ShardHost {
   }
 
   private void handleTopicRequest(LeaderTerm leader, Address client, Request request) {
-    Consumer<TopicResponse> responder =
-        response -> {
-          byte[] body = response.encode();
-          Reply reply = new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, body);
-          environment.network().send(client, Channel.CLIENT, reply);
-        };
+    Consumer<TopicResponse> responder = response -> sendResponse(client, request, response);
     String problem = TokenCheck.findSubscriberProblem(client, leader.getStore());
     if (problem == null) {
       leader.getSubscriptions().handleRequest(request.payload(), responder);
     } else {
       responder.accept(new TopicResponse.Failure(TopicResponse.FailureKind.FORBIDDEN, problem));
     }
+  }
+
+  private void handleWatchRequest(ShardLeader leader, Address client, Request request) {
+    if (TokenCheck.findRevocation(client, leader.getLeaderTerm().getStore()) == null) {
+      leader.watches.handleRequest(
+          WatchRequest.readFrom(new ByteReader(request.payload())),
+          response -> sendResponse(client, request, response));
+    } else {
+      sendResponse(client, request, WatchResponse.ENDED);
+    }
+  }
+
+  private void sendResponse(Address client, Request request, Message response) {
+    Reply reply =
+        new Reply(Reply.Status.READY, request.id(), 0, false, 0, 0, -1, response.encode());
+    environment.network().send(client, Channel.CLIENT, reply);
   }
 
   private void handleEnvelope(Address sender, ByteReader reader) {

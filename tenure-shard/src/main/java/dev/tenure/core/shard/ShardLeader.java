@@ -60,6 +60,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   final RequestAdmission admission;
   final CensusPublisher censusPublisher;
+  final WatchServer watches;
 
   private final CacheWarmer cacheWarmer;
   private final LeaderTerm leader;
@@ -81,6 +82,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     this.leader =
         new LeaderTerm(
             shard, term, host.environment, host.links, host.options, log, host.memory, this);
+    this.watches = new WatchServer(leader);
     this.participant = new Participant(leader);
     this.coordinator = new Coordinator(leader, participant);
     this.fetcher = new Fetcher(leader, host.nodeState.getCache());

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,7 @@ public final class ShardLog {
   private boolean isSliceScheduled;
   private boolean isClosed;
   private boolean isBackupOpen;
+  private @Nullable Consumer<ContextKey> writeListener;
   private long writeCount;
   private long contextWriteCount;
 
@@ -237,6 +239,11 @@ public final class ShardLog {
     isBackupOpen = isOpen;
   }
 
+  /** Sets the listener that gets the context of each write. It must not write. */
+  public void setWriteListener(@Nullable Consumer<ContextKey> listener) {
+    writeListener = listener;
+  }
+
   void onEntryCommitted() {
     Entry entry = uncommitted.removeFirst();
     undoIndex = null;
@@ -297,6 +304,9 @@ public final class ShardLog {
     }
     writeCount++;
     openEntry.writeCount++;
+    if (writeListener != null) {
+      writeListener.accept(context);
+    }
     if (!context.isSystem()) {
       contextWriteCount++;
       if (store.isEmptied(lastWrite)) {

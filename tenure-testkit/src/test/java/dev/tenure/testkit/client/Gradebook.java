@@ -26,6 +26,10 @@ public class Gradebook {
     this.id = id;
   }
 
+  public String getId() {
+    return id;
+  }
+
   @RolesAllowed({"teacher", "dean"})
   public void addGrade() {
     authors.add(Tenure.getCaller().orElse("nobody"));

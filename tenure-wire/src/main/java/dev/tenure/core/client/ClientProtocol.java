@@ -76,6 +76,7 @@ public final class ClientProtocol {
   private final Supplier<TopicClient> topicClientFactory;
   private @Nullable TopicClient topicClient;
   private volatile ShardLayout layout;
+  private @Nullable WatchClient watchClient;
   private volatile int blockedCount;
   private boolean isTickScheduled;
   private boolean isClosed;
@@ -137,6 +138,13 @@ public final class ClientProtocol {
       }
     }
     return topicClient;
+  }
+
+  public WatchClient getWatchClient() {
+    if (watchClient == null) {
+      watchClient = new WatchClient(this::submit, getTopicClient());
+    }
+    return watchClient;
   }
 
   /** Returns how many requests recently waited for a missing leader. Any thread may call this. */

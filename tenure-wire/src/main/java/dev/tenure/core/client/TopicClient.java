@@ -2,6 +2,7 @@ package dev.tenure.core.client;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.request.Reply;
@@ -12,6 +13,8 @@ import dev.tenure.core.topic.TopicRequest;
 import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.topic.TopicResponse.Failure;
 import dev.tenure.core.topic.TopicResponse.FailureKind;
+import dev.tenure.core.watch.WatchRequest;
+import dev.tenure.core.watch.WatchResponse;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,9 +27,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends {@link TopicRequest}s to the leaders of partitions, and resends them across failovers. They
- * are not events, so they bypass admission, and a leader may hold one as a long poll. Event loop
- * only.
+ * Sends {@link TopicRequest}s and {@link WatchRequest}s to the leaders of shards, and resends them
+ * across failovers. They are not events, so they bypass admission, and a leader may hold one as a
+ * long poll. Event loop only.
  */
 public final class TopicClient {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
@@ -38,15 +41,22 @@ public final class TopicClient {
     final Request request;
     final long waitNs;
     final long deadlineNs;
-    final Consumer<TopicResponse> callback;
+    final Consumer<ByteReader> onReply;
+    final Consumer<Failure> onFailure;
     long resendDelayNs = MIN_RESEND_DELAY_NS;
     Scheduler.@Nullable Cancellable timer;
 
-    Call(Request request, long waitNs, long deadlineNs, Consumer<TopicResponse> callback) {
+    Call(
+        Request request,
+        long waitNs,
+        long deadlineNs,
+        Consumer<ByteReader> onReply,
+        Consumer<Failure> onFailure) {
       this.request = request;
       this.waitNs = waitNs;
       this.deadlineNs = deadlineNs;
-      this.callback = callback;
+      this.onReply = onReply;
+      this.onFailure = onFailure;
     }
 
     void cancelTimer() {
@@ -100,18 +110,54 @@ public final class TopicClient {
 
   /** Calls {@code callback} exactly once, within 8 seconds. */
   public void sendRequest(int partition, TopicRequest request, Consumer<TopicResponse> callback) {
+    int waitMs = request instanceof TopicRequest.Poll poll ? poll.waitMs() : 0;
+    startCall(
+        partition,
+        Request.Kind.TOPIC,
+        request,
+        waitMs,
+        reply -> callback.accept(TopicResponse.readFrom(reply)),
+        callback::accept);
+  }
+
+  /**
+   * Calls {@code callback} within 8 seconds, unless the client closes. A timeout counts as the end
+   * of the session.
+   */
+  void sendWatchRequest(int shard, WatchRequest request, Consumer<WatchResponse> callback) {
+    int waitMs = request instanceof WatchRequest.Poll ? WatchRequest.POLL_WAIT_MS : 0;
+    startCall(
+        shard,
+        Request.Kind.WATCH,
+        request,
+        waitMs,
+        reply -> callback.accept(WatchResponse.readFrom(reply)),
+        unused -> {
+          if (!isClosed) {
+            callback.accept(WatchResponse.ENDED);
+          }
+        });
+  }
+
+  private void startCall(
+      int shard,
+      Request.Kind kind,
+      Message request,
+      int waitMs,
+      Consumer<ByteReader> onReply,
+      Consumer<Failure> onFailure) {
     if (isClosed) {
-      callback.accept(CLOSED);
+      onFailure.accept(CLOSED);
       return;
     }
-    RequestId id = new RequestId(partition, session, ++lastSequence, 0);
-    int waitMs = request instanceof TopicRequest.Poll poll ? poll.waitMs() : 0;
+    RequestId id = new RequestId(shard, session, ++lastSequence, 0);
     Call call =
         new Call(
-            new Request(Request.Kind.TOPIC, id, 0, 0, 0, false, request.encode()),
+            new Request(kind, id, 0, 0, 0, false, request.encode()),
             TimeUnit.MILLISECONDS.toNanos(waitMs),
             scheduler.getNowNs() + TIMEOUT_NS,
-            callback);
+            onReply,
+            onFailure);
     calls.put(id.sequence(), call);
     transmitCall(call);
   }
@@ -126,7 +172,7 @@ public final class TopicClient {
       router.suspectLeader(reply.id().shard());
       scheduleResend(call, REDIRECT_DELAY_NS);
     } else if (call != null) {
-      completeCall(call, TopicResponse.readFrom(new ByteReader(reply.body())));
+      removeCall(call).onReply.accept(new ByteReader(reply.body()));
     }
     return true;
   }
@@ -134,7 +180,7 @@ public final class TopicClient {
   void close() {
     isClosed = true;
     List.copyOf(closeListeners).forEach(Runnable::run);
-    List.copyOf(calls.values()).forEach(call -> completeCall(call, CLOSED));
+    List.copyOf(calls.values()).forEach(call -> removeCall(call).onFailure.accept(CLOSED));
   }
 
   private void transmitCall(Call call) {
@@ -153,7 +199,7 @@ public final class TopicClient {
     router.suspectLeader(shard);
     if (scheduler.getNowNs() - call.deadlineNs >= 0) {
       String reason = "no leader of shard " + shard + " answered within 8 s";
-      completeCall(call, new Failure(FailureKind.UNAVAILABLE, reason));
+      removeCall(call).onFailure.accept(new Failure(FailureKind.UNAVAILABLE, reason));
     } else {
       call.resendDelayNs = Math.min(2 * call.resendDelayNs, 4 * MIN_RESEND_DELAY_NS);
       transmitCall(call);
@@ -166,9 +212,9 @@ public final class TopicClient {
         .forEach(this::transmitCall);
   }
 
-  private void completeCall(Call call, TopicResponse response) {
+  private Call removeCall(Call call) {
     call.cancelTimer();
     calls.remove(call.request.id().sequence());
-    call.callback.accept(response);
+    return call;
   }
 }

@@ -57,7 +57,9 @@ public record Request(
      */
     LOCATE,
     /** Answer the {@code TopicRequest} in the payload with a READY. Admits nothing. */
-    TOPIC
+    TOPIC,
+    /** Likewise for a {@code WatchRequest}. */
+    WATCH
   }
 
   public static Request readFrom(ByteReader reader) {

@@ -41,6 +41,9 @@ public record Invocation(
   /** Precedes a {@link #resultTypeHash} other than 0, and is no format version. */
   private static final int RESULT_TYPE_MARKER = 0x82;
 
+  /** Precedes an invocation that must not write, and whose outcome is a {@code WatchedResult}. */
+  private static final int WATCH_MARKER = 0x84;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** What is invoked. Stored follow-up events depend on the order of the constants. */
@@ -101,6 +104,7 @@ public record Invocation(
   public static Invocation decode(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
     CallerStamp.skipStamp(reader, payload);
+    var unused = skipMarker(reader, payload, WATCH_MARKER);
     int typesHash = skipMarker(reader, payload, TYPES_MARKER) ? reader.readInt() : 0;
     long resultTypeHash = skipMarker(reader, payload, RESULT_TYPE_MARKER) ? reader.readLong() : 0;
     int formatVersion = reader.readFormatVersion("invocation", FORMAT_VERSION);
@@ -126,6 +130,7 @@ public record Invocation(
     reader.reset(payload, pinLength, payload.length - pinLength);
     try {
       CallerStamp.skipStamp(reader, payload);
+      var unused = skipMarker(reader, payload, WATCH_MARKER);
       reader.skipBytes(skipMarker(reader, payload, TYPES_MARKER) ? Integer.BYTES : 0);
       reader.skipBytes(skipMarker(reader, payload, RESULT_TYPE_MARKER) ? Long.BYTES : 0);
       reader.readFormatVersion("invocation", FORMAT_VERSION);
@@ -136,6 +141,17 @@ public record Invocation(
     } catch (MalformedDataException unused) {
       return 0;
     }
+  }
+
+  /** Returns whether the client's {@code payload} is from {@link #encodeWatched}. */
+  public static boolean isWatched(byte[] payload) {
+    ByteReader reader = VersionPin.skipPin(payload);
+    CallerStamp.skipStamp(reader, payload);
+    return skipMarker(reader, payload, WATCH_MARKER);
+  }
+
+  public byte[] encodeWatched() {
+    return new ByteWriter().writeByte(WATCH_MARKER).writeRaw(encode()).toByteArray();
   }
 
   /** Skips the next byte of {@code reader} if it is {@code marker}, and returns whether it is. */
