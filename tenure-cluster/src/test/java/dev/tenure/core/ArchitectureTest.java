@@ -31,6 +31,7 @@ class ArchitectureTest {
           Set.of("flow"),
           Set.of("admin", "client", "collection", "commit", "ownership"),
           Set.of("backup", "execution", "read"),
+          Set.of("share"),
           Set.of("relocation"),
           Set.of("event"),
           Set.of("admission"),

@@ -48,7 +48,9 @@ public enum Fault {
   /** An operator moves a replica or a leader, or drains a node, permanently. */
   REBALANCE,
   /** A context or a subtree moves to another shard, and stays there. */
-  CONTEXT_MOVE;
+  CONTEXT_MOVE,
+  /** A few counters of each shard are split into shares, until they merge by themselves. */
+  COUNTER_SPLIT;
 
   /**
    * Returns whether the node returns without proof that its disk is current. It may then need an

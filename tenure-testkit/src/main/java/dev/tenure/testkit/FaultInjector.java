@@ -170,6 +170,7 @@ public final class FaultInjector {
       case LEADER_CHANGE -> applyPermanently(operator::transferLeadership);
       case REBALANCE -> applyPermanently(operator::editMap);
       case CONTEXT_MOVE -> applyPermanently(operator::moveContext);
+      case COUNTER_SPLIT -> applyPermanently(new RandomSplitter(cluster, random)::splitCounters);
     };
   }
 

@@ -109,6 +109,8 @@ public final class BackupService {
                 RecoveryTarget.COUNT_COMMITS,
                 (term, input) -> term.recovery.handleCountCommits(input)),
             Map.entry(
+                RecoveryTarget.LIST_SHARES, (term, input) -> term.recovery.handleListShares(input)),
+            Map.entry(
                 RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input)),
             Map.entry(
                 RecoveryTarget.COUNT_REFERENCES,

@@ -85,6 +85,9 @@ public final class RecoveryTarget {
    */
   public static final String READ_RING = "recovery-read-ring";
 
+  /** Returns the keys of the shard's counter shares. */
+  public static final String LIST_SHARES = "recovery-list-shares";
+
   /** Takes the generation that was reconciled, ends the fence, and deletes the stored report. */
   public static final String FINISH = "recovery-finish";
 
@@ -314,6 +317,12 @@ public final class RecoveryTarget {
     readFencedShards(arguments);
     List<Unit> slots = CommitHistory.readRing(store, arguments.readInt(), arguments.readInt());
     return writer -> writer.writeList(slots, Unit::writeTo);
+  }
+
+  Message handleListShares(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Unit> shares = store.getAllUnits(SystemContexts.SHARES);
+    return writer -> writer.writeList(shares, (share, _) -> writer.writeRaw(share.key()));
   }
 
   Message handleFinish(ByteReader arguments) {

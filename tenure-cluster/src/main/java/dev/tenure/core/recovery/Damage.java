@@ -27,7 +27,10 @@ public enum Damage {
    * whole loss.
    */
   PARTIAL_OR_LOST_EVENT(
-      "Shard %d lost its part of an event that wrote %s, and the other shards may have lost theirs.");
+      "Shard %d lost its part of an event that wrote %s, and the other shards may have lost theirs."),
+  /** It is not repaired. */
+  SPLIT_COUNTER(
+      "A counter of %s was split into shares, so it may lack additions that shard %d has lost.");
 
   /** Receives damage before it is repaired, so a repeated attempt may report it again. */
   @FunctionalInterface
@@ -49,7 +52,7 @@ public enum Damage {
   /** Returns the lines for one report, given the {@code contextNames} of its contexts. */
   public List<String> describe(List<String> contextNames, int shard, long omittedCount) {
     return switch (this) {
-      case LOST, OUTDATED ->
+      case LOST, OUTDATED, SPLIT_COUNTER ->
           contextNames.stream().map(name -> template.formatted(name, shard)).toList();
       case BROKEN_EDGE, STALE_EDGE ->
           contextNames.stream()

@@ -83,6 +83,7 @@ public final class RecoveryClient {
         reportedFindings.add(finding);
       }
     }
+    ShareAudit.reportSplitCounters(session, listener);
     new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
     new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
     RecoverySession.runCommand(

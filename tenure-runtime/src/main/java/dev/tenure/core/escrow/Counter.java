@@ -1,6 +1,7 @@
 package dev.tenure.core.escrow;
 
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
+import dev.tenure.core.unit.SplitCounter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,38 @@ public final class Counter {
     if (!isAssigned) {
       tag.keepWithin(value, -MAX_COUNT, MAX_COUNT);
     }
+  }
+
+  /** Adds {@code delta} on condition that the sum, as now, is from {@code min} to {@code max}. */
+  public void addWithin(long delta, long min, long max) {
+    value += delta;
+    profile.recordAddition();
+    tag.keepWithin(value, min, max);
+  }
+
+  /**
+   * Moves this counter's guard and, if {@code hasEffect}, its delta to {@code share}, one of the
+   * shares of {@code split}. Returns false, and changes nothing, unless the guard holds for every
+   * change of the other shares' sum up to the given amounts, and the share has room for the delta.
+   */
+  public boolean tryDelegateTo(
+      Counter share,
+      SplitCounter split,
+      long maxOtherDecrease,
+      long maxOtherIncrease,
+      boolean hasEffect) {
+    long delta = hasEffect && !isAssigned ? getDelta() : 0;
+    if (isExact()
+        || maxDecrease < maxOtherDecrease
+        || maxIncrease < maxOtherIncrease
+        || delta < split.minShare() - share.value
+        || delta > split.maxShare() - share.value) {
+      return false;
+    }
+    share.addWithin(delta, split.minShare(), split.maxShare());
+    share.narrowShift(maxDecrease - maxOtherDecrease, maxIncrease - maxOtherIncrease);
+    value -= delta;
+    return true;
   }
 
   /** Assigns a value that does not depend on the stored one. */

@@ -74,6 +74,9 @@ final class EventRun implements RunHandler {
     this.input = input;
     this.scope = RunScope.open(this, input.stepBudget(), input.isShort());
     this.transaction = new Transaction(view, input.isOnEventLoop(), scope, counterProfiles);
+    if (isStrict) {
+      transaction.readAllShares();
+    }
     this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
     this.outbox = new Outbox(table, input);
     this.services = new EventServices(table, outbox, input);
@@ -81,12 +84,13 @@ final class EventRun implements RunHandler {
   }
 
   /**
-   * Returns the result, or null if the event has to run again with a strict {@link OwnershipCheck}.
+   * Returns the result, or null if the event needs a strict run: one with a strict {@link
+   * OwnershipCheck}, which reads all shares of each split counter.
    */
   @Nullable RunResult executeEvent() {
     try (table) {
       runInScope();
-      return needsStrictRun() ? null : createResult();
+      return needsStrictRun() || !trySettleShares() ? null : createResult();
     }
   }
 
@@ -97,6 +101,15 @@ final class EventRun implements RunHandler {
     boolean isAtLimit =
         reason == AbortReason.LIMIT_EXCEEDED || reason == AbortReason.STEPS_EXHAUSTED;
     return check.needsStrictRun() || (isAtLimit && check.hasPendingUses() && !isAbandoned());
+  }
+
+  /** An incomplete run has no footprint, and an abandoned one has no time for another run. */
+  private boolean trySettleShares() {
+    AbortReason reason = scope.getAbortReason();
+    return reason == AbortReason.CACHE_MISS
+        || reason == AbortReason.NEEDS_WORKER
+        || transaction.trySettleShares(/* hasEffects= */ reason == null && !isRejected)
+        || (reason != null && isAbandoned());
   }
 
   private void runInScope() {

@@ -42,6 +42,7 @@ public final class SystemEvents {
   private static final int LIST_MEMBERS = 14;
   private static final int RELOCATE = 15;
   private static final int EDIT_TOKENS = 30;
+  static final int CHANGE_SHARES = 20;
 
   /** The shard's leader runs this event around a client's call. It is never stored. */
   public static final int DRY_RUN = 32;
@@ -216,6 +217,7 @@ public final class SystemEvents {
     return switch (invocation.methodId()) {
       case MOVE -> moveContexts(arguments, table, graph);
       case RELOCATE -> relocateContexts(arguments, table.getTransaction(), graph);
+      case CHANGE_SHARES -> ShareEvents.runEvent(arguments, table);
       case DESCRIBE ->
           Neighborhood.readAround(
                   graph,

@@ -9,6 +9,7 @@ import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SplitCounter;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.ContextResolver;
@@ -180,6 +181,9 @@ public final class ContextUnits extends ContextRow {
       return codec.decode(buffer.readChangedValue(unit), resolver);
     }
     guardUnit(unit, unitKey, BufferedUnits.ON_VALUE);
+    if (isSplit(unit)) {
+      return codec.decode(CounterCodec.encode(readSplitTotal(unitKey)), resolver);
+    }
     return buffer.isStored(unit)
         ? codec.decode(
             buffer.getStoredArray(unit, getPageData()),
@@ -279,24 +283,25 @@ public final class ContextUnits extends ContextRow {
     Counter counter = buffer.findCounter(unit);
     if (counter == null) {
       loadStoredValue(unit, unitKey);
-      long base =
-          buffer.isStored(unit)
-              ? CounterCodec.decode(
-                  buffer.getStoredArray(unit, getPageData()), buffer.getStoredOffset(unit))
-              : 0;
       counter =
-          getTransaction()
-              .createCounter(
-                  base,
-                  isNew
-                      ? new CounterProfile()
-                      : getTransaction().getCounterProfile(getKey(), unitKey));
+          isSplit(unit)
+              ? getTransaction().openSplitCounter(this, unitKey)
+              : createCounter(unit, unitKey);
       buffer.setCounter(unit, counter);
     }
     if (buffer.isWritten(unit)) {
       buffer.assignCounter(unit, counter);
     }
     return counter;
+  }
+
+  /**
+   * Returns and guards the value that the {@link SplitCounter} {@code unitKey} had before this run.
+   */
+  public long readSplitTotal(byte[] unitKey) {
+    return new CounterShares(getTransaction(), this, unitKey, /* isExact= */ true)
+        .getTotal()
+        .peekValue();
   }
 
   /**
@@ -497,6 +502,26 @@ public final class ContextUnits extends ContextRow {
       getTransaction().countUnit(length);
     }
     return unit;
+  }
+
+  private boolean isSplit(int unit) {
+    return buffer.isStored(unit)
+        && SplitCounter.isMarker(
+            buffer.getStoredArray(unit, getPageData()),
+            buffer.getStoredOffset(unit),
+            buffer.getStoredLength(unit));
+  }
+
+  private Counter createCounter(int unit, byte[] unitKey) {
+    long base =
+        buffer.isStored(unit)
+            ? CounterCodec.decode(
+                buffer.getStoredArray(unit, getPageData()), buffer.getStoredOffset(unit))
+            : 0;
+    return getTransaction()
+        .createCounter(
+            base,
+            isNew ? new CounterProfile() : getTransaction().getCounterProfile(getKey(), unitKey));
   }
 
   private boolean mayAssume(int unit, byte[] unitKey) {

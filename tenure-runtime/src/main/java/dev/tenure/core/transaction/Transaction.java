@@ -65,6 +65,8 @@ public final class Transaction implements AutoCloseable {
   private @Nullable ContextUnits firstOpened;
   private @Nullable ContextUnits lastOpened;
   private @Nullable List<ContextKey> prefetchHints;
+  private @Nullable List<CounterShares> splitCounters;
+  private boolean readsAllShares;
 
   /** Null once the transaction is closed, when another run may be using it. */
   private @Nullable RunMemory memory;
@@ -241,6 +243,24 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Makes the run an exact one for the {@link CounterShares} that it has yet to open. */
+  public void readAllShares() {
+    readsAllShares = true;
+  }
+
+  /**
+   * Completes the claims on split counters, after the code has ended. Returns false if the run is
+   * void, and has to be repeated with {@link #readAllShares}.
+   */
+  public boolean trySettleShares(boolean hasEffects) {
+    for (int index = 0; splitCounters != null && index < splitCounters.size(); index++) {
+      if (!splitCounters.get(index).trySettle(hasEffects)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Drops every write so far and keeps the guards. Later accesses are exempt from the limits. */
   public void discardWrites() {
     isRolledBack = true;
@@ -294,6 +314,15 @@ public final class Transaction implements AutoCloseable {
 
   Counter createCounter(long base, CounterProfile profile) {
     return getMemory().takeCounter(base, profile);
+  }
+
+  Counter openSplitCounter(ContextUnits home, byte[] unitKey) {
+    CounterShares shares = new CounterShares(this, home, unitKey, readsAllShares);
+    if (splitCounters == null) {
+      splitCounters = new ArrayList<>(2);
+    }
+    splitCounters.add(shares);
+    return shares.getTotal();
   }
 
   boolean isViewAtomic() {

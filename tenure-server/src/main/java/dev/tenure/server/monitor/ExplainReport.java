@@ -84,6 +84,8 @@ public record ExplainReport(
       return "(application version)";
     } else if (context.equals(SystemContexts.OUTBOX)) {
       return "(follow-up events)";
+    } else if (context.equals(SystemContexts.SHARES)) {
+      return "(counter shares)";
     } else if (SystemContexts.isPublication(context)) {
       return "(published messages)";
     }

@@ -29,6 +29,7 @@ import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.ShareReport;
 import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
@@ -37,6 +38,7 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShareKey;
 
 /** The wire format of the commit channel: the two shards, a type tag and the message's fields. */
 public record Envelope(int fromShard, int toShard, ShardMessage message) implements Message {
@@ -65,7 +67,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     AWAITED,
     FOLLOW_UP_HAND_BACK,
     SNAPSHOT_STEP,
-    GATHER
+    GATHER,
+    SHARE_REPORT
   }
 
   private static final Type[] TYPES = Type.values();
@@ -163,6 +166,11 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readVarLong(),
               reader.readList(ContextKey::readFrom),
               reader.readList(ContextKey::readFrom));
+      case SHARE_REPORT ->
+          new ShareReport(
+              ShareKey.readFrom(reader),
+              reader.readEnum(ShareReport.Kind.values()),
+              reader.readVarLong());
       case NOT_LEADER -> new NotLeader();
     };
   }
@@ -281,6 +289,12 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
       case StorageReport report -> writer.writeEnum(Type.STORAGE_REPORT).writeEnum(report.level());
       case SnapshotStep step ->
           step.message().writeTo(writeHead(writer, Type.SNAPSHOT_STEP, step.read()));
+      case ShareReport report ->
+          report
+              .key()
+              .writeTo(writer.writeEnum(Type.SHARE_REPORT))
+              .writeEnum(report.kind())
+              .writeVarLong(report.useCount());
       case Gather gather ->
           writer
               .writeEnum(Type.GATHER)

@@ -69,7 +69,9 @@ public record ProtocolOptions(
     /** Without it a saturated shard keeps its busy subtrees; see journal/load-spreading.md. */
     SPREADING,
     /** Without it no context follows the shard that uses it; see journal/affinity.md. */
-    AFFINITY;
+    AFFINITY,
+    /** Without it a saturated shard splits no counter; see journal/counter-shares.md. */
+    SHARES;
 
     public String getOptionName() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -103,7 +105,8 @@ public record ProtocolOptions(
 
   /** Returns these options without the features that move contexts. */
   public ProtocolOptions withoutRelocation() {
-    Set<Feature> features = EnumSet.of(Feature.GATHERING, Feature.SPREADING, Feature.AFFINITY);
+    Set<Feature> features =
+        EnumSet.of(Feature.GATHERING, Feature.SPREADING, Feature.AFFINITY, Feature.SHARES);
     features.addAll(disabledFeatures);
     return withDisabledFeatures(features);
   }

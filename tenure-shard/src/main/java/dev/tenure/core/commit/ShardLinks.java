@@ -12,6 +12,7 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.unit.ShardLayout;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,10 @@ public final class ShardLinks {
    */
   public boolean isSilent(int shard) {
     return getLink(shard).isSilent;
+  }
+
+  public boolean isAnyShardSilent() {
+    return IntStream.range(0, getShardCount()).anyMatch(this::isSilent);
   }
 
   /** Notes that {@code shard} has answered a prepare or a hand-down. */

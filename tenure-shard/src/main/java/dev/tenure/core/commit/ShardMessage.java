@@ -8,6 +8,7 @@ import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShareKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,16 @@ public sealed interface ShardMessage {
    */
   record Gather(int shard, long precedence, List<ContextKey> contexts, List<ContextKey> partners)
       implements ShardMessage {}
+
+  /** Tells the steward of a split counter how the sender has used its share. */
+  record ShareReport(ShareKey key, Kind kind, long useCount) implements ShardMessage {
+    /** What has happened. Only {@link #USES} has a {@code useCount}. */
+    public enum Kind {
+      USES,
+      EXACT_READ,
+      EXHAUSTED
+    }
+  }
 
   /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
   record StorageReport(StorageLevel level) implements ShardMessage {}

@@ -40,18 +40,20 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
 
   /** Returns the summary of the plan of {@code parts}, or null if it writes at most one shard. */
   static byte @Nullable [] encode(Parts parts, ClaimCursor cursor) {
-    int shardCount = 0;
     int contextCount = 0;
     for (Part part = parts.local; part != null; part = part.next) {
-      shardCount += isWritten(part, cursor) ? 1 : 0;
       contextCount += countWrittenContexts(part, cursor);
+    }
+    int shardCount = 0;
+    for (Part part = parts.local; part != null; part = part.next) {
+      shardCount += isWritten(part, contextCount, cursor) ? 1 : 0;
     }
     if (shardCount < 2) {
       return null;
     }
     ByteWriter writer = new ByteWriter().writeVarInt(shardCount);
     for (Part part = parts.local; part != null; part = part.next) {
-      if (isWritten(part, cursor)) {
+      if (isWritten(part, contextCount, cursor)) {
         writer.writeVarInt(part.shard);
       }
     }
@@ -110,8 +112,11 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
     }
   }
 
-  /** Of the system contexts, only the outbox and publications are the application's. */
-  private static boolean isWritten(Part part, ClaimCursor cursor) {
+  /**
+   * Of the system contexts, only the outbox and publications are the application's. So are shares,
+   * unless the event only balances or discards them, and so has a {@code contextCount} of 0.
+   */
+  private static boolean isWritten(Part part, int contextCount, ClaimCursor cursor) {
     if (countWrittenContexts(part, cursor) > 0) {
       return true;
     }
@@ -119,7 +124,8 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
       ContextClaims claims = part.planned.get(index);
       if (claims.hasEffect()
           && (claims.context().equals(SystemContexts.OUTBOX)
-              || SystemContexts.isPublication(claims.context()))) {
+              || SystemContexts.isPublication(claims.context())
+              || (contextCount > 0 && claims.context().equals(SystemContexts.SHARES)))) {
         return true;
       }
     }

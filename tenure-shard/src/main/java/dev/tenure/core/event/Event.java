@@ -13,6 +13,7 @@ import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -183,6 +184,7 @@ final class Event implements AttemptListener, RunningEvent {
     Refusal refusal = proposals.getCurrent().findRefusal();
     if (refusal == null) {
       events.relocation.recordPlan(plan.contexts());
+      events.shares.recordPlan(plan.contexts(), spec.origin() == EventInput.Origin.SYSTEM);
       if (plan.hasEffect()) {
         commitEvent(plan);
       } else {

@@ -18,6 +18,9 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.relocation.RelocationController;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.share.CounterSplitter;
+import dev.tenure.core.share.ShareEventStarter;
+import dev.tenure.core.share.ShareMonitor;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
@@ -40,6 +43,7 @@ public final class EventCoordinator {
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final RelocationController relocation;
+  final ShareMonitor shares;
   final Anchors anchors = new Anchors(this);
   final Counters.Counter runCounter;
   final EventDiagnostics diagnostics;
@@ -64,7 +68,11 @@ public final class EventCoordinator {
     this.snapshotReads = new SnapshotReads(leader, nodeState);
     this.contention = new ContentionMonitor(leader, contendedUnits);
     this.standingAccess = new StandingAccess(leader, coordinator, nodeState.getCache());
-    this.relocation = new RelocationController(leader, nodeState, fetcher, this::startMove);
+    ShareEventStarter shareEvents = new ShareEventStarter(leader, this::startSystemEvent);
+    this.shares = new ShareMonitor(leader, nodeState.getCache(), shareEvents);
+    this.relocation =
+        new RelocationController(
+            leader, nodeState, fetcher, this::startMove, new CounterSplitter(leader, shareEvents));
     this.localReads = new LocalReads(leader, relocation);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
     this.diagnostics = new EventDiagnostics(leader, runner);
@@ -76,6 +84,10 @@ public final class EventCoordinator {
 
   public RelocationController getRelocation() {
     return relocation;
+  }
+
+  public ShareMonitor getShares() {
+    return shares;
   }
 
   public LocalReads getLocalReads() {
@@ -203,8 +215,13 @@ public final class EventCoordinator {
 
   /** Starts a move with exclusive admission, which puts it ahead of the queue that it is to end. */
   private void startMove(byte[] payload, Consumer<byte @Nullable []> onEnd) {
+    startSystemEvent(payload, /* isExclusive= */ true, onEnd);
+  }
+
+  private void startSystemEvent(
+      byte[] payload, boolean isExclusive, Consumer<byte @Nullable []> onEnd) {
     startEvent(
-        EventSpec.createExclusive(payload, leader.getNowNs()),
+        EventSpec.createSystemEvent(payload, isExclusive, leader.getNowNs()),
         end ->
             onEnd.accept(
                 end instanceof EventEnd.Completed completed

@@ -63,6 +63,13 @@ public record EventSpec(
     return new EventSpec(origin, payload, null, nowNs + MAX_TIMEOUT_NS, false, false, null);
   }
 
+  /** Describes a system event that starts at {@code nowNs}. */
+  public static EventSpec createSystemEvent(byte[] payload, boolean isExclusive, long nowNs) {
+    return isExclusive
+        ? createExclusive(payload, nowNs)
+        : createInternal(EventInput.Origin.SYSTEM, payload, nowNs);
+  }
+
   /** Describes a system event that starts at {@code nowNs} and goes to the head of every queue. */
   public static EventSpec createExclusive(byte[] payload, long nowNs) {
     return new EventSpec(

@@ -6,6 +6,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.commit.ShardMessage.Prepare;
+import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
@@ -33,11 +34,15 @@ public final class RelocationController {
   private final Returns returns;
 
   public RelocationController(
-      LeaderTerm leader, NodeState nodeState, Fetcher fetcher, Mover mover) {
+      LeaderTerm leader,
+      NodeState nodeState,
+      Fetcher fetcher,
+      Mover mover,
+      CounterSplitter splitter) {
     MoveQueue moves = new MoveQueue(leader, mover);
     this.leader = leader;
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
-    this.spreading = new Spreading(leader, moves);
+    this.spreading = new Spreading(leader, moves, splitter);
     this.affinity = new Affinity(leader, nodeState.getCache(), moves);
     this.returns = new Returns(leader, moves);
     if (leader.getOptions().relocatesContexts()) {

@@ -4,6 +4,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.LinkedHashMap;
@@ -53,6 +54,7 @@ final class Spreading {
   private final LeaderTerm leader;
   private final Scheduler scheduler;
   private final MoveQueue moves;
+  private final CounterSplitter splitter;
   private final ResidentTree tree;
   private @Nullable Map<ContextKey, Integer> sample;
   private long prepareCount;
@@ -61,7 +63,8 @@ final class Spreading {
   private long periodStartNs;
   private long periodStartCpuNs;
 
-  Spreading(LeaderTerm leader, MoveQueue moves) {
+  Spreading(LeaderTerm leader, MoveQueue moves, CounterSplitter splitter) {
+    this.splitter = splitter;
     this.leader = leader;
     this.scheduler = leader.getEnvironment().scheduler();
     this.moves = moves;
@@ -79,7 +82,9 @@ final class Spreading {
       for (ContextClaims claims : contexts) {
         sample.merge(claims.context(), 1, Integer::sum);
       }
+      splitter.samplePrepare(contexts);
       if (prepareCount == SAMPLE_PREPARES) {
+        splitter.splitCounters();
         spreadSubtrees(sample);
         sample = null;
         startPeriod();

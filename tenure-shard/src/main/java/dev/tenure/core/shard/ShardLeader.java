@@ -34,6 +34,7 @@ import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
+import dev.tenure.core.commit.ShardMessage.ShareReport;
 import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.environment.Address;
@@ -45,7 +46,6 @@ import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.request.Reply;
-import dev.tenure.core.run.EventInput;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCursor;
@@ -217,6 +217,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
+      case ShareReport report -> events.getShares().handleReport(report);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
       case HandBack handBack -> admission.handleHandBack(handBack);
       case FollowUpHandBack handBack -> {
@@ -251,9 +252,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   void submitSystemEvent(byte[] payload, boolean isExclusive, Consumer<EventOutcome> callback) {
     systemCallbacks.add(callback);
     events.startEvent(
-        isExclusive
-            ? EventSpec.createExclusive(payload, leader.getNowNs())
-            : EventSpec.createInternal(EventInput.Origin.SYSTEM, payload, leader.getNowNs()),
+        EventSpec.createSystemEvent(payload, isExclusive, leader.getNowNs()),
         end -> {
           systemCallbacks.remove(callback);
           callback.accept(

@@ -249,7 +249,9 @@ public final class CopyStore {
       return;
     }
     if (isAddition) {
-      addToCounter(isPresent ? CounterCodec.decode(copy.data, copy.valueOffset) : 0);
+      if (!isPresent || CounterCodec.isCounter(copy.data, copy.valueOffset)) {
+        addToCounter(isPresent ? CounterCodec.decode(copy.data, copy.valueOffset) : 0);
+      }
       return;
     }
     unit.setData(data);

@@ -41,7 +41,9 @@ public final class ReadSnapshot implements UnitReader {
 
   /** Returns whether snapshots keep images of {@code context}. Reads of any other are current. */
   public static boolean coversContext(ContextKey context) {
-    return !context.isSystem() || context.equals(SystemContexts.APPLICATION);
+    return !context.isSystem()
+        || context.equals(SystemContexts.APPLICATION)
+        || context.equals(SystemContexts.SHARES);
   }
 
   /**

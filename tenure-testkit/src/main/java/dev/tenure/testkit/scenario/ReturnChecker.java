@@ -28,7 +28,7 @@ public final class ReturnChecker {
     }
     cluster.runUntilSettled();
     Map<ContextKey, Integer> origins = readOrigins(cluster);
-    origins.keySet().removeIf(context -> findResidence(cluster, context) < 0);
+    origins.keySet().removeIf(context -> !isDisplaced(cluster, context));
     long deadlineNs =
         cluster.getSimulation().getNowNs() + 2 * options.returnPeriodNs() + TIMEOUT.toNanos();
     while (!readOrigins(cluster).isEmpty()) {
@@ -61,6 +61,13 @@ public final class ReturnChecker {
       }
     }
     return origins;
+  }
+
+  /** A record outlives a deleted context, whose id may since have been used on another shard. */
+  private static boolean isDisplaced(SimulatedCluster cluster, ContextKey context) {
+    int shard = findResidence(cluster, context);
+    return shard >= 0
+        && new ResidentTree(getStore(cluster, shard)).findDisplacement(context) != null;
   }
 
   /** Returns the shard on which {@code context} lives, or -1. */

@@ -125,6 +125,7 @@ public final class Scenario<C> {
         runWithoutFaults(() -> recorder.startSession(workload.createFinalReads().iterator()));
     OutcomeChecker.checkHistory(recorder.getHistory());
     workload.checkHistory(recorder.getHistory(), finalReads);
+    SplitCounters.checkMerges(cluster, settings.protocol());
     ReturnChecker.checkReturns(cluster, settings.protocol());
     cluster.checkInvariants();
     return summarizeRun(injector);
@@ -137,6 +138,7 @@ public final class Scenario<C> {
       }
     }
     for (int burst = 0; burst < BURST_COUNT; burst++) {
+      workload.listBurstFaults().forEach(injector::injectFault);
       startSessions();
       for (int remaining = random.nextInt(settings.maxFaultsPerBurst() + 1);
           remaining > 0;

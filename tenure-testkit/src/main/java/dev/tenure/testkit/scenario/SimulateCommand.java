@@ -21,7 +21,7 @@ public final class SimulateCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "WORKLOAD",
       description =
-          "lists, reports, orders, graph, timers, messages, registration, or the name of a class that implements Workload.")
+          "lists, reports, orders, quotas, graph, timers, messages, registration, or the name of a class that implements Workload.")
   private Class<?> workloadClass;
 
   @Parameters(index = "1", paramLabel = "FIRST_SEED")

@@ -2,6 +2,7 @@ package dev.tenure.testkit.scenario;
 
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.testkit.Fault;
 import dev.tenure.testkit.history.Operation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,11 @@ public interface Workload<C> {
 
   /** Creates the initial contexts with blocking calls, before any fault. */
   void createContexts(TenureClient client, RandomGenerator random);
+
+  /** Returns the faults that start with every burst of traffic, besides those of the seed. */
+  default List<Fault> listBurstFaults() {
+    return List.of();
+  }
 
   C generateCommand(RandomGenerator random);
 

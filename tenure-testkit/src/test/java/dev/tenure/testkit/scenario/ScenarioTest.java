@@ -13,6 +13,7 @@ import dev.tenure.testkit.workload.HugeReportWorkload;
 import dev.tenure.testkit.workload.ListAppendWorkload;
 import dev.tenure.testkit.workload.MessageWorkload;
 import dev.tenure.testkit.workload.OrderWorkload;
+import dev.tenure.testkit.workload.QuotaWorkload;
 import dev.tenure.testkit.workload.ReportWorkload;
 import dev.tenure.testkit.workload.TimerWorkload;
 import java.util.List;
@@ -28,6 +29,8 @@ class ScenarioTest {
 
   /** A seed with large reads takes several times as long. */
   private static final int REPORT_SEED_COUNT = 250;
+
+  private static final int QUOTA_SEED_COUNT = 100;
 
   /** Its subscribers poll throughout. */
   private static final int MESSAGE_SEED_COUNT = 250;
@@ -85,6 +88,25 @@ class ScenarioTest {
         "coordinator.adopted_grants",
         "coordinator.declined_grants",
         "coordinator.late_effects");
+  }
+
+  @Test
+  void splitCountersMatchTheSerialModel() {
+    Map<String, Long> counters =
+        SeedReport.runSeeds(QuotaWorkload::new, 1, QUOTA_SEED_COUNT).requireNoFailures().counters();
+    assertThat(counters.keySet())
+        .filteredOn(name -> counters.get(name) > 0)
+        .contains(
+            "coordinator.adopted_grants",
+            "coordinator.recovered_stage_commits",
+            "operator.moves_committed",
+            "participant.recovered_grants",
+            "read.cuts",
+            "shares.balances",
+            "shares.exact_reads",
+            "shares.merges",
+            "shares.uses",
+            "standing.recalls");
   }
 
   @Test

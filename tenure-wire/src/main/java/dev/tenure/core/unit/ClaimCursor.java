@@ -263,7 +263,7 @@ public final class ClaimCursor {
       return valueData != null && isGuardEqualTo(valueData, offset, length);
     } else if (guardOrdinal == INTERVAL) {
       long count = valueData == null ? 0 : CounterCodec.decode(valueData, offset);
-      return count >= getMin() && count <= getMax();
+      return CounterCodec.isCounter(valueData, offset) && count >= getMin() && count <= getMax();
     } else if (guardOrdinal == DIGEST) {
       byte[] digest = valueData == null ? null : Digests.digestValue(valueData, offset, length);
       return digest != null && isGuardEqualTo(digest, 0, digest.length);

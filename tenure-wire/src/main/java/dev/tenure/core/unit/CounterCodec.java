@@ -27,6 +27,11 @@ public final class CounterCodec {
     writer.writeByte(TAG).writeSignedVarLong(value);
   }
 
+  /** Returns whether a unit is absent or a counter, and not a {@link SplitCounter}'s marker. */
+  public static boolean isCounter(byte @Nullable [] data, int offset) {
+    return data == null || data[offset] == (byte) TAG;
+  }
+
   public static long decode(byte @Nullable [] value) {
     return value == null ? 0 : decode(value, 0);
   }

@@ -84,7 +84,7 @@ public sealed interface Guard {
       return guard == Presence.UNKNOWN || (guard == Presence.MISSING) == (value == null);
     } else if (guard instanceof Interval interval) {
       long count = CounterCodec.decode(value);
-      return count >= interval.min() && count <= interval.max();
+      return CounterCodec.isCounter(value, 0) && count >= interval.min() && count <= interval.max();
     }
     return value != null && Arrays.equals(((Digest) guard).digest(), Digests.digestValue(value));
   }

@@ -62,6 +62,9 @@ public final class SystemContexts {
   /** The origins of the contexts that have moved to this shard automatically. */
   public static final ContextKey DISPLACEMENTS = new ContextKey(45, "");
 
+  /** This shard's share of each {@link SplitCounter}, by {@link ShareKey}. */
+  public static final ContextKey SHARES = new ContextKey(46, "");
+
   /** The bounds of this shard's partition of each topic. */
   public static final ContextKey PARTITIONS = new ContextKey(50, "");
 

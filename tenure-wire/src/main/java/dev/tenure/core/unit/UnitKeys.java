@@ -45,6 +45,9 @@ public final class UnitKeys {
   /** The prefix of the lists of shards that have standing access to a unit. */
   public static final byte[] HOLDERS = {7};
 
+  /** The length of {@link #createFieldKey}'s result. */
+  public static final int FIELD_KEY_LENGTH = 5;
+
   /** The length of {@link #createEntryPrefix}'s result. */
   public static final int ENTRY_PREFIX_LENGTH = 5;
 
@@ -58,7 +61,7 @@ public final class UnitKeys {
 
   /** Returns the key of a field's value or, for a collection, of its size. */
   public static byte[] createFieldKey(int fieldId) {
-    return new ByteWriter(5).writeRaw(FIELDS).writeInt(fieldId).getBuffer();
+    return new ByteWriter(FIELD_KEY_LENGTH).writeRaw(FIELDS).writeInt(fieldId).getBuffer();
   }
 
   /** Returns the prefix of the keys of one collection's entries. */

@@ -157,7 +157,8 @@ public final class Members {
     switch (tag) {
       case Tag.NULL, Tag.FALSE, Tag.TRUE -> {}
       case Tag.INTEGER -> reader.readVarLong();
-      case Tag.TEXT, Tag.BYTES, Tag.ENCODING_FAILURE -> reader.skipBytes(reader.readVarInt());
+      case Tag.TEXT, Tag.BYTES, Tag.ENCODING_FAILURE, Tag.SPLIT_COUNTER ->
+          reader.skipBytes(reader.readVarInt());
       case Tag.ENUM -> reader.readInt();
       case Tag.CONTEXT, Tag.REF -> ContextKey.readFrom(reader);
       case Tag.CLASS_ID, Tag.CONSTANT -> childCount = 1;

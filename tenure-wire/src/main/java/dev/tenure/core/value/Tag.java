@@ -1,6 +1,7 @@
 package dev.tenure.core.value;
 
 import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.SplitCounter;
 
 /**
  * The first byte of every encoded value, which determines the layout of the rest. Stored data
@@ -80,6 +81,9 @@ final class Tag {
 
   /** A zigzag integer. It is the form of a counter, so escrow can add to any stored integer. */
   static final int INTEGER = CounterCodec.TAG;
+
+  /** A length, then the rest of a marker. Only a run's transaction reads it. */
+  static final int SPLIT_COUNTER = SplitCounter.TAG;
 
   private Tag() {}
 }
