@@ -37,6 +37,22 @@ import java.util.jar.JarOutputStream;
  * ephemeral loopback ports and a {@link ScratchDirectory}, so no real cluster can reach them.
  */
 final class PrivateCluster implements Closeable {
+  enum Size {
+    /** For a node with one loop, whose compiled code keeps the branches that have not run. */
+    SMALL(1, 6),
+
+    /** With fewer shards, no burst could fill a node's window of prepares to one of them. */
+    LARGE(2, 36);
+
+    private final int loopCount;
+    private final int shardCount;
+
+    Size(int loopCount, int shardCount) {
+      this.loopCount = loopCount;
+      this.shardCount = shardCount;
+    }
+  }
+
   private static final String HOST = "127.0.0.1";
   private static final int NODE_COUNT = 3;
   private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(30);
@@ -53,7 +69,11 @@ final class PrivateCluster implements Closeable {
   private final List<Address> addresses = new ArrayList<>();
   private final List<NodeServer> servers = new ArrayList<>();
 
-  PrivateCluster() throws IOException {}
+  private final Size size;
+
+  PrivateCluster(Size size) throws IOException {
+    this.size = size;
+  }
 
   /** Starts the nodes, founds their cluster, and returns a client that the caller must close. */
   TenureClient start(boolean usesTls, Consumer<Throwable> failureHandler)
@@ -109,7 +129,7 @@ final class PrivateCluster implements Closeable {
         address,
         /* httpAddress= */ null,
         directory.getPath().resolve("node-" + address.port()),
-        /* loopCount= */ 1,
+        size.loopCount,
         jarFile,
         credentialsDirectory,
         /* tracing= */ null,
@@ -117,6 +137,7 @@ final class PrivateCluster implements Closeable {
         /* isFaultInjectionEnabled= */ false,
         NodeConfig.builder(List.of(addresses.getFirst()))
             .setInitialNodeCount(NODE_COUNT)
+            .setShardCount(size.shardCount)
             .setReplicationOptions(REPLICATION_OPTIONS)
             .build());
   }

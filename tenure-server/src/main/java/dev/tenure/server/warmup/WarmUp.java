@@ -40,6 +40,7 @@ public final class WarmUp {
   private final AtomicInteger remainingEventCount;
   private final boolean usesTls;
   private final BooleanSupplier isNodeIdle;
+  private PrivateCluster.Size clusterSize = PrivateCluster.Size.LARGE;
   private Duration busyDuration = Duration.ZERO;
 
   /** Creates a warm-up that runs only while {@code isNodeIdle} returns true. */
@@ -55,6 +56,9 @@ public final class WarmUp {
     if (eventCount > 0) {
       IdleDetector detector = new IdleDetector(System::nanoTime, server.createLoopCpuClock());
       WarmUp warmUp = new WarmUp(eventCount, server.usesTls(), detector::isIdle);
+      if (server.getLoopCount() == 1) {
+        warmUp.clusterSize = PrivateCluster.Size.SMALL;
+      }
       server.registerGauge(REMAINING_EVENTS_GAUGE, warmUp.remainingEventCount::get);
       server.runWhenReady(() ->
           Thread.ofPlatform().name("tenure-warm-up").daemon().start(() -> warmUp.warmNode(server)));
@@ -91,7 +95,7 @@ public final class WarmUp {
     if (!awaitIdleNode() || !hasFreeHeap()) {
       return 0;
     }
-    try (PrivateCluster cluster = new PrivateCluster();
+    try (PrivateCluster cluster = new PrivateCluster(clusterSize);
         TenureClient client = cluster.start(usesTls, failureHandler)) {
       RETAINED_CLASS_LOADERS.addAll(cluster.listApplicationClassLoaders());
       Workload workload = new Workload(client);

@@ -5,14 +5,18 @@ import static dev.tenure.client.TenureClient.asContext;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.server.warmup.application.Article;
 import dev.tenure.server.warmup.application.Budget;
 import dev.tenure.server.warmup.application.Company;
 import dev.tenure.server.warmup.application.Customer;
+import dev.tenure.server.warmup.application.Exchange;
 import dev.tenure.server.warmup.application.Lot;
+import dev.tenure.server.warmup.application.Merchant;
 import dev.tenure.server.warmup.application.Offer;
 import dev.tenure.server.warmup.application.OrderException;
 import dev.tenure.server.warmup.application.Product;
 import dev.tenure.server.warmup.application.Warehouse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +35,20 @@ final class Workload {
   /** The top-level classes of the application. */
   static final List<Class<?>> APPLICATION_CLASSES =
       List.of(
+          Article.class,
           Budget.class,
           Company.class,
           Customer.class,
+          Exchange.class,
           Lot.class,
+          Merchant.class,
           Offer.class,
           OrderException.class,
           Product.class,
           Warehouse.class);
 
-  private static final Ref<Company> COMPANY = Ref.of(Company.class, "company");
+  static final Ref<Company> COMPANY = Ref.of(Company.class, "company");
+
   private static final int WAREHOUSE_COUNT = 12;
   private static final int PRODUCTS_PER_WAREHOUSE = 16;
   private static final int LOTS_PER_PRODUCT = 3;
@@ -52,8 +60,40 @@ final class Workload {
   /** New customers keep the caches missing, and each batch is a bulk import. */
   private static final int NEW_CUSTOMERS_PER_BATCH = 60;
 
-  /** One batch in so many is a race for the budget of one warehouse, whose shard coordinates it. */
-  private static final int BATCHES_PER_RACE = 3;
+  /**
+   * Before this batch, the nodes are idle and so warm their caches. The first of those messages
+   * would otherwise discard the compiled code that dispatches all others.
+   */
+  private static final int IDLE_BATCH_NUMBER = 9;
+
+  private static final Duration IDLE_DURATION = Duration.ofMillis(600);
+
+  private enum BatchKind {
+    MIXED,
+
+    /** A race for the budget of one warehouse, whose shard coordinates it. */
+    RACE,
+
+    /** See {@link SalesWorkload}. */
+    SALES,
+
+    /**
+     * All events at once, to one shard, which fills its windows and queues. Compiled code that has
+     * never seen a backlog would be discarded at the first real one, when speed is needed most.
+     */
+    BURST
+  }
+
+  private static final List<BatchKind> BATCH_KINDS =
+      List.of(
+          BatchKind.MIXED,
+          BatchKind.MIXED,
+          BatchKind.RACE,
+          BatchKind.SALES,
+          BatchKind.BURST,
+          BatchKind.MIXED,
+          BatchKind.RACE,
+          BatchKind.SALES);
 
   private static final Ref<Warehouse> CONTENDED_WAREHOUSE =
       Ref.of(Warehouse.class, "w" + WAREHOUSE_COUNT);
@@ -67,6 +107,7 @@ final class Workload {
   private final Queue<Order> openOrders = new ConcurrentLinkedQueue<>();
   private final Queue<Order> contendedOrders = new ConcurrentLinkedQueue<>();
   private final AtomicInteger committedCount = new AtomicInteger();
+  private final SalesWorkload sales;
   private int customerCount;
   private int batchCount;
 
@@ -78,6 +119,7 @@ final class Workload {
       createWarehouse(getWarehouse(index), index, MAX_WAREHOUSE_ORDER_COUNT);
     }
     createWarehouse(CONTENDED_WAREHOUSE, WAREHOUSE_COUNT, MAX_CONTENDED_ORDER_COUNT);
+    sales = new SalesWorkload(this.client, random);
   }
 
   int getCommittedCount() {
@@ -87,13 +129,18 @@ final class Workload {
   /** Runs {@code eventCount} events at a random concurrency, and waits for their outcomes. */
   void runBatch(int eventCount) throws InterruptedException {
     addCustomers();
-    boolean isRace = ++batchCount % BATCHES_PER_RACE == 0;
-    int concurrency = random.nextInt(2, MAX_CONCURRENCY + 1);
+    BatchKind kind = BATCH_KINDS.get(batchCount++ % BATCH_KINDS.size());
+    if (kind == BatchKind.SALES) {
+      sales.startRound();
+    } else if (batchCount == IDLE_BATCH_NUMBER) {
+      Thread.sleep(IDLE_DURATION);
+    }
+    int concurrency = kind == BatchKind.BURST ? eventCount : random.nextInt(2, MAX_CONCURRENCY + 1);
     Semaphore permits = new Semaphore(concurrency);
     for (int index = 0; index < eventCount; index++) {
       permits.acquire();
       var _ =
-          (isRace ? submitContendedEvent() : submitEvent())
+          submitEvent(kind)
               .whenComplete((outcome, _) -> {
                 if (outcome instanceof Outcome.Committed) {
                   committedCount.incrementAndGet();
@@ -157,7 +204,27 @@ final class Workload {
         .thenCompose(_ -> shardClient.submit(COMPANY, Company::registerCustomers, registrations));
   }
 
-  private CompletableFuture<? extends Outcome<?>> submitEvent() {
+  private CompletableFuture<? extends Outcome<?>> submitEvent(BatchKind kind) {
+    return switch (kind) {
+      case MIXED -> submitMixedEvent();
+      case RACE -> submitContendedEvent();
+      case SALES -> sales.submitEvent(getCustomer(random.nextInt(customerCount)));
+      case BURST -> submitBurstEvent();
+    };
+  }
+
+  private CompletableFuture<Outcome<Integer>> submitBurstEvent() {
+    Order order = new Order(5 * random.nextInt(customerCount / 5), chooseLot(0));
+    Customer customer = asContext(getCustomer(order.customerIndex()));
+    return recordOrder(
+        openOrders,
+        order,
+        client
+            .withShard(client.getHashShard(getCustomer(batchCount)))
+            .submit(COMPANY, Company::placeOrder, customer, asContext(order.lot())));
+  }
+
+  private CompletableFuture<? extends Outcome<?>> submitMixedEvent() {
     int customerIndex = random.nextInt(customerCount);
     int warehouseIndex = chooseWarehouseIndex(customerIndex);
     Ref<Customer> customer = getCustomer(customerIndex);

@@ -99,7 +99,7 @@ class WarmUpIT {
   @Test
   void workloadRunsTheCodeOfContendedEvents() throws IOException, InterruptedException {
     List<Throwable> failures = new CopyOnWriteArrayList<>();
-    try (PrivateCluster cluster = new PrivateCluster();
+    try (PrivateCluster cluster = new PrivateCluster(PrivateCluster.Size.SMALL);
         TenureClient client = cluster.start(/* usesTls= */ false, failures::add);
         AdminSession session = cluster.openAdminSession()) {
       Workload workload = new Workload(client);

@@ -3,6 +3,7 @@ package dev.tenure.server.warmup.application;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.Tenure;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ public class Company {
 
   @Id private final String id;
   private final Map<String, Warehouse> warehouses = new HashMap<>();
+  private final List<Exchange> exchanges = new ArrayList<>();
 
   public Company(String id) {
     this.id = id;
@@ -26,6 +28,16 @@ public class Company {
 
   public void addWarehouse(Warehouse warehouse) {
     warehouses.put(warehouse.getId(), warehouse);
+  }
+
+  public void addExchange(Exchange exchange) {
+    exchanges.add(exchange);
+  }
+
+  public List<Merchant.Bill> sellArticles(Customer customer, List<Article> articles) {
+    Exchange.Receipt receipt = exchanges.getFirst().sellArticles(customer.getId(), articles);
+    customer.addReceipt(receipt);
+    return receipt.getBills();
   }
 
   public void createCustomers(List<Customer.Definition> definitions) {

@@ -44,6 +44,7 @@ public class Customer {
   private final long creditLimit;
   private final Set<String> warehouseIds = new HashSet<>();
   private final Map<String, Offer> ordersByLotId = new HashMap<>();
+  private final List<Exchange.Receipt> receipts = new ArrayList<>();
   private final Profile profile = new Profile();
   private int version;
   private long balance;
@@ -144,10 +145,15 @@ public class Customer {
     ordersByLotId.put(added.lotId(), added);
   }
 
+  void addReceipt(Exchange.Receipt receipt) {
+    receipts.add(receipt);
+  }
+
   void removeOrder(String lotId) {
-    if (ordersByLotId.remove(lotId) == null) {
+    if (!ordersByLotId.containsKey(lotId)) {
       throw new OrderException(OrderException.Reason.NO_ORDER);
     }
+    ordersByLotId.remove(lotId);
   }
 
   void withdraw(long amount) {
