@@ -119,7 +119,7 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   void sendReplies(
       LeaderTerm leader, EventOutcome outcome, boolean isLogged, long epoch, int homeShard) {
     for (int index = 0; index < copies.size(); index++) {
-      if (isLogged && RequestAdmission.isLarge(outcome) && isRepeatedCopy(index)) {
+      if (isLogged && PendingRequests.isLarge(outcome) && isRepeatedCopy(index)) {
         continue;
       }
       PendingRequest.Copy copy = copies.get(index);

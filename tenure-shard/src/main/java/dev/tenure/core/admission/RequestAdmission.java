@@ -1,18 +1,12 @@
 package dev.tenure.core.admission;
 
-import dev.tenure.core.access.Demand;
-import dev.tenure.core.access.HashChains;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.commit.Attempt;
-import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.HandBack;
-import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace.Phase;
 import dev.tenure.core.event.EventCoordinator;
@@ -27,19 +21,12 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
-import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
-import dev.tenure.core.unit.SystemContexts;
-import dev.tenure.core.unit.UnitKeys;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
@@ -61,9 +48,6 @@ public final class RequestAdmission {
    */
   private static final int MAX_DECLINES = 4;
 
-  private static final long MEMORY_POLL_INTERVAL_NS = 20_000_000;
-  private static final long DECISION_POLL_INTERVAL_NS = 200_000_000;
-
   /** The deadlines of one call's copies differ only by their transit times. */
   private static final long MAX_DEADLINE_EXCESS_NS = 250_000_000;
 
@@ -76,14 +60,7 @@ public final class RequestAdmission {
           RefusalCause.ABORTED.createRefusal(
               "the request had not committed when it was looked up"));
 
-  /** Stored in place of a large result that wrote nothing. It only has to stop the other copies. */
-  private static final EventOutcome DISCARDED_RESULT =
-      EventOutcome.createRefusal(
-          RefusalCause.MEMORY.createRefusal(
-              "overloaded: the event changed nothing, and its result was too large to keep for a repeated request"));
-
   private final LeaderTerm leader;
-  private final Coordinator coordinator;
   private final EventCoordinator events;
   private final OutcomeTable outcomes;
   private final RefusedKeyFilter refusedKeys;
@@ -92,17 +69,19 @@ public final class RequestAdmission {
   /** Version queries run no code and complete a look-up, so a backlog of events sheds none. */
   private final AdmissionQueue versionQueries;
 
-  private final HashChains<PendingRequest> pendingRequests = new HashChains<>();
+  private final PendingRequests requests;
+  private final RequestSettlement settlement;
   private final HandDownTracker handDowns;
   private final Counters.Counter startedCounter;
-  private final List<Counters.Counter> replyCounters = new ArrayList<>();
 
   public RequestAdmission(LeaderTerm leader, Coordinator coordinator, EventCoordinator events) {
     this.leader = leader;
-    this.coordinator = coordinator;
     this.events = events;
     this.startedCounter = leader.getEnvironment().counters().getCounter(STARTED_COUNTER_NAME);
     this.outcomes = new OutcomeTable(leader);
+    this.requests =
+        new PendingRequests(leader, outcomes, events.getDiagnostics(), this::forgetHandDown);
+    this.settlement = new RequestSettlement(leader, coordinator, outcomes, requests);
     this.refusedKeys = new RefusedKeyFilter(leader);
     this.queue = AdmissionQueue.createForRequests(leader);
     this.versionQueries = AdmissionQueue.createForRequests(leader);
@@ -110,15 +89,8 @@ public final class RequestAdmission {
         new HandDownTracker(
             leader,
             events,
-            (pending, outcome) -> settleRequest(pending, outcome, -1),
+            (pending, outcome) -> settlement.settleRequest(pending, outcome, -1),
             this::enqueueRequest);
-    for (Reply.Status status : Reply.Status.values()) {
-      replyCounters.add(
-          leader
-              .getEnvironment()
-              .counters()
-              .getCounter("reply." + status.name().toLowerCase(Locale.ROOT)));
-    }
   }
 
   /** Returns the outcome epoch that a replica's {@code store} has reached. */
@@ -127,7 +99,7 @@ public final class RequestAdmission {
   }
 
   public int getPendingCount() {
-    return pendingRequests.getSize();
+    return requests.getSize();
   }
 
   public void handleRequest(Address client, Request received) {
@@ -138,13 +110,13 @@ public final class RequestAdmission {
     PendingRequest pending =
         new PendingRequest(client, received.id(), request, outcomeKey, leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
-      sendStatus(pending, Reply.Status.READY);
+      requests.sendStatus(pending, Reply.Status.READY);
       return;
     }
     if (request.id().isKeyed() && outcomes.isExpired(request.id(), pending.outcomeKey)) {
       // Any outcome or pending request that the key has now may be that of a new event.
       outcomes.renewOutcome(pending.request, pending.outcomeKey);
-      sendStatus(pending, Reply.Status.EXPIRED);
+      requests.sendStatus(pending, Reply.Status.EXPIRED);
       return;
     }
     Refusal versionRefusal =
@@ -153,16 +125,16 @@ public final class RequestAdmission {
       // Final for this copy, but not the key's outcome: its sender repeats the key with the current
       // application, by which it then decodes any stored outcome.
       outcomes.renewOutcome(pending.request, pending.outcomeKey);
-      sendReply(pending, EventOutcome.createRefusal(versionRefusal), true, -1);
+      requests.sendReply(pending, EventOutcome.createRefusal(versionRefusal), true, -1);
       return;
     }
     if (request.id().isKeyed() && redirectToOpenTry(pending)) {
       return;
     }
-    PendingRequest running = findRequest(pending.outcomeKey, 0, pending.outcomeKey.length);
+    PendingRequest running = requests.findRequest(pending.outcomeKey, 0, pending.outcomeKey.length);
     if (request.kind() == Request.Kind.LOOK_UP && outcomes.mayHaveDeletedKey(request.id())) {
       if (outcomes.mayHideEarlierCommit(request.id(), outcomeKey)) {
-        sendStatus(pending, Reply.Status.EXPIRED);
+        requests.sendStatus(pending, Reply.Status.EXPIRED);
         return;
       } else if (running != null) {
         return; // The next copy checks the outcome that the running request stores.
@@ -179,20 +151,20 @@ public final class RequestAdmission {
         // This copy's caller would give up first, as when another call with its key came later.
         leader.scheduleTask(
             pending.deadlineNs - leader.getNowNs(),
-            () -> settleRequest(running, DEADLINE_REFUSAL, -1));
+            () -> settlement.settleRequest(running, DEADLINE_REFUSAL, -1));
       }
       return;
     }
     pending.admissionEpoch = outcomes.getEpoch();
-    pendingRequests.addEntry(
-        pending, UnitKeys.hashKey(pending.outcomeKey, 0, pending.outcomeKey.length));
-    if (!answerFromTable(pending)) {
+    requests.addRequest(pending);
+    if (!settlement.answerFromTable(pending)) {
       admitRequest(pending);
     }
   }
 
   public void handleHandBack(HandBack message) {
-    PendingRequest pending = findRequest(message.outcomeKey(), 0, message.outcomeKey().length);
+    PendingRequest pending =
+        requests.findRequest(message.outcomeKey(), 0, message.outcomeKey().length);
     EventOutcome outcome = EventOutcome.readFrom(new ByteReader(message.outcome()));
     if (pending != null) {
       handDowns.handleHandBack(pending, outcome);
@@ -201,7 +173,7 @@ public final class RequestAdmission {
 
   public boolean isOutcomeOpen(ClaimCursor claim, boolean isCoordinatedHere) {
     PendingRequest pending =
-        findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+        requests.findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
     // An earlier leader's attempt may have committed, and been compacted, since this copy was
     // admitted.
     return pending != null
@@ -211,7 +183,7 @@ public final class RequestAdmission {
 
   public void storeOutcome(ClaimCursor claim, byte[] outcome, boolean isCoordinatedHere) {
     PendingRequest pending =
-        findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
+        requests.findRequest(claim.getData(), claim.getKeyOffset(), claim.getKeyLength());
     outcomes.storeOutcome(
         claim.getData(),
         claim.getKeyOffset(),
@@ -225,7 +197,7 @@ public final class RequestAdmission {
     if (!isCoordinatedHere) {
       // The decision is durable at the coordinator, so the answer need not wait for this shard's
       // log.
-      finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
+      requests.finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
     }
   }
 
@@ -252,24 +224,7 @@ public final class RequestAdmission {
   public void close() {
     outcomes.close();
     handDowns.close();
-    // The id is that of a probe, so the reply ends no copy: a pending request may still commit.
-    RequestId probeId = RequestId.createAnonymous(leader.getShard());
-    Reply notice = new Reply(Reply.Status.NOT_LEADER, probeId, 0, false, 0, 0, -1, new byte[0]);
-    pendingRequests.listEntries().stream()
-        .flatMap(pending -> pending.copies.stream())
-        .map(PendingRequest.Copy::client)
-        .distinct()
-        .forEach(client -> leader.getEnvironment().network().send(client, Channel.CLIENT, notice));
-  }
-
-  private @Nullable PendingRequest findRequest(byte[] keyData, int keyOffset, int keyLength) {
-    PendingRequest pending =
-        pendingRequests.findFirstMatch(UnitKeys.hashKey(keyData, keyOffset, keyLength));
-    while (pending != null
-        && UnitKeys.compare(keyData, keyOffset, keyLength, pending.outcomeKey) != 0) {
-      pending = pending.findNextMatch();
-    }
-    return pending;
+    requests.notifyClients();
   }
 
   /**
@@ -293,8 +248,12 @@ public final class RequestAdmission {
         request.acknowledgedBelow() < openIndex
             ? new EventOutcome(Reply.Status.NEXT_TRY, 0, body)
             : EventOutcome.ofStatus(Reply.Status.EXPIRED);
-    leader.getLog().runAfterCommit(() -> sendReply(pending, answer, false, -1));
+    leader.getLog().runAfterCommit(() -> requests.sendReply(pending, answer, false, -1));
     return true;
+  }
+
+  private void forgetHandDown(PendingRequest pending) {
+    handDowns.removeRequest(pending);
   }
 
   private void enqueueRequest(PendingRequest pending) {
@@ -304,7 +263,7 @@ public final class RequestAdmission {
         payload.length,
         pending.deadlineNs,
         ticket -> startRequest(pending, ticket),
-        refusal -> settleRequest(pending, EventOutcome.createRefusal(refusal), -1));
+        refusal -> settlement.settleRequest(pending, EventOutcome.createRefusal(refusal), -1));
   }
 
   private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {
@@ -322,25 +281,25 @@ public final class RequestAdmission {
     Refusal revocation =
         TokenCheck.findRevocation(pending.copies.getFirst().client(), leader.getStore());
     if (outcomes.mayHaveLostOutcome(request.id(), pending.outcomeKey)) {
-      expireRequest(pending);
+      settlement.expireRequest(pending);
     } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
       reportMissingOutcome(pending);
     } else if (request.id().isKeyed() && isKeyRefused(pending)) {
       refuseKey(pending);
     } else if (request.kind() == Request.Kind.LOOK_UP) {
       EventOutcome previous = outcomes.findPreviousRefusal(pending.outcomeKey);
-      settleRequest(pending, previous == null ? LOOK_UP_REFUSAL : previous, -1);
+      settlement.settleRequest(pending, previous == null ? LOOK_UP_REFUSAL : previous, -1);
     } else if (request.kind() == Request.Kind.TIMED_OUT) {
-      settleRequest(pending, DEADLINE_REFUSAL, -1);
+      settlement.settleRequest(pending, DEADLINE_REFUSAL, -1);
     } else if (request.kind() == Request.Kind.SHED) {
-      settleRequest(
+      settlement.settleRequest(
           pending,
           EventOutcome.createRefusal(
               RefusalCause.CLIENT_LIMIT.createRefusal(
                   "overloaded: the client has too many requests pending")),
           -1);
     } else if (request.payload().length > Request.MAX_PAYLOAD_BYTES) {
-      settleRequest(
+      settlement.settleRequest(
           pending,
           EventOutcome.createRefusal(
               RefusalCause.EVENT_SIZE.createRefusal(
@@ -350,7 +309,7 @@ public final class RequestAdmission {
                       + Request.MAX_PAYLOAD_BYTES)),
           -1);
     } else if (revocation != null) {
-      settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
+      settlement.settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
     } else {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
       pending.trace.enterPhase(Phase.QUEUEING);
@@ -361,40 +320,30 @@ public final class RequestAdmission {
   /** Answers a query for a key without a stored outcome, unless an attempt may still store one. */
   private void reportMissingOutcome(PendingRequest pending) {
     // Removed first, so that no call with the key joins it and shares its answer.
-    removeRequest(pending);
-    if (!isOutcomeHeld(pending)) {
-      leader.getLog().runAfterConfirmation(() -> sendStatus(pending, Reply.Status.NO_OUTCOME));
+    requests.removeRequest(pending);
+    if (!requests.isOutcomeHeld(pending)) {
+      leader
+          .getLog()
+          .runAfterConfirmation(() -> requests.sendStatus(pending, Reply.Status.NO_OUTCOME));
     }
   }
 
   /** Returns whether there is no room for the outcome of a key, or may have been none before. */
   private boolean isKeyRefused(PendingRequest pending) {
-    return (isStorageAt(StorageLevel.OUTCOMES_FULL)
+    return (requests.isStorageAt(StorageLevel.OUTCOMES_FULL)
             || refusedKeys.mayContainKey(pending.request.id()))
-        && !isOutcomeHeld(pending);
+        && !requests.isOutcomeHeld(pending);
   }
 
   private void refuseKey(PendingRequest pending) {
     EventOutcome refusal = EventOutcome.createRefusal(EventRefusals.OUTCOMES_FULL);
-    if (isStorageAt(StorageLevel.OUTCOMES_FULL)) {
+    if (requests.isStorageAt(StorageLevel.OUTCOMES_FULL)) {
       refusedKeys.addKey(pending.request.id(), outcomes.getEpoch());
-      leader.getLog().runAfterCommit(() -> finishRequest(pending, refusal, true, -1));
+      leader.getLog().runAfterCommit(() -> requests.finishRequest(pending, refusal, true, -1));
     } else {
       // Adding a false positive to the filter would keep its bit set for ever.
-      settleRequest(pending, refusal, -1);
+      settlement.settleRequest(pending, refusal, -1);
     }
-  }
-
-  private boolean isStorageAt(StorageLevel level) {
-    return leader.getMemory().getStorageLevel().isAtLeast(level);
-  }
-
-  private boolean isOutcomeHeld(PendingRequest pending) {
-    return leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, pending.outcomeKey);
-  }
-
-  static boolean isLarge(EventOutcome outcome) {
-    return outcome.body().length > TermMemory.SMALL_RESULT_BYTES;
   }
 
   private RunningEvent startEvent(PendingRequest pending) {
@@ -408,7 +357,8 @@ public final class RequestAdmission {
             pending.deadlineNs,
             request.isExclusive(),
             // Another coordinator would not know that the outcome has no room here.
-            pending.declineCount < MAX_DECLINES && !isStorageAt(StorageLevel.OUTCOMES_FULL),
+            pending.declineCount < MAX_DECLINES
+                && !requests.isStorageAt(StorageLevel.OUTCOMES_FULL),
             null),
         pending.trace,
         pending.arrivalNs,
@@ -421,246 +371,16 @@ public final class RequestAdmission {
     }
     if (end instanceof EventEnd.Completed completed) {
       if (completed.isLogged()) {
-        finishRequest(pending, completed.outcome(), true, completed.routingShard());
+        requests.finishRequest(pending, completed.outcome(), true, completed.routingShard());
       } else {
-        settleRequest(pending, completed.outcome(), completed.routingShard());
+        settlement.settleRequest(pending, completed.outcome(), completed.routingShard());
       }
     } else if (end instanceof EventEnd.HandedDown target) {
       handDowns.handDown(pending, target);
     } else if (end == EventEnd.Aborted.SUPERSEDED) {
-      answerSuperseded(pending);
+      settlement.answerSuperseded(pending);
     } else if (!pending.wasHandedDown()) {
-      sendStatus(pending, Reply.Status.NOT_LEADER);
-    }
-  }
-
-  /**
-   * Makes an outcome that wrote nothing final, unless another attempt of the request has committed.
-   */
-  private void settleRequest(PendingRequest pending, EventOutcome result, int routingShard) {
-    // The table had no outcome on arrival, and the result of a single copy is true even if expired.
-    boolean needsTable =
-        pending.hasStoredOutcome
-            || pending.needsLoggedOutcome
-            || pending.request.id().isKeyed()
-            || result.status() == Reply.Status.REFUSED;
-    if (pending.isAnswered || (needsTable && answerFromTable(pending))) {
-      return;
-    }
-    if (pending.request.id().isKeyed() && isVersionRefusal(result)) {
-      // A deployment overtook the request. As on arrival, the refusal is not the key's outcome.
-      removeRequest(pending);
-      // The sender of a single copy would conclude that a prepared attempt cannot commit.
-      if (!isOutcomeHeld(pending)) {
-        sendReply(pending, result, true, -1);
-      }
-      return;
-    }
-    EventOutcome outcome = isLarge(result) ? admitLargeResult(pending, result) : result;
-    // A further copy would run the event again, unless the log has its result.
-    boolean isResentResult = pending.copies.size() > 1 && outcome.status() != Reply.Status.REFUSED;
-    if (!pending.needsLoggedOutcome && !isResentResult && !isOutcomeHeld(pending)) {
-      finishRequest(pending, outcome, false, routingShard);
-    } else if (isStorageAt(StorageLevel.EXHAUSTED)) {
-      // No answer would be final without a stored outcome.
-      removeRequest(pending);
-    } else {
-      leader.incrementCounter("admission.logged_outcomes");
-      reserveMemory(pending, outcome);
-      new OutcomeWriter(
-              pending, outcome.withFingerprint(pending.request.id().fingerprint()), routingShard)
-          .attempt.preparePlan(
-              Plan.of(Plan.createOutcomeClaim(leader.getShard(), pending.outcomeKey)));
-    }
-  }
-
-  private static boolean isVersionRefusal(EventOutcome outcome) {
-    Refusal refusal = outcome.findRefusal();
-    return refusal != null && refusal.cause() == RefusalCause.STALE_APPLICATION;
-  }
-
-  /** Returns {@code result}, which wrote nothing, or the refusal that replaces it. */
-  private EventOutcome admitLargeResult(PendingRequest pending, EventOutcome result) {
-    if (!hasRoomForReply(pending, result.body().length)) {
-      leader.incrementCounter("event.memory_refusals");
-      return EventOutcome.createRefusal(
-          RefusalCause.MEMORY.createRefusal(
-              "overloaded: shard "
-                  + leader.getShard()
-                  + " has too many large results that clients have yet to read"));
-    }
-    return pending.request.id().isKeyed() && isStorageAt(StorageLevel.OUTCOMES_FULL)
-        ? EventOutcome.createRefusal(EventRefusals.OUTCOMES_FULL)
-        : result;
-  }
-
-  private boolean hasRoomForReply(PendingRequest pending, int byteCount) {
-    TermMemory memory = leader.getMemory();
-    return memory.hasRoomForEvent(byteCount)
-        && !memory.isBacklogFull(pending.copies.getLast().client());
-  }
-
-  private void reserveMemory(PendingRequest pending, EventOutcome outcome) {
-    if (isLarge(outcome)) {
-      // The outcome, and its copy in a log entry.
-      long byteCount = 2L * outcome.body().length;
-      pending.reservedBytes += byteCount;
-      leader.getMemory().addEventBytes(byteCount);
-    }
-  }
-
-  /** A stored outcome cannot be refused, so its reply of {@code byteCount} waits for memory. */
-  private void awaitRoomForReply(PendingRequest pending, int byteCount) {
-    leader.scheduleTask(
-        MEMORY_POLL_INTERVAL_NS,
-        () -> {
-          if (pending.isAnswered) {
-            return;
-          }
-          if (leader.getNowNs() - pending.arrivalNs > EventSpec.MAX_TIMEOUT_NS) {
-            removeRequest(pending);
-          } else if (!hasRoomForReply(pending, byteCount)) {
-            awaitRoomForReply(pending, byteCount);
-          } else if (!answerFromTable(pending)) {
-            finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
-          }
-        });
-  }
-
-  /**
-   * Answers a request that has a stored outcome or has expired, and returns false for any other.
-   */
-  private boolean answerFromTable(PendingRequest pending) {
-    EventOutcome stored = outcomes.renewOutcome(pending.request, pending.outcomeKey);
-    if (stored != null && isLarge(stored) && !hasRoomForReply(pending, stored.body().length)) {
-      awaitRoomForReply(pending, stored.body().length);
-    } else if (stored != null) {
-      leader.incrementCounter("admission.stored_outcomes");
-      reserveMemory(pending, stored);
-      leader.getLog().runAfterCommit(() -> finishRequest(pending, stored, true, -1));
-    } else if (outcomes.isExpired(pending.request.id(), pending.outcomeKey)) {
-      expireRequest(pending);
-    } else {
-      return false;
-    }
-    return true;
-  }
-
-  /** Leaves {@code pending} unanswered if a prepared attempt may still store its outcome. */
-  private void expireRequest(PendingRequest pending) {
-    if (isOutcomeHeld(pending)) {
-      removeRequest(pending);
-    } else {
-      finishRequest(pending, EventOutcome.ofStatus(Reply.Status.EXPIRED), false, -1);
-    }
-  }
-
-  private void answerSuperseded(PendingRequest pending) {
-    if (!pending.isAnswered && !answerFromTable(pending)) {
-      throw new IllegalStateException(
-          "request " + pending.request.id() + " is superseded, but has no outcome");
-    }
-  }
-
-  private void finishRequest(
-      PendingRequest pending, EventOutcome outcome, boolean isLogged, int routingShard) {
-    if (pending.isAnswered) {
-      return;
-    }
-    removeRequest(pending);
-    long durationNs = leader.getNowNs() - pending.arrivalNs;
-    leader.getEnvironment().counters().getRequestLatency().recordDuration(durationNs);
-    events.getDiagnostics().countRequest(pending.request.payload(), outcome.status(), durationNs);
-    events.getDiagnostics().auditRequest(pending.request, outcome, isLogged);
-    pending.trace.endTrace(outcome.status().name());
-    int homeShard = routingShard < 0 ? pending.routingShard : routingShard;
-    sendReply(pending, outcome, isLogged, homeShard == leader.getShard() ? -1 : homeShard);
-    if (isLogged) {
-      outcomes.sampleCompaction(pending.request, isLarge(outcome));
-    } else if (isStorageAt(StorageLevel.NEARLY_FULL)) {
-      // Acknowledged outcomes may be why no request is logged.
-      outcomes.compactSession(pending.request);
-    }
-  }
-
-  private void removeRequest(PendingRequest pending) {
-    pending.isAnswered = true;
-    leader.getMemory().addEventBytes(-pending.reservedBytes);
-    pendingRequests.removeEntry(pending);
-    if (pending.wasHandedDown()) {
-      handDowns.removeRequest(pending);
-    }
-    releaseTicket(pending);
-  }
-
-  private static void releaseTicket(PendingRequest pending) {
-    if (pending.ticket != null) {
-      pending.ticket.releaseTicket();
-      pending.ticket = null;
-    }
-  }
-
-  private void sendStatus(PendingRequest pending, Reply.Status status) {
-    sendReply(pending, EventOutcome.ofStatus(status), false, -1);
-  }
-
-  private void sendReply(
-      PendingRequest pending, EventOutcome outcome, boolean isLogged, int homeShard) {
-    replyCounters.get(outcome.status().ordinal()).increment();
-    pending.sendReplies(leader, outcome, isLogged, outcomes.getEpoch(), homeShard);
-  }
-
-  /** Logs an outcome by itself. It waits for any prepared attempt that holds the outcome unit. */
-  private final class OutcomeWriter implements AttemptListener {
-    final Attempt attempt =
-        coordinator.startAttempt(
-            Demand.SHARED_RANK, leader.getNowNs() + EventSpec.MAX_TIMEOUT_NS, this);
-    private final PendingRequest pending;
-    private final EventOutcome outcome;
-    private final int routingShard;
-
-    OutcomeWriter(PendingRequest pending, EventOutcome outcome, int routingShard) {
-      this.pending = pending;
-      this.outcome = outcome;
-      this.routingShard = routingShard;
-    }
-
-    @Override
-    public void onPrepared() {
-      pending.isResultDiscarded = isLarge(outcome) && !pending.request.id().isKeyed();
-      EventOutcome stored = pending.isResultDiscarded ? DISCARDED_RESULT : outcome;
-      attempt.commitPlan(
-          stored.encode(), () -> finishRequest(pending, outcome, true, routingShard));
-    }
-
-    @Override
-    public void onStale() {
-      attempt.abortAttempt();
-      answerSuperseded(pending);
-    }
-
-    /** The outcome depends on a shard that cannot be reached, so no answer would be true. */
-    @Override
-    public void onFailed(Attempt.Failure failure, Refusal refusal) {
-      if (pending.request.id().isKeyed() && isOutcomeHeld(pending)) {
-        // A later look-up could not tell an aborted attempt from a deleted outcome.
-        releaseTicket(pending);
-        settleAfterDecision();
-      } else if (!pending.isAnswered) {
-        removeRequest(pending);
-      }
-    }
-
-    private void settleAfterDecision() {
-      leader.scheduleTask(
-          DECISION_POLL_INTERVAL_NS,
-          () -> {
-            if (!pending.isAnswered && isOutcomeHeld(pending)) {
-              settleAfterDecision();
-            } else {
-              settleRequest(pending, outcome, routingShard);
-            }
-          });
+      requests.sendStatus(pending, Reply.Status.NOT_LEADER);
     }
   }
 }
