@@ -67,11 +67,7 @@ final class NodeServices implements ReplicationHost.Listener {
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(
-            environment,
-            maps,
-            replication,
-            new HostedShards(environment, shards),
-            config.controllerOptions());
+            environment, maps, replication, new HostedShards(shards), config.controllerOptions());
   }
 
   private static Environment confineToCluster(Environment environment, long clusterId) {

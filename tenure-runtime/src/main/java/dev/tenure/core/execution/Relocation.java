@@ -1,5 +1,6 @@
 package dev.tenure.core.execution;
 
+import dev.tenure.core.cache.ContextHome;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.ownership.OwnershipGraph;
@@ -35,8 +36,9 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
     return cause == null ? writer : cause.writeTo(writer);
   }
 
-  /** Moves {@code keys}, of which owners precede their members, and returns how many moved. */
-  int moveContexts(List<ContextKey> keys, Transaction transaction, OwnershipGraph graph) {
+  /** Moves {@code keys}, of which owners precede their members, and returns their new homes. */
+  List<ContextHome> moveContexts(
+      List<ContextKey> keys, Transaction transaction, OwnershipGraph graph) {
     Records records = new Records(transaction, graph);
     List<ContextUnits> roots = new ArrayList<>();
     transaction.forEachBatchingMisses(
@@ -52,7 +54,7 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
             }
           }
         });
-    int movedCount =
+    var _ =
         new ContextMover(transaction, graph, destinationShard, records)
             .moveContexts(
                 roots, cause == null ? Integer.MAX_VALUE : MAX_DESCENDANTS_PER_ROOT * roots.size());
@@ -60,7 +62,7 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
       // A record outlives a deleted context, and one that is already at its origin.
       keys.forEach(key -> records.source.deleteUnit(key.encode()));
     }
-    return movedCount;
+    return records.newHomes;
   }
 
   /** An operator's move deletes the record, and so cancels a return that has been decided. */
@@ -72,6 +74,7 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
 
   private final class Records implements ContextMover.Policy {
     final ContextUnits source;
+    final List<ContextHome> newHomes = new ArrayList<>();
     private final Transaction transaction;
     private final OwnershipGraph graph;
 
@@ -118,6 +121,7 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
 
     @Override
     public void recordMove(ContextUnits context, ContextKey root) {
+      newHomes.add(new ContextHome(context.getKey(), destinationShard));
       byte[] key = context.getKey().encode();
       Displacement previous = readRecord(context.getKey());
       if (previous != null) {

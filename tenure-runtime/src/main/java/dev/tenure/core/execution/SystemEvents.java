@@ -1,5 +1,6 @@
 package dev.tenure.core.execution;
 
+import dev.tenure.core.cache.ContextHome;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.listing.ContextFilter;
@@ -69,7 +70,12 @@ public final class SystemEvents {
     return Invocation.ofSystemEvent(SystemContexts.DISPLACEMENTS, RELOCATE, arguments).encode();
   }
 
-  /** Returns how many contexts a move with {@code result} moved. */
+  /** Returns the new homes of the contexts that a relocation with {@code result} moved. */
+  public static List<ContextHome> decodeNewHomes(byte[] result) {
+    return new ByteReader(result).readList(ContextHome::readFrom);
+  }
+
+  /** Returns how many contexts a move or a relocation with {@code result} moved. */
   public static int decodeMovedCount(byte[] result) {
     return new ByteReader(result).readVarInt();
   }
@@ -298,9 +304,9 @@ public final class SystemEvents {
 
   private static byte[] relocateContexts(
       ByteReader arguments, Transaction transaction, OwnershipGraph graph) {
-    int movedCount =
+    List<ContextHome> newHomes =
         Relocation.readFrom(arguments)
             .moveContexts(arguments.readList(ContextKey::readFrom), transaction, graph);
-    return new ByteWriter().writeVarInt(movedCount).toByteArray();
+    return new ByteWriter().writeList(newHomes, ContextHome::writeTo).toByteArray();
   }
 }

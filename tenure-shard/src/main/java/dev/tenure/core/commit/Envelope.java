@@ -4,6 +4,7 @@ import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.cache.Census;
+import dev.tenure.core.cache.ContextHome;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.codec.ByteReader;
@@ -25,6 +26,7 @@ import dev.tenure.core.commit.ShardMessage.Granted;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
@@ -68,7 +70,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     FOLLOW_UP_HAND_BACK,
     SNAPSHOT_STEP,
     GATHER,
-    SHARE_REPORT
+    SHARE_REPORT,
+    MOVED
   }
 
   private static final Type[] TYPES = Type.values();
@@ -171,6 +174,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               ShareKey.readFrom(reader),
               reader.readEnum(ShareReport.Kind.values()),
               reader.readVarLong());
+      case MOVED ->
+          new Moved(reader.readList(ContextHome::readFrom), reader.readList(ContextKey::readFrom));
       case NOT_LEADER -> new NotLeader();
     };
   }
@@ -302,6 +307,11 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeVarLong(gather.precedence())
               .writeList(gather.contexts(), ContextKey::writeTo)
               .writeList(gather.partners(), ContextKey::writeTo);
+      case Moved moved ->
+          writer
+              .writeEnum(Type.MOVED)
+              .writeList(moved.newHomes(), ContextHome::writeTo)
+              .writeList(moved.contended(), ContextKey::writeTo);
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.cache.Census;
+import dev.tenure.core.cache.ContextHome;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.store.StorageLevel;
@@ -186,6 +187,12 @@ public sealed interface ShardMessage {
       EXHAUSTED
     }
   }
+
+  /**
+   * Tells every shard the {@code newHomes} of busy contexts, and which of them have moved because
+   * they are {@code contended}. It is only a hint.
+   */
+  record Moved(List<ContextHome> newHomes, List<ContextKey> contended) implements ShardMessage {}
 
   /** The sender has a replica of the addressed shard, and its storage is at {@code level}. */
   record StorageReport(StorageLevel level) implements ShardMessage {}

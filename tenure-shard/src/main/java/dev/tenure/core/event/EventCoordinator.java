@@ -11,6 +11,7 @@ import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.commit.ShardMessage.HandDown;
+import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.read.SnapshotReads;
@@ -181,6 +182,13 @@ public final class EventCoordinator {
 
   public void handleContended(Contended notice) {
     contendedUnits.renewMark(notice, leader.getNowNs());
+  }
+
+  /** Corrects the cached routes, so that no plan has to fail at the contexts' former shard. */
+  public void handleMoved(Moved notice) {
+    notice.newHomes().forEach(nodeState::recordMove);
+    // Each node would otherwise hold these across round trips until it has queued too.
+    notice.contended().forEach(context -> handleContended(new Contended(context, UnitKeys.HEADER)));
   }
 
   /** Returns the state to hand down for {@code carry}, apart from what {@code grant} carries. */

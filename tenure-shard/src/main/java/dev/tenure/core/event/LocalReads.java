@@ -35,9 +35,11 @@ public final class LocalReads {
     AccessTable table = leader.getAccessTable();
     // Every run has also read the application's version.
     this.freeContexts =
-        context ->
-            table.isReadableWithoutClaims(context)
-                && table.isReadableWithoutClaims(SystemContexts.APPLICATION);
+        context -> {
+          relocation.recordUnclaimedRead(context);
+          return table.isReadableWithoutClaims(context)
+              && table.isReadableWithoutClaims(SystemContexts.APPLICATION);
+        };
   }
 
   /** Adds {@code read}, whose run was in the current task, and which confirms with {@code end}. */

@@ -1,20 +1,18 @@
 package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.ShardMessage.Contended;
+import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -29,6 +27,8 @@ final class MoveQueue {
 
   private static final int MAX_ROOTS_PER_MOVE = 16;
 
+  private static final int MAX_SPLIT_DESCENDANTS = 2_048;
+
   /** A batch takes no further root once its roots have this size. */
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -42,13 +42,18 @@ final class MoveQueue {
 
   /** Why contexts move. Each kind has a counter. */
   enum Kind {
-    GATHERED,
-    SPREAD,
-    ATTRACTED,
-    RETURNED;
+    GATHERED("relocation.gathered_contexts"),
+    SPREAD("relocation.spread_contexts"),
+    ATTRACTED("relocation.attracted_contexts"),
+    RETURNED("relocation.returned_contexts"),
 
-    String getCounterName() {
-      return "relocation." + name().toLowerCase(Locale.ROOT) + "_contexts";
+    /** The only kind that has no way back. */
+    SPLIT("placement.contexts_split_off");
+
+    final String counterName;
+
+    Kind(String counterName) {
+      this.counterName = counterName;
     }
   }
 
@@ -56,6 +61,12 @@ final class MoveQueue {
   private record Goal(Kind kind, Relocation relocation) {
     boolean isGathering() {
       return kind == Kind.GATHERED;
+    }
+
+    byte[] encodeMove(List<ContextKey> roots) {
+      return kind == Kind.SPLIT
+          ? SystemEvents.encodeMove(roots, relocation.destinationShard(), MAX_SPLIT_DESCENDANTS)
+          : SystemEvents.encodeRelocation(relocation, roots);
     }
   }
 
@@ -123,7 +134,7 @@ final class MoveQueue {
   private void startMove(Goal goal, List<ContextKey> roots) {
     runningCount++;
     mover.startMove(
-        SystemEvents.encodeRelocation(goal.relocation(), roots),
+        goal.encodeMove(roots),
         result -> {
           runningCount--;
           if (result == null) {
@@ -133,20 +144,20 @@ final class MoveQueue {
             leader
                 .getEnvironment()
                 .counters()
-                .getCounter(goal.kind().getCounterName())
+                .getCounter(goal.kind().counterName)
                 .add(SystemEvents.decodeMovedCount(result));
             roots.forEach(movingContexts::remove);
-            if (goal.isGathering()) {
-              roots.forEach(this::announceContention);
+            if (goal.isGathering() || goal.kind() == Kind.SPREAD) {
+              announceMove(
+                  new Moved(
+                      SystemEvents.decodeNewHomes(result), goal.isGathering() ? roots : List.of()));
             }
           }
           leader.scheduleTask(0, this::startMoves);
         });
   }
 
-  /** Each node would otherwise hold {@code context} across round trips until it has queued too. */
-  private void announceContention(ContextKey context) {
-    Contended notice = new Contended(context, UnitKeys.HEADER);
+  private void announceMove(Moved notice) {
     for (int shard = 0; shard < leader.getLinks().getShardCount(); shard++) {
       leader.sendMessage(shard, notice, Urgency.SOON);
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Contention gathers, load without contention spreads, and a context that one other shard uses
  * most follows it. Each move stores its way back, and {@link Returns} takes it once the contexts
- * are cold.
+ * are cold. A shard that has outgrown the others gives subtrees away for good.
  */
 public final class RelocationController {
   /** Runs a system event on this shard, ahead of every queue. */
@@ -31,6 +31,7 @@ public final class RelocationController {
   private final Gathering gathering;
   private final Spreading spreading;
   private final Affinity affinity;
+  private final Splitting splitting;
   private final Returns returns;
 
   public RelocationController(
@@ -44,6 +45,7 @@ public final class RelocationController {
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
     this.spreading = new Spreading(leader, moves, splitter);
     this.affinity = new Affinity(leader, nodeState.getCache(), moves);
+    this.splitting = new Splitting(leader, moves);
     this.returns = new Returns(leader, moves);
     if (leader.getOptions().relocatesContexts()) {
       returns.startPeriod();
@@ -71,9 +73,18 @@ public final class RelocationController {
 
   /** Reports a read of {@code target} that has claimed nothing. */
   public void recordLocalRead(ContextKey target) {
-    returns.recordRead(target);
     spreading.recordOwnEvent();
     affinity.recordLocalRead(target);
+  }
+
+  /** Reports each {@code context} that such a read has used. */
+  public void recordUnclaimedRead(ContextKey context) {
+    returns.recordRead(context);
+  }
+
+  /** Starts to move {@code byteCount} bytes to {@code destinationShard}, unless a split runs. */
+  public void splitShard(int destinationShard, long byteCount) {
+    splitting.startSplit(destinationShard, byteCount);
   }
 
   public void recordObstacle(Obstacle obstacle) {

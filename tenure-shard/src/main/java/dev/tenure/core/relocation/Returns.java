@@ -60,8 +60,8 @@ final class Returns {
     }
   }
 
-  void recordRead(ContextKey target) {
-    Group group = groups.get(target);
+  void recordRead(ContextKey context) {
+    Group group = groups.isEmpty() ? null : groups.get(context);
     if (group != null && !group.cause.isGathering()) {
       group.useCount++;
     }

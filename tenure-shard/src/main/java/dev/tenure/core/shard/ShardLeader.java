@@ -30,6 +30,7 @@ import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.commit.ShardMessage.HandBack;
 import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
+import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
@@ -216,6 +217,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
+      case Moved moved -> events.handleMoved(moved);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case ShareReport report -> events.getShares().handleReport(report);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
@@ -247,6 +249,11 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     if (followUps != null) {
       followUps.onLeaderChanged(shard);
     }
+  }
+
+  /** Moves about {@code byteCount} bytes of small subtrees to {@code destinationShard}. */
+  public void splitShard(int destinationShard, long byteCount) {
+    events.getRelocation().splitShard(destinationShard, byteCount);
   }
 
   void submitSystemEvent(byte[] payload, boolean isExclusive, Consumer<EventOutcome> callback) {

@@ -41,6 +41,15 @@ public final class NodeState {
     shardLayout = layout;
   }
 
+  /** Makes later runs look for a context that has moved at its new {@code home}. */
+  public void recordMove(ContextHome home) {
+    if (getLedStore(home.shard()) == null) {
+      cache.moveCopy(home.context(), home.shard());
+    } else {
+      cache.forgetContext(home.shard(), home.context());
+    }
+  }
+
   public UnitCache getCache() {
     return cache;
   }

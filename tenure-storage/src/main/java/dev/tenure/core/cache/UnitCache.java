@@ -155,6 +155,15 @@ public final class UnitCache {
     }
   }
 
+  /** Keeps the copy of {@code context}, which has moved to {@code shard}, as its copy there. */
+  public void moveCopy(ContextKey context, int shard) {
+    int hashShard = context.getHashShard(hashShardCount);
+    copies.moveHomeCopy(context, shard);
+    if (shard != hashShard && openCursor(hashShard, context).getByteCount() > 0) {
+      putValue(hashShard, context, UnitKeys.HEADER, new Header.Forward(shard).encode());
+    }
+  }
+
   /** Applies the effects of a committed event to those of its units that are cached. */
   public void applyEffects(ContextClaims claims) {
     if (claims.affectsCache()) {

@@ -131,6 +131,24 @@ public final class CopyStore {
     }
   }
 
+  /** Makes the home copy of {@code context}, if there is one, its copy at {@code shard}. */
+  public void moveHomeCopy(ContextKey context, int shard) {
+    if (copy.moveToHome(context) == shard) {
+      return;
+    }
+    removeCopy(shard, context);
+    copy.moveTo(CopyCursor.HOME, context);
+    long stamp = table.beginWrite();
+    try {
+      long row = findRow();
+      if (row != SlabHeap.NULL) {
+        rows.setAttributes(row, shard << SHARD_SHIFT | HOME_FLAG | getKnownKind(rows, row));
+      }
+    } finally {
+      table.endWrite(stamp);
+    }
+  }
+
   public void removeHomeCopy(ContextKey context) {
     removeCopy(CopyCursor.HOME, context);
   }

@@ -50,6 +50,10 @@ class AffinityTest {
       saleCount++;
       ledger.balance++;
     }
+
+    public long getBalance() {
+      return ledger.balance;
+    }
   }
 
   private final SimulatedCluster cluster =
@@ -70,6 +74,18 @@ class AffinityTest {
     assertThat(cluster.findHomeShard(ledger)).isZero();
     assertThat(client.call(ledger, Ledger::getBalance)).isEqualTo(EVENT_COUNT);
     cluster.checkInvariants();
+  }
+
+  @Test
+  void sharedContextStaysBesideAnOwnerThatOnlyReadsIt() {
+    runEvents(_ -> client.call(second, Branch::recordSale));
+
+    for (int count = 0; count < EVENT_COUNT; count++) {
+      client.call(second, Branch::getBalance);
+      cluster.runFor(Duration.ofNanos(ProtocolOptions.DEFAULT.returnPeriodNs() / 150));
+    }
+
+    assertThat(cluster.findHomeShard(ledger)).isEqualTo(2);
   }
 
   @Test

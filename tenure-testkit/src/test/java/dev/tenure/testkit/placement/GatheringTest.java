@@ -9,6 +9,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.execution.SystemEvents;
@@ -99,6 +100,10 @@ class GatheringTest {
     /** Takes numbers from the first sequence's first two members. */
     public long takeMemberNumbers() {
       return ++first.members.get(0).count + ++first.members.get(1).count;
+    }
+
+    public long readNumbers(Sequence caller) {
+      return caller.count + first.count + second.count;
     }
 
     public long takeBothNumbers(Sequence caller) {
@@ -256,6 +261,30 @@ class GatheringTest {
     gatherSequences(cluster);
 
     assertWritersAreHandedDown(cluster, ISSUER_SHARD);
+  }
+
+  @Test
+  void nodeThatHasCachedTheSequencesSendsNothingToTheirFormerShards() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    Sequence caller = listCallersOnShard(cluster, 0).getFirst();
+    cluster.getClient().call(ISSUER, Issuer::readNumbers, caller);
+    gatherSequences(cluster);
+    cluster.runUntilSettled();
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+    long fetchCount = cluster.getCounters().get("cache.fetches");
+    Address reader = cluster.awaitLeader(0).getAddress();
+    Address home = cluster.awaitLeader(ISSUER_SHARD).getAddress();
+    var _ =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.findShardMessage() instanceof ShardMessage.Prepare
+                    && packet.sender().equals(reader)
+                    && !packet.destination().equals(home));
+
+    cluster.getClient().call(ISSUER, Issuer::readNumbers, caller);
+
+    assertThat(cluster.getCounters()).containsEntry("cache.fetches", fetchCount);
   }
 
   @Test
