@@ -266,13 +266,14 @@ class GatheringTest {
   @Test
   void nodeThatHasCachedTheSequencesSendsNothingToTheirFormerShards() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    Sequence caller = listCallersOnShard(cluster, 0).getFirst();
+    preventCacheWarming(cluster);
+    Sequence caller = listCallersOnShard(cluster, 3).getFirst();
     cluster.getClient().call(ISSUER, Issuer::readNumbers, caller);
     gatherSequences(cluster);
     cluster.runUntilSettled();
     assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
     long fetchCount = cluster.getCounters().get("cache.fetches");
-    Address reader = cluster.awaitLeader(0).getAddress();
+    Address reader = cluster.awaitLeader(3).getAddress();
     Address home = cluster.awaitLeader(ISSUER_SHARD).getAddress();
     var _ =
         cluster
@@ -370,21 +371,33 @@ class GatheringTest {
   @Test
   void contextsReturnAlthoughTheirHostStillCachesThemAtTheirOrigin() {
     SimulatedCluster cluster = startCluster(_ -> {});
-    moveContext(cluster, SECOND, FIRST_SHARD);
+    preventCacheWarming(cluster);
+    List<Ref<Sequence>> contexts =
+        IntStream.range(0, CALLER_COUNT)
+            .mapToObj(index -> Ref.of(Sequence.class, "c" + index))
+            .filter(caller -> cluster.findHomeShard(caller) == 0)
+            .limit(4)
+            .toList();
+    SimulatedNode origin = cluster.awaitLeader(0);
+    assertThat(origin).isNotEqualTo(cluster.awaitLeader(ISSUER_SHARD));
+    for (Ref<Sequence> context : contexts) {
+      cluster.getClient().withShard(ISSUER_SHARD).call(context, Sequence::getCount);
+    }
     cluster.getClient().call(ISSUER, Issuer::takeNumbers);
+    // Unlike the controller, this move announces no new home.
     byte[] move =
         SystemEvents.encodeRelocation(
             new Relocation(ISSUER_SHARD, new Displacement.Cause(1, 1)),
-            List.of(StoredNames.getContextKey(FIRST), StoredNames.getContextKey(SECOND)));
+            contexts.stream().map(StoredNames::getContextKey).toList());
     cluster.runUntilSettled();
-    SimulatedNode origin = cluster.awaitLeader(FIRST_SHARD);
-    origin.execute(() -> origin.getShardHost().submitSystemEvent(FIRST_SHARD, move, _ -> {}));
+    origin.execute(() -> origin.getShardHost().submitSystemEvent(0, move, _ -> {}));
     cluster.runFor(Duration.ofMillis(100));
-    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+    assertThat(contexts).extracting(cluster::findHomeShard).containsOnly(ISSUER_SHARD);
 
     cluster.runFor(RETURN_PERIOD.multipliedBy(2));
 
-    assertHomeShards(cluster, FIRST_SHARD, FIRST_SHARD);
+    cluster.checkInvariants();
+    assertThat(contexts).extracting(cluster::findHomeShard).containsOnly(0);
   }
 
   @Test
@@ -416,6 +429,14 @@ class GatheringTest {
       moveContext(cluster, caller, cluster.getClient().getHashShard(caller));
     }
     return cluster;
+  }
+
+  /** An idle node would refresh its stale copies. */
+  private static void preventCacheWarming(SimulatedCluster cluster) {
+    var _ =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.FetchedPage);
   }
 
   private static void moveContext(SimulatedCluster cluster, Ref<?> context, int shard) {
