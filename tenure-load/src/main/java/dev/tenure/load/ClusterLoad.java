@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ public final class ClusterLoad implements AutoCloseable {
   private final Duration resolveInterval;
   private int retryCount;
   private int maxInFlight = Integer.MAX_VALUE;
+  private Instant startTime = Instant.EPOCH;
 
   ClusterLoad(List<TenureClient> clients, Duration resolveInterval) {
     this.clients = new ArrayList<>(clients);
@@ -61,6 +63,11 @@ public final class ClusterLoad implements AutoCloseable {
     maxInFlight = count;
   }
 
+  /** Makes a later run begin at {@code time}, so that several machines can share a schedule. */
+  public void setStartTime(Instant time) {
+    startTime = time;
+  }
+
   /**
    * Runs {@code workload}. Unknown outcomes are resolved periodically during the run, before they
    * expire, and for up to {@code resolveTimeout} after it.
@@ -78,7 +85,8 @@ public final class ClusterLoad implements AutoCloseable {
     Thread resolver =
         Thread.ofPlatform().name("load-resolver").start(() -> resolvePeriodically(recording));
     try {
-      OpenLoopDriver.recordRun(recording, senders, retryCount, maxInFlight, progressOutput);
+      OpenLoopDriver.recordRun(
+          recording, senders, retryCount, maxInFlight, startTime, progressOutput);
     } finally {
       resolver.interrupt();
       resolver.join();

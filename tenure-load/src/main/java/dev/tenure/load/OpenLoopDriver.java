@@ -7,6 +7,7 @@ import dev.tenure.client.Outcome;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -48,7 +49,11 @@ public final class OpenLoopDriver {
   private volatile @Nullable Throwable failure;
 
   private OpenLoopDriver(
-      Recording recording, int retryCount, int maxInFlight, PrintWriter progressOutput) {
+      Recording recording,
+      int retryCount,
+      int maxInFlight,
+      Instant startTime,
+      PrintWriter progressOutput) {
     this.workload = recording.getWorkload();
     this.recording = recording;
     this.retryCount = retryCount;
@@ -60,7 +65,8 @@ public final class OpenLoopDriver {
     // Collect what loading the workload left behind now, and not during the run.
     System.gc();
     long startUs = workload.getRequestCount() == 0 ? 0 : Math.min(0, workload.getScheduledUs(0));
-    this.zeroNs = System.nanoTime() + MICROSECONDS.toNanos(START_DELAY_US - startUs);
+    long delayUs = Math.max(START_DELAY_US, Instant.now().until(startTime, ChronoUnit.MICROS));
+    this.zeroNs = System.nanoTime() + MICROSECONDS.toNanos(delayUs - startUs);
     printSchedule(progressOutput);
     this.progress = new ProgressDisplay(progressOutput, workload.getRequestCount());
   }
@@ -80,7 +86,7 @@ public final class OpenLoopDriver {
       Workload workload, List<RequestSender> senders, PrintWriter progressOutput)
       throws InterruptedException {
     Recording recording = new Recording(workload);
-    recordRun(recording, senders, 0, Integer.MAX_VALUE, progressOutput);
+    recordRun(recording, senders, 0, Integer.MAX_VALUE, Instant.EPOCH, progressOutput);
     return recording;
   }
 
@@ -94,25 +100,29 @@ public final class OpenLoopDriver {
         List.of(sender),
         0,
         Integer.MAX_VALUE,
+        Instant.EPOCH,
         new PrintWriter(Writer.nullWriter()));
   }
 
   /**
    * Like {@link #run}, for a caller that needs the recording during the run. With a {@code
    * retryCount}, the senders must be thread-safe. A request that is due waits while {@code
-   * maxInFlight} others have no outcome.
+   * maxInFlight} others have no outcome. The run begins at {@code startTime}, or at once if that
+   * has passed.
    */
   static void recordRun(
       Recording recording,
       List<RequestSender> senders,
       int retryCount,
       int maxInFlight,
+      Instant startTime,
       PrintWriter progressOutput)
       throws InterruptedException {
     if (senders.isEmpty()) {
       throw new IllegalArgumentException("senders must not be empty");
     }
-    OpenLoopDriver driver = new OpenLoopDriver(recording, retryCount, maxInFlight, progressOutput);
+    OpenLoopDriver driver =
+        new OpenLoopDriver(recording, retryCount, maxInFlight, startTime, progressOutput);
     for (int index = 0; index < senders.size(); index++) {
       driver.startSender(senders.get(index), index, senders.size());
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.tenure.client.Outcome;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,7 @@ class OpenLoopDriverTest {
                         : new Outcome.Committed<>(index, 1),
                 CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
 
-    OpenLoopDriver.recordRun(recording, List.of(sender), retryCount, 1, NO_OUTPUT);
+    OpenLoopDriver.recordRun(recording, List.of(sender), retryCount, 1, Instant.EPOCH, NO_OUTPUT);
 
     assertThat(attemptCount).hasValue(expectedCount);
     assertThat(recording.getReportedKind(0)).isEqualTo(expectedKind);
@@ -78,7 +79,7 @@ class OpenLoopDriverTest {
           return CompletableFuture.completedFuture(new Outcome.Refused<>("overloaded"));
         };
 
-    OpenLoopDriver.recordRun(recording, List.of(sender), 3, 1, NO_OUTPUT);
+    OpenLoopDriver.recordRun(recording, List.of(sender), 3, 1, Instant.EPOCH, NO_OUTPUT);
 
     assertThat(attemptCount).hasValue(1);
   }
@@ -102,7 +103,7 @@ class OpenLoopDriverTest {
               CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS));
         };
 
-    OpenLoopDriver.recordRun(recording, List.of(sender), 0, 3, NO_OUTPUT);
+    OpenLoopDriver.recordRun(recording, List.of(sender), 0, 3, Instant.EPOCH, NO_OUTPUT);
 
     assertThat(peakCount).hasValue(3);
     assertThat(recording.getResult(29)).isEqualTo(29);

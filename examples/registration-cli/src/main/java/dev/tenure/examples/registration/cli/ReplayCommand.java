@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,6 +77,12 @@ final class ReplayCommand implements Callable<Integer> {
       description = "How long to look up unknown outcomes after the run.")
   int resolveTimeoutSeconds = 300;
 
+  @Option(
+      names = "--start-time",
+      paramLabel = "INSTANT",
+      description = "Begin at this time, such as 2030-01-31T09:00:00Z. By default, at once.")
+  Instant startTime = Instant.EPOCH;
+
   private final PrintWriter out;
   private final PrintWriter err;
 
@@ -103,6 +110,7 @@ final class ReplayCommand implements Callable<Integer> {
           summaryFile == null ? null : output.stageReplacement(summaryFile, SUMMARY_PREFIX);
       load.setRetryCount(retryCount);
       load.setMaxInFlight(maxInFlight);
+      load.setStartTime(startTime);
       Recording recording =
           load.run(
               trace,
