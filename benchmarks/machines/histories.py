@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 BUCKETS_PER_DOUBLING = 32
+VERSIONS_FILE = "backup-versions.json"
 RECORD_PATTERN = re.compile(
     rb'\{"index":(\d+)(,"operation":"(\w+)","args":\[(.*?)\]),"scheduled_us":(\d+),"sent_us":(\d+),'
     rb'"completed_us":(\d+)(,"outcome":"(\w+)".*)',
@@ -73,6 +74,30 @@ def convert_history(file: Path, first_index: int, load_us: int, shift_us: int, h
     return counts
 
 
+def save_acknowledged_versions(history_file: Path, end_us: float, versions_file: Path) -> None:
+    """Write each student's highest version that a write had returned by end_us."""
+    versions: Counter[str] = Counter()
+    with open(history_file, "rb") as history:
+        for record in (json.loads(line) for line in history if b'"get_' not in line):
+            if record["outcome"] == "committed" and record["completed_us"] < end_us:
+                versions[record["args"][0]] = max(versions[record["args"][0]], record["result"]["version"])
+    versions_file.write_text(json.dumps(versions))
+
+
+def check_restored_state(versions_file: Path, workload_directory: Path, export_directory: Path) -> None:
+    """The state must be consistent, and have every write that was acknowledged before the backup."""
+    versions = Counter(json.loads(versions_file.read_text()))
+    write_count = versions.total()
+    with open(export_directory / "students.csv") as students:
+        versions -= Counter({row["student_id"]: int(row["version"]) for row in csv.DictReader(students)})
+    print(
+        f"{'FAIL' if versions else 'PASS'}: {versions.total()} of {write_count} acknowledged writes are missing",
+        flush=True,
+    )
+    program = workload_directory.parent / "programs/bin/registration"
+    subprocess.run([program, "check", workload_directory / "catalog", export_directory])
+
+
 def main() -> None:
     state_file, directory, workload_directory, results_directory = map(Path, sys.argv[1:])
     state = json.loads(state_file.read_text())
@@ -82,12 +107,13 @@ def main() -> None:
         for label, load in state["loads"].items()
         for index, sender in zip(state["senders"], load["senders"])
     ]
+    origin_time = min((load["start_time"] for load in state["loads"].values()), default=0) - 1
     counts_by_label: dict[str, Counter] = {label: Counter() for label in state["loads"]}
     with ProcessPoolExecutor() as pool:
         first_index, tasks = 0, []
         line_counts = list(pool.map(count_lines, [file for _, file, _, _ in parts]))
         for (label, file, start_time, zero_time), line_count in zip(parts, line_counts):
-            offsets_us = (max(0, round((zero_time - time) * 1e6)) for time in (start_time, parts[0][2] - 1))
+            offsets_us = (max(0, round((zero_time - time) * 1e6)) for time in (start_time, origin_time))
             tasks.append((label, pool.submit(convert_history, file, first_index, *offsets_us, hot_sections)))
             first_index += line_count
         for label, task in tasks:
@@ -100,7 +126,14 @@ def main() -> None:
             with open(f"{file}.part", "rb") as part:
                 shutil.copyfileobj(part, history)
             Path(part.name).unlink()
-    if parts and (directory / "export").exists():
+    if (directory / "backup-times").exists():
+        backup_time = json.loads((directory / "backup-times").read_text())[0]
+        save_acknowledged_versions(Path(history.name), (backup_time - origin_time) * 1e6, directory / VERSIONS_FILE)
+    if state["restore"]:
+        check_restored_state(
+            directory.parent / state["restore"] / VERSIONS_FILE, workload_directory, directory / "export"
+        )
+    elif (directory / "export").exists():
         checker = Path(__file__).resolve().parents[1] / "tools/check_history.py"
         subprocess.run([sys.executable, checker, workload_directory / "catalog", history.name, directory / "export"])
     Path(history.name).unlink()

@@ -91,7 +91,7 @@ class Host:
             shutil.copyfileobj(response, target)
 
     def measure_clock_offset(self, index: int) -> float:
-        """Return the seconds to add to this machine's clock to get that of machine index, less the least one-way delay."""
+        """Return the clock of machine index minus this machine's, in seconds, less the least one-way delay."""
         samples = []
         for _ in range(40):
             with urllib.request.urlopen(self.format_url(index, "time")) as response:

@@ -99,7 +99,9 @@ def install_programs(host: Host, options: argparse.Namespace) -> None:
     host.stop_process("file-server")
     time.sleep(0.1)
     command = [sys.executable, SOURCE_DIRECTORY / "file_server.py", host.listen_address or host.format_name()]
-    host.start_process("file-server", [*command, host.file_port, host.shared_directory], host.work_directory / "http.log")
+    host.start_process(
+        "file-server", [*command, host.file_port, host.shared_directory], host.work_directory / "http.log"
+    )
 
 
 def start_cluster(host: Host, options: argparse.Namespace) -> None:
@@ -112,6 +114,7 @@ def start_cluster(host: Host, options: argparse.Namespace) -> None:
     cluster.records_directory.mkdir(parents=True)
     cluster.shared_directory.mkdir()
     settings = ("servers", "senders", "controller", "workload", "port", "node_options", "trace_ratio", "tunnel")
+    settings += ("restore",)
     seeds = [f"{host.format_name(index)}:{options.port}" for index in options.servers[:SEED_COUNT]]
     cluster.state = {key: getattr(options, key) for key in settings} | {
         "index": host.index,
@@ -151,7 +154,7 @@ def send_load(cluster: Cluster, options: argparse.Namespace) -> None:
         results = [host.wait_for_value(index, f"{prefix}.sent") for index in state["senders"]]
         state["loads"][options.label] = {"steps": options.steps, "start_time": start_time, "senders": results}
         cluster.save_state()
-        print(prefix, f"started at {start_time:.1f};", results[0]["summary"])
+        print(f"{prefix} from {start_time:.1f}, first sender:", results[0]["summary"], flush=True)
     elif state["role"] == "sender":
         trace_file, log_file = host.work_directory / "trace.csv", cluster.records_directory / f"{options.label}.log"
         share = (state["senders"].index(host.index), len(state["senders"]))
@@ -165,7 +168,7 @@ def send_load(cluster: Cluster, options: argparse.Namespace) -> None:
         clock_offset = host.measure_clock_offset(state["controller"])
         history_file = host.shared_directory / f"{prefix}.history"
         command = [host.programs_directory / "bin/registration", "replay", "--cluster", cluster.descriptor, trace_file]
-        command += ["--history", history_file, "--resolve-timeout", 90]
+        command += ["--history", history_file, "--resolve-timeout", 90, *options.replay_options.split()]
         command += ["--start-time", datetime.fromtimestamp(start_time - clock_offset, timezone.utc).isoformat()]
         host.start_process("replay", command, log_file).wait()
         log = log_file.read_text()
@@ -173,7 +176,8 @@ def send_load(cluster: Cluster, options: argparse.Namespace) -> None:
             sys.exit(log[-1500:])
         subprocess.run(["zstd", "-1", "-q", "-T4", "--rm", history_file], check=True)
         zero_time = datetime.fromisoformat(re.search(r"Time zero is (\S+),", log)[1]).timestamp() + clock_offset
-        result = {"zero_time": zero_time, "clock_offset": clock_offset, "summary": " ".join(log[-500:].split())}
+        summary = " ".join(" ".join(re.findall(r"^(?:outcomes|latency) .*", log, re.MULTILINE)).split())
+        result = {"zero_time": zero_time, "clock_offset": clock_offset, "summary": summary}
         host.publish_value(f"{prefix}.sent", result)
 
 
@@ -185,7 +189,7 @@ def finish_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
         (cluster.records_directory / "status.json").write_text(json.dumps(status))
         print("problems:", status["problems"][:3])
         if not options.skip_export:
-            cluster.run_timed("export", "registration", "export", cluster.shared_directory / "export")
+            cluster.run_timed("export", "registration", "export", "--by-events", cluster.shared_directory / "export")
         host.publish_value(f"{cluster.name}/finished")
         for label in state["loads"]:
             for index in state["senders"]:
@@ -194,8 +198,11 @@ def finish_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
         command = ["flock", host.work_directory, "nice", sys.executable, SOURCE_DIRECTORY / "histories.py"]
         command += [cluster.state_file, cluster.shared_directory, host.work_directory / state["workload"]]
         (host.results_directory / cluster.name).mkdir(parents=True, exist_ok=True)
-        host.start_process("analysis", [*command, host.results_directory / cluster.name],
-                           host.results_directory / cluster.name / "check.txt")
+        host.start_process(
+            "analysis",
+            [*command, host.results_directory / cluster.name],
+            host.results_directory / cluster.name / "check.txt",
+        )
     else:
         try:
             host.wait_for_value(state["controller"], f"{cluster.name}/finished")
@@ -228,12 +235,14 @@ def restart_node(cluster: Cluster, options: argparse.Namespace) -> None:
         cluster.start_sampler()
 
 
-def take_backup(cluster: Cluster, _: argparse.Namespace) -> None:
+def take_backup(cluster: Cluster, options: argparse.Namespace) -> None:
     """Back up to the controller's disk. It may run beside a load."""
     if cluster.state["role"] == "controller":
         start_time = time.time()
-        arguments = ("backup", "--cluster", cluster.descriptor, cluster.shared_directory / "backup")
+        arguments = ("backup", "--cluster", cluster.descriptor, "--max-pause-ms", options.max_pause_ms)
+        arguments += (cluster.shared_directory / "backup",)
         output = cluster.host.run_program(cluster.records_directory / "backup.log", "tenure", *arguments)
+        cluster.host.publish_value(f"{cluster.name}/backup-times", [start_time, time.time()])
         print(f"backup from {start_time:.1f}: {time.time() - start_time:.1f} s;", output)
 
 
@@ -245,8 +254,9 @@ def stop_processes(host: Host, _: argparse.Namespace) -> None:
 
 
 def parse_range(text: str) -> list[int]:
-    first, _, last = text.partition("-")
-    return list(range(int(first), int(last or first) + 1))
+    """'1,3-5' is 1, 3, 4 and 5."""
+    bounds = (part.split("-") for part in text.split(","))
+    return [index for bound in bounds for index in range(int(bound[0]), int(bound[-1]) + 1)]
 
 
 def run_cluster_step(function: Callable, host: Host, options: argparse.Namespace) -> None:
@@ -290,11 +300,12 @@ def create_parser() -> argparse.ArgumentParser:
     step = add_step("load", send_load)
     step.add_argument("label")
     step.add_argument("steps", type=parse_steps, help="THOUSANDS_PER_SECOND:SECONDS,...")
+    step.add_argument("--replay-options", default="")
     step.add_argument("--start-time", type=float, default=0, help="the earliest start, in Unix time")
     step = add_step("restart", restart_node)
     step.add_argument("--down-seconds", type=float, default=0.2)
     step.add_argument("--empty", action="store_true", help="delete the data directory")
-    add_step("backup", take_backup)
+    add_step("backup", take_backup).add_argument("--max-pause-ms", type=int, default=50)
     add_step("save", save_records)
     add_step("finish", finish_cluster).add_argument("--skip-export", action="store_true")
     add_step("stop", stop_processes, False)
@@ -304,7 +315,13 @@ def create_parser() -> argparse.ArgumentParser:
 def main() -> None:
     options = create_parser().parse_args()
     host = Host(
-        options.index, options.host_format, options.listen, options.file_port, options.work, options.data, options.results
+        options.index,
+        options.host_format,
+        options.listen,
+        options.file_port,
+        options.work,
+        options.data,
+        options.results,
     )
     try:
         options.function(host, options)

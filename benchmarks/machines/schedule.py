@@ -21,7 +21,9 @@ def generate_arrival_times_us(steps: Steps, rng: random.Random) -> Iterator[int]
             yield int(time_us)
 
 
-def write_sender_trace(source_file: Path, first_row: int, steps: Steps, share: tuple[int, int], target_file: Path) -> int:
+def write_sender_trace(
+    source_file: Path, first_row: int, steps: Steps, share: tuple[int, int], target_file: Path
+) -> int:
     """Give the rows from first_row on Poisson arrival times, write one sender's, and return the next unused row.
 
     share is the sender's index and the sender count. All of a student's requests go to one sender, and so use one

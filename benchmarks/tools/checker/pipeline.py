@@ -41,7 +41,10 @@ def run_checks(
     violations = Violations()
     catalog = read_catalog(catalog_directory)
     worker_count = min(
-        os.cpu_count() or 1, MAX_WORKER_COUNT, 1 + history_path.stat().st_size // HISTORY_BYTES_PER_WORKER
+        os.cpu_count() or 1,
+        MAX_WORKER_COUNT,
+        catalog.compute_max_fork_count(),
+        1 + history_path.stat().st_size // HISTORY_BYTES_PER_WORKER,
     )
     # Forked workers inherit the catalog and the key of hash().
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), set_worker_catalog, (catalog,)) as pool:

@@ -78,7 +78,7 @@ def sample_rounds(traffic: Traffic, rate: float, start_seconds: float, end_secon
     """Yield every group's requests for consecutive intervals. The next round runs while the caller has one."""
     model = traffic.sampler.model
     student_count = len(traffic.sampler.catalog.students)
-    group_count = max(1, min(MAX_GROUP_COUNT, student_count // MIN_GROUP_SIZE))
+    group_count = max(1, min(MAX_GROUP_COUNT, student_count // MIN_GROUP_SIZE, model.catalog.compute_max_fork_count()))
     round_seconds = REQUESTS_PER_STUDENT_AND_ROUND * student_count / rate
     round_count = math.ceil((end_seconds - start_seconds) / round_seconds)
     boundaries = [min(end_seconds, start_seconds + index * round_seconds) for index in range(round_count + 1)]

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Iterator
+from itertools import chain
 
 from registration.catalog import Catalog, Department, Section
 
@@ -45,6 +46,9 @@ class Traffic:
     ) -> None:
         self.rng = rng
         self.read_share = 0.0
+        self.warmup_rate_share = 1.0
+        self.unchecked_enroll_percent = 5
+        self.section_weights = section_weights
         self.department_sampler = WeightedSampler(list(shares), list(shares.values()), rng)
         self.sampler = RequestSampler(catalog, section_weights, rng)
         for _ in range(round(INITIAL_ENROLLMENTS_PER_STUDENT * len(catalog.students))):
@@ -63,10 +67,14 @@ class Traffic:
                 sampler.sample_swap_within_department,
                 sampler.sample_drop,
             ],
-            [50, 5, 8.75, 8.75, 17.5, 10],
+            [55 - self.unchecked_enroll_percent, self.unchecked_enroll_percent, 8.75, 8.75, 17.5, 10],
             self.rng,
         )
-        for time_us in generate_arrival_times(self.rng, rate, start_seconds, end_seconds):
+        steps = [(rate, start_seconds, end_seconds)]
+        if self.warmup_rate_share != 1:
+            warmup_step = (rate * self.warmup_rate_share, start_seconds, min(0, end_seconds))
+            steps = [warmup_step, (rate, max(0, start_seconds), end_seconds)]
+        for time_us in chain.from_iterable(generate_arrival_times(self.rng, *step) for step in steps):
             department = self.department_sampler.sample_item()
             if self.read_share and self.rng.random() < self.read_share:
                 yield time_us, sampler.sample_read(department)

@@ -34,6 +34,25 @@ public class AdminConnection implements ClusterConnection {
     return results;
   }
 
+  @Override
+  public Pipeline openPipeline(String name) {
+    SortedMap<Integer, AdminResult> arrivedResults = new TreeMap<>();
+    return commands -> {
+      commands.forEach((shard, arguments) ->
+          client.sendAdminCommand(
+              shard, name, arguments, result -> arrivedResults.put(shard, result)));
+      cluster.runUntil(() -> !arrivedResults.isEmpty(), name + " has a result");
+      SortedMap<Integer, AdminResult> results = new TreeMap<>(arrivedResults);
+      arrivedResults.clear();
+      return results;
+    };
+  }
+
+  @Override
+  public long getNowNs() {
+    return cluster.getSimulation().getNowNs();
+  }
+
   /**
    * Ends the forced recoveries, as {@code tenure recover} does once every shard has a leader.
    * Returns the damage that it has found, by context.

@@ -7,10 +7,13 @@ import dev.tenure.core.environment.Message;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -28,8 +31,14 @@ public final class BackupClient {
   private static final int MAX_CUT_ATTEMPTS = 30;
   private static final int MAX_SHARD_FAILURES = 8;
 
-  /** Bounds the pages in flight, during whose transfer the other streams must not expire. */
-  private static final int MAX_CONCURRENT_READS = 16;
+  /** Bounds the memory of the pages in flight. */
+  private static final int MAX_CONCURRENT_READS = 32;
+
+  /** How often a stream that is current is read while others are not, which bounds its backlog. */
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** On a slow link, a stream may wait for its turn for longer than its idle timeout. */
+  private static final long KEEP_ALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -38,6 +47,8 @@ public final class BackupClient {
   private final long backupId;
   private final int maxPauseMs;
   private final List<ShardStream> streams;
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private volatile long currentShardCount;
 
   /** The client's end of a {@link BackupStream}. */
   private static final class ShardStream {
@@ -47,6 +58,15 @@ public final class BackupClient {
     long nextSequence;
     long endPosition = Long.MAX_VALUE;
     int failureCount;
+    boolean isReading;
+    long lastReadNs;
+    long lastCommandNs;
+
+    /** Whether the last page was complete. */
+    boolean isCurrent;
+
+    /** Whether the last page was full, so that the leader's backlog may be growing. */
+    boolean isLagging;
 
     ShardStream(int shard) {
       this.shard = shard;
@@ -100,11 +120,15 @@ public final class BackupClient {
     }
   }
 
+  /** Returns a line of text for an operator. Any thread may call it. */
+  public String describeProgress() {
+    return "Copied %d MiB; %d of %d shards are current."
+        .formatted(copiedBytes.get() >> 20, currentShardCount, streams.size());
+  }
+
   private void copyShards() throws IOException {
     streams.forEach(stream -> stream.endPosition = Long.MAX_VALUE);
-    do {
-      openStreams();
-    } while (!readPages() || !areAllOpen());
+    readUntilCurrent(/* isCutFixed= */ false);
   }
 
   private boolean tryFixCut() throws IOException {
@@ -125,10 +149,7 @@ public final class BackupClient {
   }
 
   private boolean tryReadToCut() throws IOException {
-    boolean isComplete = false;
-    while (!isComplete && areAllOpen()) {
-      isComplete = readPages();
-    }
+    readUntilCurrent(/* isCutFixed= */ true);
     return areAllOpen();
   }
 
@@ -141,6 +162,9 @@ public final class BackupClient {
     for (ShardStream stream : streams) {
       if (!stream.isOpen) {
         writer.restartShard(stream.shard);
+        stream.isCurrent = false;
+        stream.lastCommandNs = connection.getNowNs();
+        stream.lastReadNs = stream.lastCommandNs - POLL_INTERVAL_NS;
         commands.put(
             stream.shard, arguments -> arguments.writeInt(stream.shard).writeLong(backupId));
       }
@@ -155,35 +179,78 @@ public final class BackupClient {
         });
   }
 
-  /** Writes one page of each open stream, and returns whether all of those pages are complete. */
-  private boolean readPages() throws IOException {
-    boolean isComplete = true;
-    for (int start = 0; start < streams.size(); start += MAX_CONCURRENT_READS) {
-      if (streams.size() > MAX_CONCURRENT_READS) {
-        runOnOpenStreams(BackupSource.KEEP_ALIVE, (_, _) -> {});
+  /**
+   * Reads pages until every stream is current. Each stream advances by itself, so neither a large
+   * shard nor a slow leader sets the pace of the others; see journal/ten-times-the-data.md. A
+   * stream that fails is reopened, unless {@code isCutFixed}, when the cut is lost.
+   */
+  private void readUntilCurrent(boolean isCutFixed) throws IOException {
+    streams.forEach(stream -> stream.isCurrent = false);
+    ClusterConnection.Pipeline pipeline = connection.openPipeline(BackupSource.READ);
+    int readCount = 0;
+    while (true) {
+      while (!isCutFixed && !areAllOpen()) {
+        openStreams();
       }
-      isComplete &=
-          readPages(streams.subList(start, Math.min(streams.size(), start + MAX_CONCURRENT_READS)));
+      currentShardCount = streams.stream().filter(stream -> stream.isCurrent).count();
+      boolean isFinished = currentShardCount == streams.size() || !areAllOpen();
+      if (isFinished && readCount == 0) {
+        return;
+      }
+      List<ShardStream> selected =
+          isFinished ? List.of() : startReads(MAX_CONCURRENT_READS - readCount);
+      SortedMap<Integer, AdminResult> results =
+          pipeline.exchangeCommands(
+              encodeCommands(
+                  selected, (stream, arguments) -> arguments.writeLong(stream.endPosition)));
+      readCount += selected.size() - results.size();
+      results.keySet().forEach(shard -> streams.get(shard).isReading = false);
+      for (Map.Entry<Integer, ByteReader> reply : collectReplies(results).entrySet()) {
+        writePage(streams.get(reply.getKey()), BackupPage.readFrom(reply.getValue()));
+      }
+      keepStreamsAlive();
     }
-    return isComplete;
   }
 
-  private boolean readPages(List<ShardStream> selected) throws IOException {
-    boolean isComplete = true;
-    Map<Integer, ByteReader> replies =
-        collectReplies(
-            connection.runCommand(
-                BackupSource.READ,
-                encodeCommands(
-                    selected, (stream, arguments) -> arguments.writeLong(stream.endPosition))));
-    for (Map.Entry<Integer, ByteReader> reply : replies.entrySet()) {
-      BackupPage page = BackupPage.readFrom(reply.getValue());
-      for (byte[] batch : page.batches()) {
-        writer.writeBatch(reply.getKey(), batch);
-      }
-      isComplete &= page.isComplete();
+  /** Selects up to {@code maxCount} streams: those that lag, and then the least recently read. */
+  private List<ShardStream> startReads(int maxCount) {
+    long nowNs = connection.getNowNs();
+    List<ShardStream> selected =
+        streams.stream()
+            .filter(stream -> !stream.isReading)
+            .filter(stream -> !stream.isCurrent || nowNs - stream.lastReadNs >= POLL_INTERVAL_NS)
+            .sorted(
+                Comparator.comparing((ShardStream stream) -> !stream.isLagging)
+                    .thenComparingLong(stream -> stream.lastReadNs))
+            .limit(maxCount)
+            .toList();
+    for (ShardStream stream : selected) {
+      stream.isReading = true;
+      stream.lastReadNs = nowNs;
     }
-    return isComplete;
+    return selected;
+  }
+
+  private void writePage(ShardStream stream, BackupPage page) throws IOException {
+    long pageBytes = 0;
+    for (byte[] batch : page.batches()) {
+      writer.writeBatch(stream.shard, batch);
+      pageBytes += batch.length;
+    }
+    copiedBytes.addAndGet(pageBytes);
+    stream.isCurrent = page.isComplete();
+    stream.isLagging = pageBytes >= BackupStream.FULL_PAGE_BYTES;
+  }
+
+  private void keepStreamsAlive() throws IOException {
+    long nowNs = connection.getNowNs();
+    List<ShardStream> waiting =
+        streams.stream().filter(stream -> stream.isOpen && !stream.isReading).toList();
+    if (waiting.stream()
+        .anyMatch(stream -> nowNs - stream.lastCommandNs >= KEEP_ALIVE_INTERVAL_NS)) {
+      collectReplies(
+          connection.runCommand(BackupSource.KEEP_ALIVE, encodeCommands(waiting, (_, _) -> {})));
+    }
   }
 
   private Map<Integer, ByteReader> runOnOpenStreams(
@@ -191,12 +258,13 @@ public final class BackupClient {
     return collectReplies(connection.runCommand(name, encodeCommands(streams, encoder)));
   }
 
-  private static SortedMap<Integer, Message> encodeCommands(
+  private SortedMap<Integer, Message> encodeCommands(
       List<ShardStream> selected, BiConsumer<ShardStream, ByteWriter> encoder) {
     SortedMap<Integer, Message> commands = new TreeMap<>();
     for (ShardStream stream : selected) {
       if (stream.isOpen) {
         long sequence = stream.nextSequence++;
+        stream.lastCommandNs = connection.getNowNs();
         commands.put(
             stream.shard,
             arguments ->

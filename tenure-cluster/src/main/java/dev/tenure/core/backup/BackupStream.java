@@ -19,7 +19,7 @@ final class BackupStream {
   static final long MAX_BACKLOG_BYTES = 32 << 20;
 
   /** A page of this size takes no further batch. With the largest batch, it fits in a message. */
-  private static final int FULL_PAGE_BYTES = 768 << 10;
+  static final int FULL_PAGE_BYTES = 768 << 10;
 
   /** Bounds the time for which one read occupies the event loop. */
   private static final int MAX_PAGE_CHUNKS = 2;

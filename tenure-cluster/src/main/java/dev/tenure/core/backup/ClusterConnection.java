@@ -7,6 +7,15 @@ import java.util.SortedMap;
 
 /** The blocking operations through which the backup and restore clients reach a cluster. */
 public interface ClusterConnection {
+  /** Runs commands so that a slow leader does not delay the commands for other shards. */
+  interface Pipeline {
+    /**
+     * Starts a command for each given shard, which must have none pending. Waits until a pending
+     * command has ended, and returns the results that have arrived since the last call.
+     */
+    SortedMap<Integer, AdminResult> exchangeCommands(SortedMap<Integer, Message> argumentsByShard);
+  }
+
   /**
    * Runs the command called {@code name} on the leaders of several shards concurrently, and returns
    * the results by shard.
@@ -14,5 +23,13 @@ public interface ClusterConnection {
   SortedMap<Integer, AdminResult> runCommand(
       String name, SortedMap<Integer, Message> argumentsByShard);
 
+  /** Returns a pipeline for the command called {@code name}. By default, it awaits all results. */
+  default Pipeline openPipeline(String name) {
+    return argumentsByShard -> runCommand(name, argumentsByShard);
+  }
+
   void sleepFor(Duration duration);
+
+  /** Returns a monotonic time. */
+  long getNowNs();
 }

@@ -185,7 +185,7 @@ public final class RestoreClient {
             CounterCodec.encode(1));
       }
     }
-    flushBatches();
+    sendSteps(Phase.LOADING, pendingBatches::containsKey);
   }
 
   private void addWrite(int shard, ContextKey context, byte[] key, byte @Nullable [] value) {
@@ -194,15 +194,18 @@ public final class RestoreClient {
     }
   }
 
+  /**
+   * A round lasts as long as its slowest shard, so it omits the shards that have little to send.
+   */
   private void flushIfFull(int shard) throws IOException {
-    WriteBatch batch = pendingBatches.get(shard);
-    if (batch != null && batch.getByteCount() >= BATCH_BYTES) {
-      flushBatches();
+    if (getPendingBytes(shard) >= BATCH_BYTES) {
+      sendSteps(Phase.LOADING, other -> getPendingBytes(other) >= BATCH_BYTES / 4);
     }
   }
 
-  private void flushBatches() throws IOException {
-    sendSteps(Phase.LOADING, pendingBatches::containsKey);
+  private long getPendingBytes(int shard) {
+    WriteBatch batch = pendingBatches.get(shard);
+    return batch == null ? 0 : batch.getByteCount();
   }
 
   /** Moves the selected shards to {@code phase}, passing each its pending batch if it has one. */

@@ -8,6 +8,7 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.monitor.BackupAge;
 import dev.tenure.server.topology.AdminSession;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -67,6 +68,18 @@ final class BackupCommand implements Callable<Integer> {
     return new BackupHeader(map.clusterId(), map.shardLayout(), map.policy(), Instant.now());
   }
 
+  /** Writes a backup while printing its progress, and returns the number of attempts at a cut. */
+  static int writeBackup(
+      ClusterConnection connection, BackupHeader header, OutputStream output, PauseOption pause)
+      throws IOException {
+    BackupClient client =
+        new BackupClient(
+            connection, header, output, new SecureRandom().nextLong(), pause.maxPauseMs);
+    try (var _ = new ProgressPrinter(client::describeProgress)) {
+      return client.writeBackup();
+    }
+  }
+
   /** The file gets its name only when it is durable and verified. Only its owner can read it. */
   int writeFile(ClusterConnection connection, BackupHeader header, Path directory)
       throws IOException {
@@ -74,16 +87,9 @@ final class BackupCommand implements Callable<Integer> {
     partialFile.toFile().deleteOnExit();
     try (FileChannel file = FileChannel.open(partialFile, StandardOpenOption.WRITE);
         FileChannel directoryEntries = FileChannel.open(directory)) {
-      BackupClient client =
-          new BackupClient(
-              connection,
-              header,
-              Channels.newOutputStream(file),
-              new SecureRandom().nextLong(),
-              pause.maxPauseMs);
-      int attemptCount = client.writeBackup();
+      int attemptCount = writeBackup(connection, header, Channels.newOutputStream(file), pause);
       file.force(true);
-      BackupFile _ = new BackupFile(() -> Files.newInputStream(partialFile));
+      BackupFile _ = new BackupFile(new BackupFileSource(partialFile));
       Files.move(partialFile, backupFile);
       directoryEntries.force(true);
       return attemptCount;

@@ -1,6 +1,5 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.core.backup.BackupClient;
 import dev.tenure.core.backup.BackupFile;
 import dev.tenure.server.data.BackupExporter;
 import dev.tenure.server.data.ExportDirectory;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -67,8 +65,7 @@ final class ExportCommand implements Callable<Integer> {
     if (descriptorFile != null && backupFile == null) {
       exportCluster(descriptorFile);
     } else if (descriptorFile == null && backupFile != null) {
-      Path source = backupFile;
-      exportBackup(new BackupFile(() -> Files.newInputStream(source)));
+      exportBackup(new BackupFile(new BackupFileSource(backupFile)));
     } else {
       throw new ParameterException(
           command.commandLine(), "expected exactly one of --cluster and --backup");
@@ -84,16 +81,11 @@ final class ExportCommand implements Callable<Integer> {
       cutFile = Files.createTempFile(Files.createDirectories(directory), ".export-", ".partial");
       cutFile.toFile().deleteOnExit();
       try (OutputStream output = Files.newOutputStream(cutFile)) {
-        new BackupClient(
-                new SessionConnection(session),
-                BackupCommand.createHeader(session),
-                output,
-                new SecureRandom().nextLong(),
-                pause.maxPauseMs)
-            .writeBackup();
+        BackupCommand.writeBackup(
+            new SessionConnection(session), BackupCommand.createHeader(session), output, pause);
       }
     }
-    exportBackup(new BackupFile(() -> Files.newInputStream(cutFile)));
+    exportBackup(new BackupFile(new BackupFileSource(cutFile)));
     Files.delete(cutFile);
   }
 

@@ -7,7 +7,6 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Locale;
@@ -40,7 +39,7 @@ final class RestoreCommand implements Callable<Integer> {
     if (isVerificationOnly == (descriptorFile != null)) {
       throw new IllegalArgumentException("expected exactly one of --cluster and --verify-only");
     }
-    BackupFile backup = new BackupFile(() -> Files.newInputStream(backupFile));
+    BackupFile backup = new BackupFile(new BackupFileSource(backupFile));
     System.out.println("The backup of " + backup.getHeader().startTime() + " is intact.");
     long sourceId = backup.getHeader().clusterId();
     if (sourceId != ClusterMap.NO_CLUSTER) {

@@ -5,7 +5,13 @@ import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.environment.Message;
 import dev.tenure.server.topology.AdminSession;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 
 /** Connects the backup and restore clients to a real cluster. */
@@ -16,6 +22,34 @@ record SessionConnection(AdminSession session) implements ClusterConnection {
   public SortedMap<Integer, AdminResult> runCommand(
       String name, SortedMap<Integer, Message> argumentsByShard) {
     return session.runOnLeaders(name, argumentsByShard, TIMEOUT);
+  }
+
+  @Override
+  public Pipeline openPipeline(String name) {
+    BlockingQueue<Map.Entry<Integer, CompletableFuture<AdminResult>>> endedCalls =
+        new LinkedBlockingQueue<>();
+    return argumentsByShard -> {
+      session
+          .sendToLeaders(name, argumentsByShard, TIMEOUT)
+          .forEach((shard, call) -> {
+            var _ = call.whenComplete((_, _) -> endedCalls.add(Map.entry(shard, call)));
+          });
+      SortedMap<Integer, AdminResult> results = new TreeMap<>();
+      try {
+        for (var call = endedCalls.take(); call != null; call = endedCalls.poll()) {
+          results.put(call.getKey(), call.getValue().join());
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new CancellationException("interrupted while waiting for '" + name + "'");
+      }
+      return results;
+    };
+  }
+
+  @Override
+  public long getNowNs() {
+    return System.nanoTime();
   }
 
   @Override

@@ -114,11 +114,20 @@ public final class AdminSession implements AutoCloseable {
         callback -> client.sendToLeader(router, shard, name, arguments, timeout, callback));
   }
 
-  /**
-   * Sends a command to the leaders of several shards in one loop iteration, and waits for all
-   * results. {@link #awaitMap} must have returned.
-   */
+  /** Like {@link #sendToLeaders}, and waits for all results. */
   public SortedMap<Integer, AdminResult> runOnLeaders(
+      String name, Map<Integer, Message> argumentsByShard, Duration timeout) {
+    SortedMap<Integer, AdminResult> results = new TreeMap<>();
+    sendToLeaders(name, argumentsByShard, timeout)
+        .forEach((shard, call) -> results.put(shard, call.join()));
+    return results;
+  }
+
+  /**
+   * Sends a command to the leaders of several shards in one loop iteration. {@link #awaitMap} must
+   * have returned.
+   */
+  public Map<Integer, CompletableFuture<AdminResult>> sendToLeaders(
       String name, Map<Integer, Message> argumentsByShard, Duration timeout) {
     Map<Integer, CompletableFuture<AdminResult>> calls = new TreeMap<>();
     argumentsByShard.keySet().forEach(shard -> calls.put(shard, new CompletableFuture<>()));
@@ -131,9 +140,9 @@ public final class AdminSession implements AutoCloseable {
                 Objects.requireNonNull(argumentsByShard.get(shard)),
                 timeout,
                 call::complete)));
-    SortedMap<Integer, AdminResult> results = new TreeMap<>();
-    calls.forEach((shard, call) ->
-        results.put(shard, call.applyToEither(loopFailure, Function.identity()).join()));
+    Map<Integer, CompletableFuture<AdminResult>> results = new TreeMap<>();
+    calls.forEach(
+        (shard, call) -> results.put(shard, call.applyToEither(loopFailure, Function.identity())));
     return results;
   }
 

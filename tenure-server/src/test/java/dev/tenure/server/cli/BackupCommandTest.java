@@ -46,6 +46,11 @@ class BackupCommandTest {
 
     @Override
     public void sleepFor(Duration duration) {}
+
+    @Override
+    public long getNowNs() {
+      return 0;
+    }
   }
 
   @Test

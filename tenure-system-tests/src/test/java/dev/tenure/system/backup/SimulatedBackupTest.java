@@ -43,7 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulatedBackupTest {
-  private static final Fault[] FAULTS = {
+  static final Fault[] FAULTS = {
     Fault.PAUSE,
     Fault.CRASH,
     Fault.POWER_LOSS,

@@ -29,6 +29,11 @@ final class SimulatedConnection extends AdminConnection {
       }
 
       @Override
+      public long getNowNs() {
+        return SimulatedConnection.this.getNowNs();
+      }
+
+      @Override
       public void sleepFor(Duration duration) {
         SimulatedConnection.this.sleepFor(duration);
       }

@@ -25,6 +25,7 @@ import dev.tenure.examples.registration.cli.Catalog.EnrollmentRow;
 import dev.tenure.examples.registration.cli.Catalog.SectionRow;
 import dev.tenure.examples.registration.cli.Catalog.StudentRow;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -64,6 +65,8 @@ final class Importer {
 
   /** Bounds the queue at a shard that every batch touches, such as that of a large department. */
   private static final int MAX_PENDING_COUNT = 64;
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
   private static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
 
@@ -270,8 +273,15 @@ final class Importer {
             (long) BATCH_CONTEXTS_PER_SHARD * client.getShardCount(),
             MIN_CONTEXTS_PER_BATCH,
             MAX_CONTEXTS_PER_BATCH);
+    long lastReportNs = System.nanoTime();
+    long submittedCount = 0;
     for (Batch<K, R> batch : Batch.partitionRows(rows, getKey, countContexts, contextsPerBatch)) {
       pipeline.submit(() -> submitBatch.apply(batch));
+      submittedCount += batch.rows().size();
+      if (System.nanoTime() - lastReportNs >= PROGRESS_INTERVAL.toNanos()) {
+        progress.printf("    sent %,d of %,d rows%n", submittedCount, rows.size());
+        lastReportNs = System.nanoTime();
+      }
     }
   }
 
