@@ -28,7 +28,7 @@ The table is of run 1. A request's phases are from a fourth run, in which 2% of 
 | phase | took | limit, and how it is counted | 50% / 90% / last | where the time went, in cores of the median machine | why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | start, until ready | 12.7 s | 2 s: a JVM's start and an election, estimated | listening 5.7/7.3/9.3 s; ready 12.2/12.6/12.7 s | computing 1.6; the rest idle | all wait for the last process, since the founding needs every node |
-| warm-up | 33.5 s from the start | 13 s: its 52 CPU seconds on 4 cores | 23.6/25.7/33.5 s | computing 2.0; sending 0.04 | a slower machine: the last has no steal, and needs up to 1.7 times the CPU of the others in every run |
+| warm-up | 33.5 s from the start | 13 s: its 52 CPU seconds on 4 cores | 23.6/25.7/33.5 s | computing 2.0; sending 0.04 | a slower machine, with little steal; in runs 2 and 3, those with the most steal |
 | import | 14.2 s | 4.1 s: its 650 CPU seconds on 160 cores | 14.0/14.3/14.4 s | computing 0.8; sending 0.3; disk 0.02; idle 2.8 | no tail: all wait for one importer, whose six phases each end with a barrier |
 | load | 30 s | open loop | mean time at a leader 8.6/14.8/39.5 ms | computing 0.6 (loops 0.34); sending 1.1 (tunnel 0.36, kernel 0.76); waiting for the disk 0.13; stolen 0.34; idle 1.8 | steal, and that slower machine |
 | typical request | 12.2 ms | 7.4 ms: three round trips and a sync | | 8.1 ms at the leader: waiting for prepares and their replication 7.5, for its own log 0.4, computing 0.1 | |
