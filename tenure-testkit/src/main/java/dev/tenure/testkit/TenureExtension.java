@@ -1,6 +1,7 @@
 package dev.tenure.testkit;
 
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.instrument.ApplicationLoader;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class TenureExtension implements ParameterResolver {
             .configureNodes(config ->
                 config
                     .setPlacement(settings.placement())
+                    .setProtocolOptions(ProtocolOptions.parse(List.of(settings.disabledFeatures())))
                     .setBalancerEnabled(settings.isBalancerEnabled()))
             .start();
     cluster.setLogListener(System.out::println);

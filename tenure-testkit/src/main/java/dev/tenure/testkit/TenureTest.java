@@ -48,4 +48,7 @@ public @interface TenureTest {
 
   /** Whether leaders, replicas and data are evened out. */
   boolean isBalancerEnabled() default true;
+
+  /** The protocol features to switch off, as for {@code tenure node --disable}. */
+  String[] disabledFeatures() default {};
 }

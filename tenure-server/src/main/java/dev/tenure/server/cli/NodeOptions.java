@@ -55,7 +55,7 @@ final class NodeOptions {
       split = ",",
       paramLabel = "FEATURE",
       description =
-          "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, own-units-last,"
+          "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, one-phase-commit, own-units-last,"
               + " escrow, hand-down, standing-access, snapshot-reads, late-effects, carried-grants,"
               + " gathering, spreading, affinity, shares.")
   List<String> disabledFeatures = new ArrayList<>();

@@ -9,18 +9,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decisions that a participant has applied and not yet acknowledged. Nobody waits for an {@link
- * Applied}, so each coordinator gets one for all its decisions of an interval.
+ * The attempts whose effects this shard has applied, and for which another still keeps a record: a
+ * coordinator its decision, or a participant its receipt. Nobody waits for an {@link Applied}, so
+ * each shard gets one for all its records of an interval.
  */
 final class Acknowledgments {
   private static final class Batch {
     final int shard;
     final ByteWriter attempts = new ByteWriter();
-    Address coordinator;
+    Address destination;
 
-    Batch(int shard, Address coordinator) {
+    Batch(int shard, Address destination) {
       this.shard = shard;
-      this.coordinator = coordinator;
+      this.destination = destination;
     }
   }
 
@@ -33,31 +34,31 @@ final class Acknowledgments {
     this.batchesByShard = new Batch[leader.getLinks().getShardLayout().getCapacity()];
   }
 
-  void addAttempt(Address coordinator, AttemptId attempt) {
-    Batch batch = batchesByShard[attempt.shard()];
+  void addAttempt(Address destination, int shard, AttemptId attempt) {
+    Batch batch = batchesByShard[shard];
     if (batch == null) {
-      batch = new Batch(attempt.shard(), coordinator);
-      batchesByShard[attempt.shard()] = batch;
+      batch = new Batch(shard, destination);
+      batchesByShard[shard] = batch;
     }
     if (batch.attempts.getSize() == 0) {
       pendingBatches.add(batch);
       leader.requestTick();
     }
-    if (!batch.coordinator.equals(coordinator)) {
-      batch.coordinator = coordinator;
+    if (!batch.destination.equals(destination)) {
+      batch.destination = destination;
     }
     attempt.writeTo(batch.attempts);
   }
 
-  /** A coordinator forgets a decision on this answer, so the effects must be durable first. */
+  /** The other shard forgets its record on this answer, so the effects must be durable first. */
   void sendWhenDurable() {
     for (Batch batch : pendingBatches) {
-      Address coordinator = batch.coordinator;
+      Address destination = batch.destination;
       Applied applied = new Applied(batch.attempts.takeBytes());
       leader
           .getLog()
           .runAfterLazyCommit(
-              () -> leader.sendReply(coordinator, batch.shard, applied, Urgency.BACKGROUND));
+              () -> leader.sendReply(destination, batch.shard, applied, Urgency.BACKGROUND));
     }
     pendingBatches.clear();
   }

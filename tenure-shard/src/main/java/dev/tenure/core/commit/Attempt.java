@@ -166,6 +166,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     state = State.PREPARING;
     waitingRule.allowEverything();
     boolean isParallel = leader.isEnabled(Feature.PARALLEL_PREPARE) || !plan.contexts().isEmpty();
+    boolean isFirstPlan = plan.contexts().isEmpty() && !attemptId.isCarried();
     sequentialCount = isParallel ? next.contexts().size() : 1;
     plan = next;
     plannedUrgency = NoticeUrgency.chooseUrgency(next, leader.getShard(), leader.borrowCursor());
@@ -175,9 +176,13 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (outcome != null && mayStage) {
       parts.avoidLateEffects();
     }
+    RemotePart lastPart =
+        outcome != null && mayStage && isFirstPlan
+            ? Stage.withholdLastPrepare(leader, next, parts)
+            : null;
     requestAccess();
     if (outcome != null && mayStage) {
-      stage = Stage.tryStagePlan(leader, attemptId, parts, outcome);
+      stage = Stage.tryStagePlan(leader, attemptId, parts, lastPart, outcome);
     }
     onPartChanged();
   }
@@ -219,7 +224,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         notices.isEmpty() || parts.hasAwaitedPart() || waitPolicy.hasWaitedRemotely() || isExclusive
             ? Urgency.IMMEDIATE
             : plannedUrgency;
-    if (stage != null && !parts.hasFencedGrant()) {
+    if (stage != null) {
+      stage.recordOnePhaseCommit();
+    }
+    if (stage != null && (stage.isApplied() || !parts.hasFencedGrant())) {
       coordinator.decisions.logStagedDecision(attemptId, notices, summary, urgency);
       stage.runWhenDurable(onCommitted);
       return;
@@ -242,7 +250,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
 
   /** Releases everything. Has no effect on an attempt that has ended. */
   public void abortAttempt() {
-    if (state != State.ENDED) {
+    if (state != State.ENDED && stage != null && stage.isInDoubt()) {
+      stage.transferToRecovery(coordinator);
+      endAttempt();
+    } else if (state != State.ENDED) {
       withdrawStage();
       parts.releaseAll();
       endAttempt();
@@ -256,6 +267,9 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
         || part.state != Part.State.PENDING
         || answer.sequence() != part.sequence) {
       return;
+    }
+    if (stage != null) {
+      stage.recordAnswer(part);
     }
     part.leaveWindow();
     leader.getLinks().recordRoundTrip(shard);
@@ -275,6 +289,9 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       }
     }
     part.queuedAt = null;
+    if (stage != null) {
+      stage.sendLastPrepareIfDue();
+    }
     onPartChanged();
   }
 
@@ -332,6 +349,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     boolean isUndecided = state == State.PLANNING || state == State.PREPARING;
     long nowNs = leader.getNowNs();
     if (!isUndecided
+        || (stage != null && stage.isInDoubt())
         || waitingRule.allowsNothing()
         || (state == State.PLANNING && listener.isPlanningOnTime())
         || !waitPolicy.isStuck(plan, leader.getLinks().getStuckTimeoutNs(), nowNs)

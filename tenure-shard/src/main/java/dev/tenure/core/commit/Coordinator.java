@@ -45,16 +45,18 @@ public final class Coordinator {
   final @Nullable Part[] partsByShard;
 
   private final LeaderTerm leader;
+  private final Participant participant;
   private final AttemptTable<Attempt> attempts = new AttemptTable<>();
   private final Map<AttemptId, StageRecovery> recoveries = new LinkedHashMap<>();
   private final GrantCarrier carrier;
-  private final CarryWatermarks watermarks;
+  private final AttemptWatermarks watermarks;
   private long lastAttemptNumber;
 
   public Coordinator(LeaderTerm leader, Participant participant) {
     this.leader = leader;
+    this.participant = participant;
     this.carrier = new GrantCarrier(leader, participant, awaitedContexts);
-    this.watermarks = new CarryWatermarks(leader.getLinks().getShardLayout().getCapacity());
+    this.watermarks = new AttemptWatermarks(leader.getLinks().getShardLayout().getCapacity());
     this.decisions = new DecisionLog(leader);
     this.partsByShard = new Part[leader.getLinks().getShardLayout().getCapacity()];
     List<Unit> records = leader.getStore().getAllUnits(SystemContexts.DECISIONS);
@@ -65,7 +67,7 @@ public final class Coordinator {
       if (staged == null) {
         decisions.recoverDecision(attempt, record.value());
       } else {
-        recoveries.put(attempt, new StageRecovery(leader, decisions, attempt, staged));
+        recoverStage(attempt, staged);
       }
     }
   }
@@ -145,7 +147,12 @@ public final class Coordinator {
 
   public void handleApplied(int shard, Applied applied) {
     for (ByteReader reader = new ByteReader(applied.attempts()); reader.hasRemaining(); ) {
-      decisions.handleApplied(shard, AttemptId.readFrom(reader));
+      AttemptId attempt = AttemptId.readFrom(reader);
+      if (attempt.shard() == leader.getShard()) {
+        decisions.handleApplied(shard, attempt);
+      } else {
+        participant.removeReceipt(attempt);
+      }
     }
   }
 
@@ -204,6 +211,11 @@ public final class Coordinator {
     attempts.addEntry(attempt);
     leader.requestTick();
     return attempt;
+  }
+
+  /** Takes over the units of {@code plan}, and decides it by asking its participants. */
+  void recoverStage(AttemptId attempt, StagedPlan plan) {
+    recoveries.put(attempt, new StageRecovery(leader, decisions, attempt, plan));
   }
 
   void removeAttempt(Attempt attempt) {

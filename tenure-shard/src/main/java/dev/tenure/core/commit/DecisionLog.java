@@ -182,6 +182,12 @@ final class DecisionLog {
   /** Logs the decision of a staged plan, for which only the participants wait. */
   void logStagedDecision(
       AttemptId attempt, List<Notice> notices, byte @Nullable [] summary, Urgency urgency) {
+    if (notices.isEmpty()) {
+      // The only participant has applied its part, so nobody needs the decision.
+      leader.records.deleteRecord(SystemContexts.DECISIONS, attempt);
+      leader.getLog().endAtomicWrites();
+      return;
+    }
     Decision decision = writeDecision(attempt, notices, summary, urgency);
     leader.getLog().runAfterPromptCommit(() -> announceDecision(decision));
     if (urgency == Urgency.IMMEDIATE) {

@@ -28,6 +28,7 @@ import dev.tenure.core.commit.ShardMessage.HandDown;
 import dev.tenure.core.commit.ShardMessage.Inquire;
 import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.commit.ShardMessage.NotLeader;
+import dev.tenure.core.commit.ShardMessage.OnePhase;
 import dev.tenure.core.commit.ShardMessage.Pin;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
@@ -98,15 +99,20 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               AttemptId.readFrom(reader),
               reader.readVarInt(),
               reader.readBoolean(),
-              Demand.readFrom(new ByteReader(reader.readBytes()), toShard, cursor));
+              Demand.readFrom(new ByteReader(reader.readBytes()), toShard, cursor),
+              reader.readBoolean()
+                  ? new OnePhase(reader.readVarLong(), reader.readNullableBytes())
+                  : null);
       case GRANTED ->
           new Granted(
               AttemptId.readFrom(reader),
               reader.readVarInt(),
               GrantId.readFrom(reader),
               reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readBoolean(),
               reader.readBoolean());
-      case PIN -> new Pin(AttemptId.readFrom(reader), reader.readVarInt());
+      case PIN -> new Pin(AttemptId.readFrom(reader), reader.readVarInt(), reader.readVarLong());
       case WAITING ->
           new Waiting(AttemptId.readFrom(reader), reader.readVarInt(), Wait.readFrom(reader));
       case STALE ->
@@ -184,14 +190,20 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(fromShard).writeVarInt(toShard);
     switch (message) {
-      case Prepare prepare ->
-          prepare
-              .demand()
-              .writeTo(
-                  writeHead(writer, Type.PREPARE, prepare.attempt())
-                      .writeVarInt(prepare.sequence())
-                      .writeBoolean(prepare.isLogged())
-                      .writeVarLong(prepare.demand().countBytes()));
+      case Prepare prepare -> {
+        prepare
+            .demand()
+            .writeTo(
+                writeHead(writer, Type.PREPARE, prepare.attempt())
+                    .writeVarInt(prepare.sequence())
+                    .writeBoolean(prepare.isLogged())
+                    .writeVarLong(prepare.demand().countBytes()));
+        OnePhase onePhase = prepare.onePhase();
+        writer.writeBoolean(onePhase != null);
+        if (onePhase != null) {
+          writer.writeVarLong(onePhase.participantTerm()).writeNullableBytes(onePhase.summary());
+        }
+      }
       case Granted granted ->
           granted
               .grant()
@@ -199,8 +211,13 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
                   writeHead(writer, Type.GRANTED, granted.attempt())
                       .writeVarInt(granted.sequence()))
               .writeBoolean(granted.isFenced())
-              .writeBoolean(granted.acceptsLateEffects());
-      case Pin pin -> writeHead(writer, Type.PIN, pin.attempt()).writeVarInt(pin.sequence());
+              .writeBoolean(granted.acceptsLateEffects())
+              .writeBoolean(granted.isApplied())
+              .writeBoolean(granted.prefersOnePhase());
+      case Pin pin ->
+          writeHead(writer, Type.PIN, pin.attempt())
+              .writeVarInt(pin.sequence())
+              .writeVarLong(pin.onePhaseTerm());
       case Commit commit -> {
         commit
             .grant()

@@ -2,6 +2,7 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.access.AccessTable;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
@@ -45,6 +46,8 @@ public final class LeaderTerm implements FlowHost {
   final ShardUnits units;
   final AttemptRecords records;
   final CommitHistory history;
+  final Acknowledgments acknowledgments;
+  final Counters.Counter onePhaseCounter;
   final PartitionLog partitions;
   final PublicationOrder publications = new PublicationOrder();
 
@@ -90,6 +93,8 @@ public final class LeaderTerm implements FlowHost {
     this.hooks = hooks;
     this.ticker = new Ticker(environment.scheduler(), nowNs -> !isEnded && hooks.onTick(nowNs));
     this.memory = new TermMemory(nodeMemory, environment.scheduler());
+    this.acknowledgments = new Acknowledgments(this);
+    this.onePhaseCounter = environment.counters().getCounter("coordinator.one_phase_commits");
     this.records = new AttemptRecords(log);
     this.history = new CommitHistory(log, shard, links.getShardLayout());
     this.accessTable =

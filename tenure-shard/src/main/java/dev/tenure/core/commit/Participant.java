@@ -45,7 +45,7 @@ public final class Participant {
   private final LeaderTerm leader;
   private final TermFences fences;
 
-  private final Acknowledgments acknowledgments;
+  private final OnePhaseCommit onePhaseCommit;
   private final AttemptTable<Grant> grants = new AttemptTable<>();
   private final Queue<BlockedCommit> unblockedCommits = new ArrayDeque<>();
 
@@ -54,7 +54,7 @@ public final class Participant {
   public Participant(LeaderTerm leader) {
     this.leader = leader;
     this.fences = new TermFences(leader);
-    this.acknowledgments = new Acknowledgments(leader);
+    this.onePhaseCommit = new OnePhaseCommit(leader, fences);
     leader.getStore().getAllUnits(SystemContexts.PREPARES).forEach(this::recoverGrant);
   }
 
@@ -65,7 +65,10 @@ public final class Participant {
   public void handlePrepare(Address sender, Prepare prepare) {
     leader.getLinks().recordLeaderTerm(prepare.attempt().shard(), prepare.attempt().term());
     Grant known = grants.findEntry(prepare.attempt());
-    if (known != null && prepare.sequence() < known.sequence) {
+    if (prepare.onePhase() != null && prepare.onePhase().participantTerm() > leader.getTerm()) {
+      // Any answer of this deposed leader would claim that its successor has applied nothing.
+      return;
+    } else if (known != null && prepare.sequence() < known.sequence) {
       leader.incrementCounter("participant.late_prepares");
       return;
     } else if (known != null && prepare.sequence() == known.sequence) {
@@ -81,6 +84,11 @@ public final class Participant {
     grant.sequence = prepare.sequence();
     grant.isLogged = prepare.isLogged();
     grant.isAwaited = false;
+    if (known == null && onePhaseCommit.tryApplyEffects(prepare, grant.acquisition)) {
+      grant.demand = OnePhaseCommit.NO_DEMAND;
+      grant.grantAccess();
+      return;
+    }
     grant.demand = demand;
     grant.acquisition.requestAccessInSlices(demand);
     grant.onProgress();
@@ -109,7 +117,9 @@ public final class Participant {
   public void handlePin(Address sender, Pin pin) {
     AttemptId attempt = pin.attempt();
     Grant grant = grants.findEntry(attempt);
-    if (grant != null && grant.sequence == Pin.SEQUENCE) {
+    if (pin.onePhaseTerm() > leader.getTerm()) {
+      return; // As for the prepare.
+    } else if (grant != null && grant.sequence == Pin.SEQUENCE) {
       grant.coordinator = sender;
       grant.resendAnswer();
     } else if (grant != null && grant.sequence == pin.sequence() && grant.id != null) {
@@ -118,7 +128,7 @@ public final class Participant {
       grant.grantAccess();
     } else {
       // A prepare that is still queued would otherwise be granted later, and so would a late one.
-      fences.fenceTerm(attempt);
+      onePhaseCommit.denyPin(pin);
       Stale denial = new Stale(attempt, Pin.SEQUENCE, List.of());
       leader
           .getLog()
@@ -137,6 +147,14 @@ public final class Participant {
       applyUnblockedCommits();
     } else {
       leader.incrementCounter("participant.late_releases");
+    }
+  }
+
+  /** Deletes the receipt of {@code attempt}, whose coordinator has durably applied its own part. */
+  void removeReceipt(AttemptId attempt) {
+    Grant grant = grants.findEntry(attempt);
+    if (grant != null) {
+      removeGrant(grant);
     }
   }
 
@@ -165,7 +183,9 @@ public final class Participant {
       predecessor.successor = new BlockedCommit(sender, commit);
       return;
     }
-    if (grant != null) {
+    if (grant != null && grant.isReceipt()) {
+      removeGrant(grant);
+    } else if (grant != null) {
       if (commit.grant().equals(grant.id)) {
         leader.units.applyEffects(
             LateEffects.selectDecidedDemand(grant.demand, commit.lateEffects(), leader.getShard()),
@@ -185,7 +205,7 @@ public final class Participant {
       }
     }
     leader.getLog().endAtomicWrites();
-    acknowledgments.addAttempt(sender, commit.attempt());
+    leader.acknowledgments.addAttempt(sender, commit.attempt().shard(), commit.attempt());
   }
 
   public void handleConfirm(Address sender, Confirm confirm) {
@@ -214,7 +234,7 @@ public final class Participant {
 
   /** Acknowledges decisions, asks about old grants, and returns whether there are any grants. */
   public boolean checkTimeouts(long nowNs) {
-    acknowledgments.sendWhenDurable();
+    leader.acknowledgments.sendWhenDurable();
     for (Grant grant = grants.getOldest(); grant != null; grant = grant.newer) {
       if (nowNs - grant.createdNs < RetryTimer.INITIAL_INTERVAL_NS) {
         break;
@@ -352,7 +372,13 @@ public final class Participant {
           sequence,
           grantId,
           fences.isFenced(attemptId),
-          isLogged && LateEffects.areAccepted(leader, demand.contexts()));
+          isLogged && LateEffects.areAccepted(leader, demand.contexts()),
+          isReceipt(),
+          onePhaseCommit.isPreferred());
+    }
+
+    boolean isReceipt() {
+      return demand.contexts().isEmpty();
     }
 
     void grantAccess() {

@@ -230,7 +230,7 @@ final class Parts {
   List<DecisionLog.Notice> createNotices(byte @Nullable [] outcome) {
     List<DecisionLog.Notice> notices = new ArrayList<>(remoteCount);
     for (RemotePart part = local.next; part != null; part = part.next) {
-      if (part.state == Part.State.GRANTED) {
+      if (part.state == Part.State.GRANTED && !part.isApplied) {
         byte[] lateEffects = null;
         if (part.needsLateEffects(timeUs)) {
           leader.incrementCounter("coordinator.late_effects");

@@ -20,6 +20,8 @@ import java.util.Set;
  * @param returnPeriodNs for how long a context that has moved automatically must be cold before it
  *     returns
  * @param storeLayout the sizes of pages and slabs, which tests reduce
+ * @param onePhaseBusyPercent from which load of its loop a participant asks for a {@link
+ *     OnePhaseCommit}, which saves CPU and costs a replication round
  */
 public record ProtocolOptions(
     Set<Feature> disabledFeatures,
@@ -28,7 +30,8 @@ public record ProtocolOptions(
     long cacheCapacityBytes,
     long heapBytes,
     long returnPeriodNs,
-    StoreLayout storeLayout) {
+    StoreLayout storeLayout,
+    int onePhaseBusyPercent) {
   public static final ProtocolOptions DEFAULT =
       new ProtocolOptions(
           Set.of(),
@@ -37,7 +40,8 @@ public record ProtocolOptions(
           1L << 30,
           Runtime.getRuntime().maxMemory(),
           30_000_000_000L,
-          StoreLayout.DEFAULT);
+          StoreLayout.DEFAULT,
+          65);
 
   /**
    * An optimization. None of them changes any result; journal/admission-and-commit.md has their
@@ -50,6 +54,8 @@ public record ProtocolOptions(
     PARALLEL_PREPARE,
     /** Without it no plan is staged, so the client waits for the decision to be replicated. */
     PARALLEL_COMMIT,
+    /** Without it a busy participant grants access too; see journal/one-phase-commit.md. */
+    ONE_PHASE_COMMIT,
     /** Without it the coordinator holds its own shard's units while other shards prepare. */
     OWN_UNITS_LAST,
     /** Without it an addition to a counter takes exclusive access. */
@@ -100,7 +106,8 @@ public record ProtocolOptions(
         cacheCapacityBytes,
         heapBytes,
         returnPeriodNs,
-        storeLayout);
+        storeLayout,
+        onePhaseBusyPercent);
   }
 
   /** Returns these options without the features that move contexts. */
@@ -120,7 +127,20 @@ public record ProtocolOptions(
         cacheCapacityBytes,
         byteCount,
         returnPeriodNs,
-        storeLayout);
+        storeLayout,
+        onePhaseBusyPercent);
+  }
+
+  public ProtocolOptions withOnePhaseBusyPercent(int percent) {
+    return new ProtocolOptions(
+        disabledFeatures,
+        outcomeEpochNs,
+        standingReadThreshold,
+        cacheCapacityBytes,
+        heapBytes,
+        returnPeriodNs,
+        storeLayout,
+        percent);
   }
 
   /** Returns the size of each cache of a node with {@code loopCount} loops. */

@@ -156,7 +156,7 @@ final class PublicationOrder {
   }
 
   /** {@code contexts} are in ownership order, so the system contexts come first. */
-  private static boolean hasPublication(List<ContextClaims> contexts) {
+  static boolean hasPublication(List<ContextClaims> contexts) {
     for (int index = 0; index < contexts.size() && contexts.get(index).level() == 0; index++) {
       if (isPublication(contexts.get(index))) {
         return true;

@@ -6,6 +6,7 @@ import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.commit.ShardMessage.Confirm;
 import dev.tenure.core.commit.ShardMessage.Granted;
+import dev.tenure.core.commit.ShardMessage.OnePhase;
 import dev.tenure.core.commit.ShardMessage.Prepare;
 import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.environment.Network;
@@ -27,6 +28,14 @@ final class RemotePart extends Part {
 
   /** Whether the grant cannot commit a staged plan. */
   boolean isFenced;
+
+  /** Whether the shard has applied the effects, in a {@link OnePhaseCommit}. */
+  boolean isApplied;
+
+  /**
+   * Whether the next prepare is withheld, or the last still is, for {@link #sendWithheldPrepare}.
+   */
+  boolean isWithheld;
 
   /** Whether the grant was made for an earlier plan, and serves the current one unchanged. */
   private boolean isCovered;
@@ -70,6 +79,10 @@ final class RemotePart extends Part {
     if (!isInWindow) {
       isInWindow = true;
       leader.getLinks().getSendWindow(shard).addMessage();
+    }
+    if (isWithheld) {
+      sendRequest(null);
+      return;
     }
     if (contexts.size() <= Acquisition.SLICE_CONTEXTS) {
       sendPrepare(demand, isLogged);
@@ -134,6 +147,25 @@ final class RemotePart extends Part {
     return state == State.GRANTED && request instanceof Prepare last && last.isLogged();
   }
 
+  /** Sends the prepare of {@link #plannedDemand}, which is ordinary without {@code onePhase}. */
+  void sendWithheldPrepare(@Nullable OnePhase onePhase) {
+    isWithheld = false;
+    sendRequest(
+        new Prepare(
+            attempt,
+            sequence,
+            /* isLogged= */ true,
+            Objects.requireNonNull(plannedDemand),
+            onePhase));
+  }
+
+  /** Returns the term that the last prepare has allowed a {@link OnePhaseCommit}, or 0. */
+  long getOnePhaseTerm() {
+    return request instanceof Prepare last && last.onePhase() != null
+        ? last.onePhase().participantTerm()
+        : 0;
+  }
+
   void leaveWindow() {
     if (isInWindow) {
       isInWindow = false;
@@ -143,7 +175,7 @@ final class RemotePart extends Part {
 
   void adoptGrant(CarriedGrant carried) {
     sequence = CarriedGrant.SEQUENCE;
-    request = new Prepare(attempt, sequence, /* isLogged= */ true, carried.demand());
+    request = new Prepare(attempt, sequence, /* isLogged= */ true, carried.demand(), null);
     contexts = carried.demand().contexts();
     timeUs = carried.demand().timeUs();
     wholeContext = carried.wholeContext();
@@ -160,6 +192,8 @@ final class RemotePart extends Part {
     retryTimer.recordAnswer(leader.getLinks(), shard);
     grant = granted.grant();
     leader.getLinks().recordLeaderTerm(shard, grant.term());
+    leader.getLinks().recordOnePhasePreference(shard, granted.prefersOnePhase());
+    isApplied = granted.isApplied();
     isFenced = granted.isFenced();
     acceptsLateEffects = granted.acceptsLateEffects();
     state = State.GRANTED;
@@ -200,7 +234,7 @@ final class RemotePart extends Part {
     sendRequest(
         isOversized
             ? new Release(attempt, sequence)
-            : new Prepare(attempt, sequence, isLogged, demand));
+            : new Prepare(attempt, sequence, isLogged, demand, null));
   }
 
   /** Makes the part pending, and sends {@code message} unless it is null. */

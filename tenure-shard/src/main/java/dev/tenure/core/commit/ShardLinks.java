@@ -49,6 +49,7 @@ public final class ShardLinks {
     long lastReportNs;
     long silentSinceNs;
     boolean isSilent;
+    boolean prefersOnePhase;
 
     Link(Scheduler scheduler, int shardCount) {
       long nowNs = scheduler.getNowNs();
@@ -178,6 +179,18 @@ public final class ShardLinks {
 
   void recordLeaderTerm(int shard, long term) {
     getLink(shard).leaderTerm = Math.max(getLink(shard).leaderTerm, term);
+  }
+
+  void recordOnePhasePreference(int shard, boolean isPreferred) {
+    links[shard].prefersOnePhase = isPreferred;
+  }
+
+  /**
+   * Returns whether to offer {@code shard} a {@link OnePhaseCommit}. An event that has done so
+   * cannot be refused until that shard answers.
+   */
+  boolean acceptsOnePhase(int shard) {
+    return links[shard].prefersOnePhase && links[shard].leaderTerm != 0 && isAnswering(shard);
   }
 
   public void forgetLeaderTerm(int shard) {

@@ -27,17 +27,34 @@ public sealed interface ShardMessage {
    *
    * @param isLogged whether the grant must be durable, because a commit may depend on it
    */
-  record Prepare(AttemptId attempt, int sequence, boolean isLogged, Demand demand)
+  record Prepare(
+      AttemptId attempt, int sequence, boolean isLogged, Demand demand, @Nullable OnePhase onePhase)
       implements ShardMessage {}
+
+  /**
+   * Allows the leader of {@code participantTerm} a {@link OnePhaseCommit} of a prepare.
+   *
+   * @param summary as in a {@link Commit}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record OnePhase(long participantTerm, byte @Nullable [] summary) {}
 
   /**
    * All access is held and every guard holds.
    *
    * @param isFenced whether the attempt's term is in the sender's {@link TermFences}
    * @param acceptsLateEffects whether the decision may have {@link LateEffects}
+   * @param isApplied whether the grant is the receipt of a {@link OnePhaseCommit}
+   * @param prefersOnePhase whether the sender is busy, and so asks for such commits
    */
   record Granted(
-      AttemptId attempt, int sequence, GrantId grant, boolean isFenced, boolean acceptsLateEffects)
+      AttemptId attempt,
+      int sequence,
+      GrantId grant,
+      boolean isFenced,
+      boolean acceptsLateEffects,
+      boolean isApplied,
+      boolean prefersOnePhase)
       implements Answer {}
 
   /**
@@ -45,8 +62,11 @@ public sealed interface ShardMessage {
    * is granted. If so the grant is renumbered, which takes it from the earlier leader, and the
    * answer is {@link Granted}. Otherwise the earlier leader is fenced, and the answer is {@link
    * Stale}.
+   *
+   * @param onePhaseTerm the {@link OnePhase#participantTerm} if the attempt's own leader asks,
+   *     which is not fenced, else 0
    */
-  record Pin(AttemptId attempt, int sequence) implements ShardMessage {
+  record Pin(AttemptId attempt, int sequence, long onePhaseTerm) implements ShardMessage {
     /** The sequence number of a pinned grant, and of both answers. */
     static final int SEQUENCE = Release.FINAL - 1;
   }

@@ -104,12 +104,18 @@ final class ShardUnits {
    */
   void applyEffects(
       Demand demand, byte @Nullable [] outcome, boolean isCoordinatedHere, Runnable onApplied) {
+    log.getStore().prefetchContexts(demand.contexts(), /* isForWrite= */ true);
+    applyLoadedEffects(demand, outcome, isCoordinatedHere, onApplied);
+  }
+
+  /** Like {@link #applyEffects}, for rows that this task has read already. */
+  void applyLoadedEffects(
+      Demand demand, byte @Nullable [] outcome, boolean isCoordinatedHere, Runnable onApplied) {
     List<ContextClaims> contexts = demand.contexts();
     boolean isSliced = SlicedCommit.isNeeded(demand);
     if (isSliced) {
       writeTimes.raiseLatestTime(demand.timeUs());
     } else {
-      log.getStore().prefetchContexts(contexts, /* isForWrite= */ true);
       writeTimes.recordWrites(demand);
     }
     for (int index = 0; index < contexts.size(); index++) {

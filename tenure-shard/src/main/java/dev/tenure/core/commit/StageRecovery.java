@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decides a {@link StagedPlan} that an earlier leader left, and may have acknowledged. It holds the
- * plan's own units, and asks each participant to pin its grant. It commits if all do, and aborts if
- * one has no grant.
+ * Decides a {@link StagedPlan} that an earlier leader left, and may have acknowledged, or whose
+ * attempt has ended while its {@link OnePhaseCommit} was unanswered. It holds the plan's own units,
+ * and asks each participant to pin its grant. It commits if all do, and aborts if one has no grant.
  */
 final class StageRecovery implements AttemptAccess {
   private final LeaderTerm leader;
@@ -93,7 +93,10 @@ final class StageRecovery implements AttemptAccess {
   }
 
   private void sendPin(SentPrepare prepare) {
-    leader.sendMessage(prepare.shard(), new Pin(attempt, prepare.sequence()), Urgency.IMMEDIATE);
+    leader.sendMessage(
+        prepare.shard(),
+        new Pin(attempt, prepare.sequence(), prepare.onePhaseTerm()),
+        Urgency.IMMEDIATE);
   }
 
   private void commitPlan() {

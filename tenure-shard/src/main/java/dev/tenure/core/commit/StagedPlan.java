@@ -6,6 +6,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.DecisionLog.RecordKind;
 import dev.tenure.core.unit.ClaimCursor;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 record StagedPlan(
     Demand ownDemand, byte[] outcome, List<SentPrepare> prepares, byte @Nullable [] summary) {
-  /** The prepare numbered {@code sequence} that was sent to {@code shard}. */
-  record SentPrepare(int shard, int sequence) {}
+  /**
+   * The prepare numbered {@code sequence} that was sent to {@code shard}. Its {@link
+   * ShardMessage.Pin#onePhaseTerm} is not stored.
+   */
+  record SentPrepare(int shard, int sequence, long onePhaseTerm) {}
 
   /** Returns the staged plan in {@code record}, or null if it holds a decision. */
   static @Nullable StagedPlan decode(byte[] record, int shard) {
@@ -31,8 +35,20 @@ record StagedPlan(
     return new StagedPlan(
         LoggedDemand.readDemand(reader, shard),
         reader.readBytes(),
-        reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt())),
+        reader.readList(_ -> new SentPrepare(reader.readVarInt(), reader.readVarInt(), 0)),
         WriteSummary.readTrailer(reader));
+  }
+
+  /** Returns what {@link #writePlan} has written, for the leader that did. */
+  static StagedPlan of(Parts parts, byte[] outcome) {
+    List<SentPrepare> prepares = new ArrayList<>();
+    for (RemotePart part = parts.local.next; part != null; part = part.next) {
+      if (part.isAsked()) {
+        prepares.add(new SentPrepare(part.shard, part.sequence, part.getOnePhaseTerm()));
+      }
+    }
+    return new StagedPlan(
+        parts.getPlannedDemand(parts.local), outcome, prepares, parts.getWriteSummary());
   }
 
   static boolean isStagedPlan(byte[] record) {

@@ -19,6 +19,7 @@ public final class Ticker {
   /** The moving average of the part of a tick's lateness that the loop's own work explains. */
   private long meanWorkDelayNs;
 
+  private int busyPercent;
   private long busyUntilNs = Long.MIN_VALUE;
   private int lateTickCount;
   private long saturatedUntilNs = Long.MIN_VALUE;
@@ -45,6 +46,11 @@ public final class Ticker {
     return scheduler.getNowNs() < saturatedUntilNs || isTickLate();
   }
 
+  /** Returns the loop's CPU time during the last few ticks, in percent of one core. */
+  public int getBusyPercent() {
+    return busyPercent;
+  }
+
   /** Returns whether the loop was busy or saturated within the time that a queue may grow. */
   boolean wasLatelyBusy() {
     return scheduler.getNowNs() < busyUntilNs;
@@ -66,8 +72,11 @@ public final class Ticker {
   }
 
   private void runTick() {
-    long workDelayNs =
-        Math.min(scheduler.getNowNs() - dueNs, scheduler.getCpuTimeNs() - scheduledCpuNs);
+    long cpuNs = scheduler.getCpuTimeNs() - scheduledCpuNs;
+    long latenessNs = scheduler.getNowNs() - dueNs;
+    busyPercent =
+        (3 * busyPercent + (int) (100 * cpuNs / (LIMITS.tickIntervalNs() + latenessNs))) / 4;
+    long workDelayNs = Math.min(latenessNs, cpuNs);
     meanWorkDelayNs += (workDelayNs - meanWorkDelayNs) / 2;
     lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
     if (isLoopSaturated()) {

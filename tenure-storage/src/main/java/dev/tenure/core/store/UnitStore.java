@@ -125,7 +125,7 @@ public final class UnitStore implements UnitReader {
    * effect if {@code isForWrite}. Event loop only.
    */
   public void prefetchContexts(List<ContextClaims> contexts, boolean isForWrite) {
-    for (int index = 0; index < contexts.size(); index++) {
+    for (int index = 0; index < Math.min(contexts.size(), RowPrefetcher.MAX_ROW_COUNT); index++) {
       ContextClaims claims = contexts.get(index);
       if ((claims.hasEffect() || !isForWrite) && !claims.context().isSystem()) {
         prefetcher.addRow(RowTable.computeHash(claims.context()));

@@ -73,7 +73,10 @@ record ScenarioSettings(
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
         ProtocolOptions.DEFAULT.heapBytes(),
         /* returnPeriodNs= */ Duration.ofMillis(20L << random.nextInt(8)).toNanos(),
-        StoreLayout.SMALL);
+        StoreLayout.SMALL,
+        /* onePhaseBusyPercent= */ random.nextBoolean()
+            ? 0
+            : ProtocolOptions.DEFAULT.onePhaseBusyPercent());
   }
 
   private static List<Fault> drawFaults(RandomGenerator random) {

@@ -16,13 +16,14 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Every event adds to one counter, so the CPU of that counter's leader is saturated first. Its
- * capacity is fixed only without the balancer.
+ * capacity is fixed only without the balancer, and with two messages for each event.
  */
 @TenureTest(
     value = CounterGroup.class,
     nodeCount = 8,
     placement = PlacementPolicy.SCATTER,
-    isBalancerEnabled = false)
+    isBalancerEnabled = false,
+    disabledFeatures = "one-phase-commit")
 class CpuOverloadTest {
   private static final Duration MESSAGE_COST = Duration.ofNanos(100_000);
 
@@ -63,7 +64,11 @@ class CpuOverloadTest {
   }
 
   @Nested
-  @TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
+  @TenureTest(
+      value = CounterGroup.class,
+      nodeCount = 8,
+      placement = PlacementPolicy.SCATTER,
+      disabledFeatures = "one-phase-commit")
   class WithBalancer {
     private static final int MESSAGES_PER_SECOND =
         (int) Duration.ofSeconds(1).dividedBy(MESSAGE_COST);
@@ -80,6 +85,27 @@ class CpuOverloadTest {
     @Test
     void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
       assertThreefoldLoadKeepsGoodput(RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
+    }
+  }
+
+  @Nested
+  @TenureTest(
+      value = CounterGroup.class,
+      nodeCount = 8,
+      placement = PlacementPolicy.SCATTER,
+      isBalancerEnabled = false)
+  class WithOnePhaseCommits {
+    @Test
+    void busyLeaderSustainsMoreAndStopsAskingForThemWhenTheLoadFalls() {
+      Phase busy = load.runPhase(CAPACITY * 14 / 10, 1_500);
+      load.runPhase(CAPACITY / 4, 500);
+      long onePhaseCount = getCount("coordinator.one_phase_commits");
+      load.runPhase(CAPACITY / 4, 500);
+      load.awaitOutcomes();
+
+      assertThat(busy.failureReasons).isEmpty();
+      assertThat(busy.maxLatencyMs).isLessThan(2 * NORMAL_LATENCY_MS);
+      assertThat(getCount("coordinator.one_phase_commits")).isPositive().isEqualTo(onePhaseCount);
     }
   }
 

@@ -157,7 +157,8 @@ class CacheWarmingTest {
             /* cacheCapacityBytes= */ 256 << 10,
             defaults.heapBytes(),
             defaults.returnPeriodNs(),
-            defaults.storeLayout());
+            defaults.storeLayout(),
+            defaults.onePhaseBusyPercent());
     importTree(
         Clusters.createBuilder(NODE_COUNT)
             .configureNodes(node -> node.setProtocolOptions(options)));

@@ -29,7 +29,10 @@ class SpreadingTest {
 
   private final SimulatedCluster cluster =
       Clusters.createBuilder(VISITOR_COUNT + 1)
-          .configureNodes(config -> config.setShardCount(VISITOR_COUNT + 1))
+          .configureNodes(config ->
+              config
+                  .setShardCount(VISITOR_COUNT + 1)
+                  .setProtocolOptions(ProtocolOptions.parse(List.of("one-phase-commit"))))
           .start();
   private final TenureClient client = cluster.getClient();
   private final Ref<TreeNode> root = Clusters.createOnShard(cluster, 0);

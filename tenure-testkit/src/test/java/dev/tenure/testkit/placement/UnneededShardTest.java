@@ -90,7 +90,8 @@ class UnneededShardTest {
             cacheBytes,
             ProtocolOptions.DEFAULT.heapBytes(),
             ProtocolOptions.DEFAULT.returnPeriodNs(),
-            StoreLayout.DEFAULT);
+            StoreLayout.DEFAULT,
+            ProtocolOptions.DEFAULT.onePhaseBusyPercent());
     this.cluster =
         SimulatedCluster.builder(CODE)
             .setNodeCount(6)

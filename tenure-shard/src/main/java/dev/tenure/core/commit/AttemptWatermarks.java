@@ -7,14 +7,14 @@ import dev.tenure.core.map.Generations;
  * asked about. Only a higher one may be adopted: a lower one may have been released, so that an
  * attempt would commit without it.
  *
- * <p>The state is not logged, since a carried grant names the term of the one leader that may adopt
- * it.
+ * <p>A {@link OnePhaseCommit} has such watermarks for the attempts that it may still apply. The
+ * state is not logged, since either message names the term of the one leader that may accept it.
  */
-final class CarryWatermarks {
+final class AttemptWatermarks {
   private final long[] senderTerms;
   private final long[] numbers;
 
-  CarryWatermarks(int shardCount) {
+  AttemptWatermarks(int shardCount) {
     senderTerms = new long[shardCount];
     numbers = new long[shardCount];
   }
@@ -29,7 +29,7 @@ final class CarryWatermarks {
     advanceTo(shard, Generations.getFirstTerm(generation), 0);
   }
 
-  private boolean advanceTo(int shard, long senderTerm, long number) {
+  boolean advanceTo(int shard, long senderTerm, long number) {
     if (senderTerm < senderTerms[shard]
         || (senderTerm == senderTerms[shard] && number <= numbers[shard])) {
       return false;
