@@ -57,7 +57,7 @@ final class ConnectionPool implements WritePacer.Clock {
     this.mesh = mesh;
     this.localAddress = localAddress;
     this.credentials = credentials;
-    writePacer = new WritePacer(this);
+    writePacer = new WritePacer(this, mesh.getLoopCount());
     writes = counters.getCounter("network.writes");
     writtenBytes = counters.getCounter("network.written_bytes");
     writeDuration = counters.getCounter("network.write_ns");

@@ -60,6 +60,9 @@ final class Peer {
   /** One bit per {@link Urgency}: whether the buffer holds such a message. */
   private int bufferedUrgencies;
 
+  /** How often the background timer has found the same messages in the buffer. */
+  private int backgroundIntervalCount;
+
   Peer(TcpNetwork network, Address address, @Nullable LoopLink loopLink) {
     this.network = network;
     this.loopLink = loopLink;
@@ -101,10 +104,16 @@ final class Peer {
   /** Flushes, unless the messages with {@code urgency} have already left with an earlier write. */
   void handleFlushDeadline(Urgency urgency) {
     int urgencyBit = 1 << urgency.ordinal();
+    boolean isBuffered = (bufferedUrgencies & urgencyBit) != 0;
+    if (isBuffered
+        && urgency == Urgency.BACKGROUND
+        && ++backgroundIntervalCount < FlushQueue.BACKGROUND_INTERVAL_COUNT) {
+      network.getFlushQueue(urgency).addPeer(this);
+      return;
+    }
     queuedUrgencies &= ~urgencyBit;
     Session session = selectSession();
-    if ((bufferedUrgencies & urgencyBit) != 0
-        && (session == null || !session.getCarrier().deferWrite(priority))) {
+    if (isBuffered && (session == null || !session.getCarrier().deferWrite(priority))) {
       flushBuffer();
     }
   }
@@ -235,6 +244,7 @@ final class Peer {
   private void discardBuffer() {
     addBacklog(-buffer.getSize());
     bufferedUrgencies = 0;
+    backgroundIntervalCount = 0;
     priority = WritePriority.LOW;
     buffer.clear();
   }

@@ -17,7 +17,13 @@ final class WritePacer {
   /** How long output of {@link WritePriority#LOW} waits for other output. */
   static final long LOW_PRIORITY_DELAY_NS = 15_000_000;
 
-  static final double BUDGET_CORE_SHARE = Long.getLong("tenure.writeSharePercent", 10) / 1e2;
+  /** The budget has this share of a core for the process, and again for each of its loops. */
+  private static final double BUDGET_SHARE_PER_LOOP =
+      Long.getLong("tenure.writeSharePercent", 10) / 2e2;
+
+  /** The I/O loop also reads, encrypts and copies. */
+  private static final double MAX_BUDGET_SHARE = 6 * BUDGET_SHARE_PER_LOOP;
+
   private static final int INTERVAL_PER_HIGH_PRIORITY_INTERVAL = 5;
   private static final int INTERVAL_PER_POLL_INTERVAL =
       Integer.getInteger("tenure.pollDivisor", 16);
@@ -102,6 +108,7 @@ final class WritePacer {
   }
 
   private final Clock clock;
+  private final double budgetShare;
   private final List<Slot> slots = new ArrayList<>();
   private long meanWriteCostNs;
   private long windowStartNs;
@@ -109,8 +116,9 @@ final class WritePacer {
   private long timerDueNs;
   private volatile long intervalNs;
 
-  WritePacer(Clock clock) {
+  WritePacer(Clock clock, int loopCount) {
     this.clock = clock;
+    budgetShare = Math.min((loopCount + 1) * BUDGET_SHARE_PER_LOOP, MAX_BUDGET_SHARE);
     windowStartNs = clock.getNowNs();
     timerDueNs = windowStartNs;
   }
@@ -162,7 +170,7 @@ final class WritePacer {
 
   private void adjustInterval(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
-    double usage = windowWriteCount * meanWriteCostNs / (BUDGET_CORE_SHARE * elapsedNs);
+    double usage = windowWriteCount * meanWriteCostNs / (budgetShare * elapsedNs);
     // An idle process has one long window, which counts as many.
     double factor = Math.pow(Math.clamp(usage, 0.5, 1.5), (double) elapsedNs / WINDOW_NS);
     double adjustedNs = (intervalNs + INTERVAL_OFFSET_NS) * factor - INTERVAL_OFFSET_NS;

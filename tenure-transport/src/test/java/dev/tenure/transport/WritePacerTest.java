@@ -15,7 +15,7 @@ class WritePacerTest implements WritePacer.Clock {
   private long nowNs;
   private long timerDueNs;
   private long writeCostNs = 20_000;
-  private final WritePacer pacer = new WritePacer(this);
+  private WritePacer pacer = new WritePacer(this, /* loopCount= */ 1);
 
   private final class CountingConnection {
     final WritePacer.Slot slot = pacer.createSlot(this::recordWrite);
@@ -51,12 +51,22 @@ class WritePacerTest implements WritePacer.Clock {
   @Test
   void rateOfWritesFollowsTheirCost() {
     List<CountingConnection> connections = createConnections(10);
-    double budgetNs = WritePacer.BUDGET_CORE_SHARE * SECOND_NS;
+    double budgetNs = 0.1 * SECOND_NS;
     for (long costNs : new long[] {20_000, 5_000, 30_000}) {
       writeCostNs = costNs;
       assertThat(measureWriteRate(connections, WritePriority.NORMAL) * costNs / budgetNs)
           .isBetween(0.9, 1.1);
     }
+  }
+
+  @Test
+  void budgetGrowsWithTheLoopsUpToALimit() {
+    pacer = new WritePacer(this, /* loopCount= */ 3);
+    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
+        .isBetween(9_000, 11_000);
+    pacer = new WritePacer(this, /* loopCount= */ 16);
+    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
+        .isBetween(13_500, 16_500);
   }
 
   @Test
