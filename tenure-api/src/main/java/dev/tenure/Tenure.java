@@ -3,6 +3,7 @@ package dev.tenure;
 import dev.tenure.spi.CurrentEvent;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -50,6 +51,14 @@ public final class Tenure {
    */
   public static void deleteContextRecursively(Object context) {
     CurrentEvent.getRuntime().deleteContextRecursively(context);
+  }
+
+  /**
+   * Returns the instances of {@code type} whose {@link Indexed} field {@code fieldName} has {@code
+   * value}, with the changes of this event. The event need not own them.
+   */
+  public static <T> List<Ref<T>> findContexts(Class<T> type, String fieldName, Object value) {
+    return CurrentEvent.getRuntime().findContexts(type, fieldName, value);
   }
 
   /**

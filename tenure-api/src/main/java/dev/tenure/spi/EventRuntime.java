@@ -5,6 +5,7 @@ import dev.tenure.Ref;
 import dev.tenure.Timer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +15,9 @@ import java.util.random.RandomGenerator;
 public interface EventRuntime {
   /** Returns the context that {@code ref} names, if it exists. */
   <T> Optional<T> findContext(Ref<T> ref);
+
+  /** Returns the instances of {@code type} whose indexed field has {@code value}. */
+  <T> List<Ref<T>> findContexts(Class<T> type, String fieldName, Object value);
 
   /** Returns the reference to {@code context}. */
   <T> Ref<T> getRef(T context);

@@ -5,6 +5,7 @@ import dev.tenure.Ref;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
@@ -230,6 +231,24 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /** Like {@link #listContexts(Class)}, for the contexts that no other context owns. */
   public <T> Stream<Ref<T>> listUnownedContexts(Class<T> type) {
     return createLister(type, /* isUnownedOnly= */ true).streamIds().map(id -> Ref.of(type, id));
+  }
+
+  /**
+   * Returns the instances of {@code type} whose {@code @Indexed} field {@code fieldName} has {@code
+   * value}. Each thousand is read in one event.
+   *
+   * @throws RefusedException if the index's shard is unavailable
+   */
+  public <T> Stream<Ref<T>> findContexts(Class<T> type, String fieldName, Object value) {
+    var unused = Ref.of(type, ""); // Rejects a class that is not a context class.
+    return new IndexReader(
+            ReadSubmitter.of(connection),
+            connection.getShardLayout(),
+            type,
+            fieldName,
+            IndexModel.formatValue(value))
+        .streamIds()
+        .map(id -> Ref.of(type, id));
   }
 
   /**

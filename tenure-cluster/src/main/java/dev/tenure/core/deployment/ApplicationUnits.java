@@ -122,6 +122,13 @@ final class ApplicationUnits {
         evolved
             .createHistory(declared)
             .withRules(rules)
+            .withIndexEpochs(
+                IndexEpochs.computeEpochs(
+                    requireRunning().code().getSchema(),
+                    readHistory().indexEpochs(),
+                    application.code().getSchema(),
+                    next.number(),
+                    evolved.getPendingDrops()))
             .withPurges(readHistory(), evolved.getPendingDrops(), next.number()));
     return createSwitchStatus(next, evolved);
   }

@@ -300,7 +300,8 @@ final class SchemaDescriptor {
         drops,
         RegionalRules.NONE,
         List.of(),
-        identities.listLostClassesOf(running.identities));
+        identities.listLostClassesOf(running.identities),
+        Map.of());
   }
 
   /** Returns the fields of contexts that could hold contexts only before {@code running}. */

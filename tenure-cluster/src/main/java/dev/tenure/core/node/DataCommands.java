@@ -3,6 +3,7 @@ package dev.tenure.core.node;
 import dev.tenure.core.admin.AdminRegistry;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.FieldInspection;
+import dev.tenure.core.execution.IndexStep;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.unit.ContextKey;
 
@@ -13,6 +14,9 @@ import dev.tenure.core.unit.ContextKey;
 public final class DataCommands {
   /** Returns the result of a {@link FieldInspection}. See {@link #encodeInspect}. */
   public static final String INSPECT = "inspect-context";
+
+  /** Runs the {@link IndexStep} in its second argument. */
+  public static final String INDEX_STEP = "index-step";
 
   private DataCommands() {}
 
@@ -25,6 +29,10 @@ public final class DataCommands {
     registry.registerCommand(
         MigrationStep.COMMAND,
         (arguments, callback) -> MigrationStep.executeCommand(services, arguments, callback));
+    services.registerSystemEvent(
+        registry,
+        INDEX_STEP,
+        arguments -> SystemEvents.encodeIndexStep(IndexStep.readFrom(arguments)));
     services.registerSystemEvent(
         registry,
         INSPECT,

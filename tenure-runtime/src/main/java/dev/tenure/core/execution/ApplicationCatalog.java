@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An application's context classes by id, and the names of its contexts and units. Thread-safe. */
@@ -58,13 +59,23 @@ final class ApplicationCatalog implements ContextCatalog {
     Map<Integer, ContextClass> classes = new HashMap<>();
     for (ClassModel model : schema.getClasses()) {
       classes.put(
-          model.getId(), new ContextClass(code, model, levels.getInitialLevel(model), drops));
+          model.getId(), new ContextClass(code, model, levels.getInitialLevel(model), history));
     }
     this.classesById = new IdTable<>(classes);
   }
 
   Schema getSchema() {
     return schema;
+  }
+
+  List<StoredIndex> listIndexes() {
+    Map<Long, StoredIndex> indexes = new TreeMap<>();
+    for (ClassModel model : schema.getClasses()) {
+      getContextClass(model.getId())
+          .indexes
+          .forEach(index -> indexes.put(index.model().id(), index));
+    }
+    return List.copyOf(indexes.values());
   }
 
   MethodLookup getMethods() {

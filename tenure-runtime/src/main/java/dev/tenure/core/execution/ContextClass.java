@@ -7,11 +7,13 @@ import dev.tenure.core.ownership.ContextCatalog.KeyRange;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
+import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.Instances;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A context class, with what runs need beyond its {@link ClassModel}. Thread-safe. */
@@ -24,6 +26,11 @@ final class ContextClass {
 
   /** The ids of the fields that {@link Drop.Kind#RETIRED_COLLECTION} describes. */
   final List<Integer> retiredCollectionIds;
+
+  final List<StoredIndex> indexes;
+
+  /** By field index; null if the class has no index. */
+  private final @Nullable StoredIndex @Nullable [] indexesByField;
 
   final long initialLevel;
   final boolean mayHaveMembers;
@@ -42,7 +49,8 @@ final class ContextClass {
   /** An object without a state, which creates the others. A race allocates two equivalent ones. */
   private @Nullable ContextObject prototype;
 
-  ContextClass(ApplicationCode code, ClassModel model, long initialLevel, List<Drop> drops) {
+  ContextClass(ApplicationCode code, ClassModel model, long initialLevel, VersionHistory history) {
+    List<Drop> drops = history.drops();
 
     this.model = model;
     this.isPolymorphic =
@@ -67,9 +75,22 @@ final class ContextClass {
             .toArray(FieldModel[]::new);
     this.addedCollectionIds = listFieldIds(drops, Drop.Kind.ADDED_COLLECTION, model);
     this.retiredCollectionIds = listFieldIds(drops, Drop.Kind.RETIRED_COLLECTION, model);
+    this.indexes =
+        Arrays.stream(fields)
+            .map(field -> IndexModel.findIndex(model, field))
+            .filter(Objects::nonNull)
+            .map(index -> new StoredIndex(index, history.indexEpochs().getOrDefault(index.id(), 0)))
+            .toList();
+    @Nullable StoredIndex[] byField = new StoredIndex[fields.length];
+    indexes.forEach(index -> byField[index.model().field().getIndex()] = index);
+    this.indexesByField = indexes.isEmpty() ? null : byField;
     this.initialLevel = initialLevel;
     this.mayHaveMembers = Arrays.stream(fields).anyMatch(FieldModel::mayHoldContexts);
     this.memberRanges = computeMemberRanges(fields);
+  }
+
+  @Nullable StoredIndex findIndex(int fieldIndex) {
+    return indexesByField == null ? null : indexesByField[fieldIndex];
   }
 
   boolean isAddedCollection(FieldModel field) {

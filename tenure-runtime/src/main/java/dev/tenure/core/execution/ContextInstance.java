@@ -118,6 +118,7 @@ final class ContextInstance extends ContextState
 
   void markDeleted() {
     checkUse();
+    contextClass.indexes.forEach(index -> trackIndexedField(index.model().field().getIndex()));
     isDeleted = true;
   }
 
@@ -175,12 +176,25 @@ final class ContextInstance extends ContextState
     } else if (field.getKind() == FieldKind.MUTABLE_VALUE) {
       CollectionField.loadDependentViews(field, this, getFields());
     }
+    trackIndexedField(fieldIndex);
     getFields().writeField(field, value);
   }
 
   @Override
   public Counter getCounter(int fieldIndex) {
+    trackIndexedField(fieldIndex);
     return getFields().getCounter(contextClass.fields[fieldIndex]);
+  }
+
+  int getClassId() {
+    return contextClass.model.getId();
+  }
+
+  /** Returns the value of a field that is no collection, and guards it exactly. */
+  @Nullable Object readExactValue(FieldModel field) {
+    return field.getKind() == FieldKind.COUNTER
+        ? getFields().getCounter(field).readExact("an @Indexed field")
+        : getFields().readField(field);
   }
 
   @Override
@@ -262,6 +276,14 @@ final class ContextInstance extends ContextState
         + (key == null ? "(no id yet)" : key.getId());
   }
 
+  /** The fields of a new context are tracked from the assignment of its id. */
+  private void trackIndexedField(int fieldIndex) {
+    StoredIndex index = contextClass.findIndex(fieldIndex);
+    if (index != null && !getUnits().isNew()) {
+      table.getIndexChanges().trackField(this, index);
+    }
+  }
+
   private ContextFields getFields() {
     if (fields == null) {
       checkUse();
@@ -288,6 +310,7 @@ final class ContextInstance extends ContextState
   private void assignId(@Nullable String newId) {
     key = table.registerNewContext(this, contextClass, newId);
     id = newId;
+    contextClass.indexes.forEach(index -> table.getIndexChanges().trackNewField(this, index));
     List<ContextKey> members = Objects.requireNonNull(earlyMembers);
     earlyMembers = null;
     addMembers(members);

@@ -38,6 +38,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   private @Nullable ObjectIdentities identities;
   private @Nullable IdentityHashMap<Object, List<UnknownMember>> unknownMembers;
 
+  private @Nullable IndexChanges indexChanges;
   private boolean isFlushing;
   private boolean isFlushingFinalValues;
 
@@ -321,6 +322,19 @@ final class ContextTable implements ContextResolver, AutoCloseable {
 
   List<UnknownMember> getUnknownMembers(Object struct) {
     return unknownMembers == null ? List.of() : unknownMembers.getOrDefault(struct, List.of());
+  }
+
+  IndexChanges getIndexChanges() {
+    if (indexChanges == null) {
+      indexChanges = new IndexChanges(this);
+    }
+    return indexChanges;
+  }
+
+  void finishIndexChanges() {
+    if (indexChanges != null) {
+      indexChanges.finishChanges();
+    }
   }
 
   ObjectIdentities getIdentities() {

@@ -1,6 +1,7 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.Tenure;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.hook.AbortReason;
 import dev.tenure.core.hook.ContextObject;
@@ -9,6 +10,7 @@ import dev.tenure.core.hook.RegionalRulesListener;
 import dev.tenure.core.hook.RunHandler;
 import dev.tenure.core.hook.RunScope;
 import dev.tenure.core.listing.ContextFilter;
+import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Caller;
@@ -202,7 +204,15 @@ final class EventRun implements RunHandler {
   }
 
   private byte[] runSystemEvent(Invocation event) {
-    if (input.origin() == EventInput.Origin.CLIENT
+    if (event.methodId() == IndexQuery.EVENT_NUMBER) {
+      IndexQuery query = IndexQuery.readFrom(new ByteReader(event.arguments()));
+      roleRefusal =
+          Permissions.findRoleRefusal(
+              caller, catalog.getContextClass(query.classId()).model.getType());
+      return roleRefusal == null
+          ? table.getIndexChanges().findContexts(query).encode()
+          : new byte[0];
+    } else if (input.origin() == EventInput.Origin.CLIENT
         && event.methodId() != ContextFilter.EVENT_NUMBER) {
       throw new IllegalArgumentException("a client cannot invoke system event " + event.methodId());
     }
@@ -239,6 +249,7 @@ final class EventRun implements RunHandler {
     // Nobody receives the result of a follow-up.
     byte[] encoded = isFollowUp() ? new byte[0] : method.encodeResult(returned, table);
     table.flushFinalValues();
+    table.finishIndexChanges();
     outbox.addressSentCalls();
     if (table.hasGraphChanges()) {
       new GraphCompletion(catalog, table).completeChanges(outbox);

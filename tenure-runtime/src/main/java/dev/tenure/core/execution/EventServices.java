@@ -3,8 +3,10 @@ package dev.tenure.core.execution;
 import dev.tenure.MethodReference;
 import dev.tenure.Ref;
 import dev.tenure.Timer;
+import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.schema.CallerStamp;
+import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.MethodReferences;
@@ -12,6 +14,7 @@ import dev.tenure.core.value.StoredNames;
 import dev.tenure.spi.EventRuntime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -44,6 +47,21 @@ final class EventServices implements EventRuntime {
     return ref.getType().isInstance(context)
         ? Optional.of(ref.getType().cast(context))
         : Optional.empty();
+  }
+
+  @Override
+  public <T> List<Ref<T>> findContexts(Class<T> type, String fieldName, Object value) {
+    var _ = Ref.of(type, ""); // Rejects a class that is not a context class.
+    IndexQuery query =
+        new IndexQuery(
+            StoredNames.getClassId(type),
+            fieldName,
+            IndexModel.formatValue(value),
+            null,
+            Integer.MAX_VALUE);
+    return table.getIndexChanges().findContexts(query).ids().stream()
+        .map(id -> Ref.<T>of(type, id))
+        .toList();
   }
 
   @Override

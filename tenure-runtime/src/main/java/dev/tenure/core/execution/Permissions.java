@@ -19,7 +19,17 @@ final class Permissions {
   static @Nullable Refusal findRoleRefusal(
       Caller caller, MethodModel method, Class<?> targetClass) {
     RolesAllowed own = method.findRolesAllowed();
-    RolesAllowed allowed = own == null ? targetClass.getAnnotation(RolesAllowed.class) : own;
+    return checkRoles(
+        caller, own == null ? targetClass.getAnnotation(RolesAllowed.class) : own, method);
+  }
+
+  /** Returns the refusal of a look-up in an index of {@code type}, or null. */
+  static @Nullable Refusal findRoleRefusal(Caller caller, Class<?> type) {
+    return checkRoles(caller, type.getAnnotation(RolesAllowed.class), type.getSimpleName());
+  }
+
+  private static @Nullable Refusal checkRoles(
+      Caller caller, @Nullable RolesAllowed allowed, Object subject) {
     if (allowed == null || caller.hasAnyRole(List.of(allowed.value()))) {
       return null;
     }
@@ -29,7 +39,7 @@ final class Permissions {
             : "the role " + String.join(" or ", allowed.value());
     return RefusalCause.FORBIDDEN.createRefusal(
         "forbidden: %s requires %s, and the token %s has the roles %s"
-            .formatted(method, requirement, caller.getTokenName(), caller.roles()));
+            .formatted(subject, requirement, caller.getTokenName(), caller.roles()));
   }
 
   /** Returns the refusal of a run with {@code footprint} if it writes and must not, or null. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The events that the runtime itself defines: their payloads, and their code. They commit like any
- * other event, but a client can invoke only a {@link ContextFilter}.
+ * other event, but a client can invoke only a {@link ContextFilter} and an {@code IndexQuery}.
  */
 public final class SystemEvents {
   // Stored follow-ups depend on these numbers.
@@ -42,6 +42,7 @@ public final class SystemEvents {
   private static final int MIGRATION_CALL = 13;
   private static final int LIST_MEMBERS = 14;
   private static final int RELOCATE = 15;
+  private static final int INDEX_STEP = 29;
   private static final int EDIT_TOKENS = 30;
   static final int CHANGE_SHARES = 20;
 
@@ -153,6 +154,10 @@ public final class SystemEvents {
         .encode();
   }
 
+  public static byte[] encodeIndexStep(IndexStep step) {
+    return Invocation.ofSystemEvent(SystemContexts.INDEXES, INDEX_STEP, step.encode()).encode();
+  }
+
   public static byte[] encodeTokenEdit(TokenEdit edit) {
     return Invocation.ofSystemEvent(SystemContexts.TOKENS, EDIT_TOKENS, edit.encode()).encode();
   }
@@ -239,6 +244,7 @@ public final class SystemEvents {
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
               .recordFields();
       case EDIT_TOKENS -> TokenEdit.readFrom(arguments).applyEdit(table.getTransaction());
+      case INDEX_STEP -> IndexStep.readFrom(arguments).performStep(table);
       case FILTER -> FilterEvent.selectIds(arguments, table, graph);
       case MIGRATION_STEP ->
           Migration.performStep(Migration.Step.readFrom(arguments), table).encode();

@@ -3,8 +3,11 @@ package dev.tenure.core.execution;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  * @param classesWithLostIdentity the stored names of the compared classes of which one object can
  *     be stored as copies; null if an earlier release stored this version, and no event has needed
  *     them yet
+ * @param indexEpochs by index id, the version since which each index that a deployment has added is
+ *     maintained
  */
 public record VersionHistory(
     List<FormerCall> formerCalls,
     List<Drop> drops,
     RegionalRules rules,
     List<Purge> purges,
-    @Nullable Set<String> classesWithLostIdentity) {
+    @Nullable Set<String> classesWithLostIdentity,
+    Map<Long, Integer> indexEpochs) {
   public static final VersionHistory EMPTY =
-      new VersionHistory(List.of(), List.of(), RegionalRules.NONE, List.of(), Set.of());
+      new VersionHistory(List.of(), List.of(), RegionalRules.NONE, List.of(), Set.of(), Map.of());
 
-  /** Format 3 adds {@code classesWithLostIdentity}. */
-  private static final int FORMAT_VERSION = 3;
+  /** Format 3 adds {@code classesWithLostIdentity}, and format 4 {@code indexEpochs}. */
+  private static final int FORMAT_VERSION = 4;
 
   /**
    * A shard at a version up to {@code lastVersionNumber} can still store the state of {@code drop}.
@@ -54,15 +60,24 @@ public record VersionHistory(
         reader.hasRemaining() ? reader.readList(Purge::readFrom) : List.of(),
         formatVersion >= 3 && reader.readBoolean()
             ? Set.copyOf(reader.readList(ByteReader::readString))
-            : null);
+            : null,
+        formatVersion >= 4
+            ? reader.readList(_ -> Map.entry(reader.readLong(), reader.readVarInt())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))
+            : Map.of());
   }
 
   public VersionHistory withRules(RegionalRules newRules) {
-    return new VersionHistory(formerCalls, drops, newRules, purges, classesWithLostIdentity);
+    return new VersionHistory(
+        formerCalls, drops, newRules, purges, classesWithLostIdentity, indexEpochs);
   }
 
   public VersionHistory withLostIdentity(@Nullable Set<String> classNames) {
-    return new VersionHistory(formerCalls, drops, rules, purges, classNames);
+    return new VersionHistory(formerCalls, drops, rules, purges, classNames, indexEpochs);
+  }
+
+  public VersionHistory withIndexEpochs(Map<Long, Integer> epochs) {
+    return new VersionHistory(formerCalls, drops, rules, purges, classesWithLostIdentity, epochs);
   }
 
   /**
@@ -76,7 +91,8 @@ public record VersionHistory(
                 previous.purges.stream().filter(purge -> !pendingDrops.contains(purge.drop())),
                 pendingDrops.stream().map(drop -> new Purge(drop, versionNumber)))
             .toList();
-    return new VersionHistory(formerCalls, drops, rules, mergedPurges, classesWithLostIdentity);
+    return new VersionHistory(
+        formerCalls, drops, rules, mergedPurges, classesWithLostIdentity, indexEpochs);
   }
 
   public byte[] encode() {
@@ -91,6 +107,10 @@ public record VersionHistory(
       writer.writeList(
           new TreeSet<>(classesWithLostIdentity), (name, output) -> output.writeString(name));
     }
-    return writer.toByteArray();
+    return writer
+        .writeList(
+            new TreeMap<>(indexEpochs).entrySet(),
+            (epoch, output) -> output.writeLong(epoch.getKey()).writeVarInt(epoch.getValue()))
+        .toByteArray();
   }
 }

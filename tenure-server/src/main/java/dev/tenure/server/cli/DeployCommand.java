@@ -1,7 +1,9 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.client.Connection;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Confirmations;
+import dev.tenure.server.data.IndexBuilder;
 import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
@@ -54,7 +56,23 @@ final class DeployCommand implements Callable<Integer> {
       System.out.printf(
           "The cluster runs application %s.%n",
           Deployments.deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames)));
+      updateIndexes(session);
     }
     return ExitCode.OK;
+  }
+
+  private void updateIndexes(AdminSession session) throws IOException {
+    Connection client = cluster.openConnection();
+    try {
+      new IndexBuilder(new SessionConnection(session), client)
+          .updateIndexes(new CountReporter()::reportCount);
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage()
+              + "\nA new index may be incomplete. Deploying the same jar again builds it.",
+          e);
+    } finally {
+      client.close();
+    }
   }
 }

@@ -7,7 +7,6 @@ import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -20,8 +19,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Calls a method once on each context of a class. After an interruption, it resumes.")
 final class MigrateCommand implements Callable<Integer> {
-  private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
-
   @Mixin ClusterOption cluster;
 
   @Parameters(
@@ -39,8 +36,6 @@ final class MigrateCommand implements Callable<Integer> {
       description =
           "The most calls at a time for each shard, up to 256. Default: ${DEFAULT-VALUE}.")
   int concurrency = 16;
-
-  private long lastReportNs = System.nanoTime();
 
   @Override
   public Integer call() throws IOException {
@@ -60,7 +55,7 @@ final class MigrateCommand implements Callable<Integer> {
   private void runMigration(Migrator migrator) throws IOException {
     boolean hasRun;
     try {
-      hasRun = migrator.migrateContexts(isRepeated, this::reportProgress);
+      hasRun = migrator.migrateContexts(isRepeated, new CountReporter()::reportCount);
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "\nThe migration is unfinished. The same command resumes it.", e);
@@ -71,12 +66,5 @@ final class MigrateCommand implements Callable<Integer> {
             : "%s has already been called on %d contexts. To call it on every context again, add --again.%n",
         name,
         migrator.countContexts());
-  }
-
-  private void reportProgress(long contextCount) {
-    if (System.nanoTime() - lastReportNs >= REPORT_INTERVAL_NS) {
-      lastReportNs = System.nanoTime();
-      System.err.printf("%d contexts so far%n", contextCount);
-    }
   }
 }

@@ -8,6 +8,7 @@ import dev.tenure.core.request.Caller;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.VersionPin;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
 import dev.tenure.server.http.SchemaCache.PinnedSchema;
@@ -94,13 +95,12 @@ public final class EventRoutes {
         new JsonInvocations(confirmSchema(request, 0).schema())
             .findClass(request.getPathParameter("class"))
             .getType();
-    CompletableFuture<Integer> shardCount = new CompletableFuture<>();
-    connection.runWhenOpen(
-        request, open -> shardCount.complete(open.getShardLayout().hashShardCount()));
+    CompletableFuture<ShardLayout> layout = new CompletableFuture<>();
+    connection.runWhenOpen(request, open -> layout.complete(open.getShardLayout()));
     return listing.readPage(
         type,
         submission -> submitEvent(request, submission, UnaryOperator.identity()),
-        shardCount.join());
+        layout.join());
   }
 
   private RouteResponse createContext(RouteRequest request) {

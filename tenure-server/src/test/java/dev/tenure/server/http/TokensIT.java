@@ -43,6 +43,8 @@ class TokensIT {
       client.call(client.create(Vault::new, "v"), Vault::visit);
       assertThat(send(reports, "POST", "contexts/Vault/v/getLastVisitor").body())
           .contains("\"desk\"");
+      assertThat(send(reports, "GET", "contexts/Vault?field=lastVisitor&value=desk").body())
+          .contains("[\"v\"]");
       assertStatus(403, reports, "POST", "contexts/Vault/v/visit");
       assertStatus(403, shared, "POST", "contexts/Vault/v/visit");
       assertStatus(403, desk, "GET", "subscriptions");

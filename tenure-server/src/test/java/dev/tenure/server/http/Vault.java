@@ -2,13 +2,14 @@ package dev.tenure.server.http;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Indexed;
 import dev.tenure.RolesAllowed;
 import dev.tenure.Tenure;
 
 @Context
 public class Vault {
   @Id private final String id;
-  private String lastVisitor = "";
+  @Indexed private String lastVisitor = "";
   private long balance;
 
   public Vault(String id) {

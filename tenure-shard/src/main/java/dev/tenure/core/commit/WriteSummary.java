@@ -113,8 +113,9 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
   }
 
   /**
-   * Of the system contexts, only the outbox and publications are the application's. So are shares,
-   * unless the event only balances or discards them, and so has a {@code contextCount} of 0.
+   * Of the system contexts, only the outbox, the indexes and publications are the application's. So
+   * are shares, unless the event only balances or discards them, and so has a {@code contextCount}
+   * of 0.
    */
   private static boolean isWritten(Part part, int contextCount, ClaimCursor cursor) {
     if (countWrittenContexts(part, cursor) > 0) {
@@ -124,6 +125,7 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
       ContextClaims claims = part.planned.get(index);
       if (claims.hasEffect()
           && (claims.context().equals(SystemContexts.OUTBOX)
+              || claims.context().equals(SystemContexts.INDEXES)
               || SystemContexts.isPublication(claims.context())
               || (contextCount > 0 && claims.context().equals(SystemContexts.SHARES)))) {
         return true;

@@ -34,7 +34,6 @@ import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ShardLayout;
-import dev.tenure.core.watch.WatchRequest;
 import dev.tenure.core.watch.WatchResponse;
 import java.util.Arrays;
 import java.util.Collections;
@@ -255,8 +254,7 @@ public final class ShardHost {
   private void handleWatchRequest(ShardLeader leader, Address client, Request request) {
     if (TokenCheck.findRevocation(client, leader.getLeaderTerm().getStore()) == null) {
       leader.watches.handleRequest(
-          WatchRequest.readFrom(new ByteReader(request.payload())),
-          response -> sendResponse(client, request, response));
+          request.payload(), response -> sendResponse(client, request, response));
     } else {
       sendResponse(client, request, WatchResponse.ENDED);
     }

@@ -1,5 +1,7 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.unit.ContextKey;
@@ -36,7 +38,14 @@ final class WatchServer {
     this.leader = leader;
   }
 
-  void handleRequest(WatchRequest request, Consumer<WatchResponse> responder) {
+  void handleRequest(byte[] payload, Consumer<WatchResponse> responder) {
+    WatchRequest request;
+    try {
+      request = WatchRequest.readFrom(new ByteReader(payload));
+    } catch (MalformedDataException _) {
+      responder.accept(WatchResponse.ENDED);
+      return;
+    }
     Session session =
         request instanceof WatchRequest.Edit && request.sessionId() == WatchRequest.NEW_SESSION
             ? openSession()

@@ -14,7 +14,7 @@ import java.util.List;
  * @param rootId the id of the topmost context class above {@code classId}
  */
 public record ContextFilter(int rootId, int classId, boolean isUnownedOnly) {
-  /** The number of the only system event that a client may invoke. */
+  /** The number of its system event. A client may invoke only that and an {@link IndexQuery}. */
   public static final int EVENT_NUMBER = 11;
 
   public static ContextFilter of(Class<?> contextClass, boolean isUnownedOnly) {

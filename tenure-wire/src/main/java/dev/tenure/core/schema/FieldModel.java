@@ -60,6 +60,7 @@ public final class FieldModel {
     } else {
       kind = survey.needsFlush() ? FieldKind.MUTABLE_VALUE : FieldKind.VALUE;
     }
+    IndexModel.checkField(field, kind);
   }
 
   /**

@@ -80,6 +80,9 @@ public final class SystemContexts {
    */
   public static final ContextKey TOKENS = new ContextKey(90, "");
 
+  /** The entries of all indexes for the values that hash to this shard. */
+  public static final ContextKey INDEXES = new ContextKey(91, "");
+
   /** The class of the unstored contexts, one for each topic and key, that publishers write. */
   public static final int PUBLICATION_CLASS_ID = 53;
 

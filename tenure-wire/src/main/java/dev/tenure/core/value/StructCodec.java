@@ -1,5 +1,6 @@
 package dev.tenure.core.value;
 
+import dev.tenure.Indexed;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -41,6 +42,13 @@ final class StructCodec extends ValueCodec {
     super(type);
     this.codecs = codecs;
     this.fields = type.listFields();
+    for (Field field : fields.keySet()) {
+      if (field.isAnnotationPresent(Indexed.class)) {
+        throw new InvalidValueException(
+            StoredNames.describeField(field)
+                + " is @Indexed, which only a field of a @Context class can be");
+      }
+    }
     this.hasMutableField =
         fields.keySet().stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
     Class<?> rawClass = type.rawClass();
